@@ -1,0 +1,13 @@
+version: v2
+plugins:
+  - local: bin/tools/protoc-gen-go
+    out: gen
+    opt: paths=source_relative
+  - local: bin/tools/protoc-gen-go-vtproto
+    out: gen
+    opt:
+      - paths=source_relative
+      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+  - local: bin/tools/protoc-gen-connect-go
+    out: gen
+    opt: paths=source_relative

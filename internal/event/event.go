@@ -1,0 +1,128 @@
+// Package event defines the environment of all protocol code: a single-threaded loop with
+// timers, connections and background work.
+//
+// Stores, witnesses, caches, controllers and the client touch clocks, sockets, randomness and
+// goroutines only through a [Loop]. Package transport implements it on epoll, and package simloop
+// on a seeded scheduler, so a simulation runs the same code as production. For a simulation to
+// replay, the effects of protocol code must not depend on map iteration order.
+package event
+
+import (
+	"math/rand/v2"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// Loop runs callbacks one at a time. An iteration handles the messages, posted functions and
+// timers that are ready, runs the deferred functions, and then writes each connection once.
+//
+// Only Post may be called from outside the loop's own callbacks.
+type Loop interface {
+	// Now returns the monotonic time at the start of the iteration. It is always positive, and
+	// all loops of a process share its origin.
+	Now() time.Duration
+	// WallTime returns the wall clock at the start of the iteration. It can jump.
+	WallTime() time.Time
+	// ReadClocks reads CLOCK_BOOTTIME and the wall clock at the moment of the call.
+	ReadClocks() (sinceBoot time.Duration, wallTime time.Time)
+	// Rand returns the loop's random source, which is seeded anew in each process.
+	Rand() *rand.Rand
+
+	// Post runs callback in a later iteration. It is safe for concurrent use.
+	Post(callback func())
+	// Defer runs callback at the end of this iteration, before connections are written.
+	// A deferred callback may defer another.
+	Defer(callback func())
+	// After runs callback once delay has passed. A timer cannot be cancelled.
+	After(delay time.Duration, callback func())
+	// Go runs work on another goroutine and then done on the loop. The caller bounds how much
+	// work is in flight. A simulation runs work atomically, so work must not wait for other work.
+	Go(work, done func())
+
+	// Dial returns a connection to address at once, and buffers messages until it is
+	// established. A failure to connect is reported to handler.HandleClose.
+	Dial(address string, handler Handler) Conn
+}
+
+// Conn delivers messages in order until it closes. It belongs to one loop.
+type Conn interface {
+	// Send encodes message before it returns. It does nothing on a closed connection, and
+	// closes a connection whose unsent bytes pass the transport's limit.
+	Send(message *wire.Message)
+	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
+	BufferedBytes() int
+	// Role returns the role in the peer's certificate, or RoleAny without TLS.
+	Role() Role
+	// Close closes the connection. The handler receives no further calls for it.
+	Close()
+}
+
+// Handler receives the events of connections. It is never called from within Dial, Send or Close.
+type Handler interface {
+	// HandleMessage takes ownership of message. Its strings and byte slices share one buffer,
+	// so retaining one field retains the whole frame.
+	HandleMessage(conn Conn, message *wire.Message)
+	// HandleClose reports that conn failed or that the peer closed it.
+	HandleClose(conn Conn, err error)
+}
+
+// Role is a set of permissions that a certificate grants.
+type Role uint8
+
+// The roles of a certificate.
+const (
+	RoleClient Role = 1 << iota
+	RoleNode
+	RoleAdmin
+
+	// RoleAny is the role of a plaintext connection.
+	RoleAny = RoleClient | RoleNode | RoleAdmin
+)
+
+// Every runs callback once per interval for as long as it returns true. A loop that was paused
+// does not make up for the calls that it missed.
+func Every(loop Loop, interval time.Duration, callback func() bool) {
+	var tick func()
+	tick = func() {
+		if callback() {
+			loop.After(interval, tick)
+		}
+	}
+	loop.After(interval, tick)
+}
+
+// Trigger coalesces requests to run a function into one deferred call per iteration.
+type Trigger struct {
+	loop        Loop
+	run         func()
+	isScheduled bool
+}
+
+// NewTrigger returns a trigger for callback.
+func NewTrigger(loop Loop, callback func()) *Trigger {
+	t := &Trigger{loop: loop}
+	t.run = func() {
+		t.isScheduled = false
+		callback()
+	}
+	return t
+}
+
+// Schedule runs the callback at the end of this iteration, unless it is already scheduled.
+func (t *Trigger) Schedule() {
+	if !t.isScheduled {
+		t.isScheduled = true
+		t.loop.Defer(t.run)
+	}
+}
+
+// ScheduleAfter is like Schedule with a delay. An earlier request that is still pending wins.
+func (t *Trigger) ScheduleAfter(delay time.Duration) {
+	if delay <= 0 {
+		t.Schedule()
+	} else if !t.isScheduled {
+		t.isScheduled = true
+		t.loop.After(delay, t.run)
+	}
+}

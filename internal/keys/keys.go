@@ -1,0 +1,95 @@
+// Package keys defines the storage encoding of keys and values, and the limits of requests.
+//
+// The key space, in byte order:
+//
+//	0x00 ...              records local to one store, in no range
+//	0x01 cell(4) ...      the system range of a cell; cell 0 is the root range
+//	bucket 0x00 key       user keys
+//
+// No bucket contains a zero byte, so a bucket's keys are contiguous and in UTF-8 byte order.
+package keys
+
+import (
+	"bytes"
+	"encoding/binary"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// LocalPrefix is the first byte of a store's local records.
+	LocalPrefix = 0x00
+	// UserStart and UserEnd bound all user keys.
+	UserStart = "\x02"
+	UserEnd   = "\xff"
+
+	systemPrefix = 0x01
+	separator    = 0x00
+)
+
+// Encode returns the storage key of key in bucket. It also encodes key prefixes.
+func Encode(bucket, key string) []byte {
+	return Append(make([]byte, 0, len(bucket)+1+len(key)), bucket, key)
+}
+
+// Append appends the storage key of key in bucket to buffer.
+func Append(buffer []byte, bucket, key string) []byte {
+	return append(append(append(buffer, bucket...), separator), key...)
+}
+
+// Decode splits a user key, or a range boundary between user keys.
+func Decode(storageKey []byte) (bucket, key []byte) {
+	bucket, key, _ = bytes.Cut(storageKey, []byte{separator})
+	return bucket, key
+}
+
+// Hash returns the hash under which witnesses track storageKey. It is never 0. It is part of the
+// wire format: all nodes must agree on it.
+func Hash(storageKey []byte) uint64 { return max(1, xxh3.Hash(storageKey)) }
+
+// HashAccount returns the fair-queueing identity of a request. account defaults to bucket.
+func HashAccount(account, bucket string) uint32 {
+	if account == "" {
+		account = bucket
+	}
+	return uint32(xxh3.HashString(account))
+}
+
+// GetPrefixEnd returns the lowest key above all keys that start with prefix. prefix must contain
+// a byte other than 0xff, as every storage key does.
+func GetPrefixEnd(prefix []byte) []byte {
+	length := len(prefix)
+	for prefix[length-1] == 0xff {
+		length--
+	}
+	end := bytes.Clone(prefix[:length])
+	end[length-1]++
+	return end
+}
+
+// GetSystemSpan returns the bounds of the system range of cell. Cell 0 names the root range.
+func GetSystemSpan(cell uint32) (start, end []byte) {
+	return binary.BigEndian.AppendUint32([]byte{systemPrefix}, cell),
+		binary.BigEndian.AppendUint32([]byte{systemPrefix}, cell+1)
+}
+
+// IsSystem reports whether storageKey belongs to a system range.
+func IsSystem(storageKey []byte) bool { return len(storageKey) > 0 && storageKey[0] == systemPrefix }
+
+// GetSystemCell returns the cell whose system range contains storageKey.
+func GetSystemCell(storageKey []byte) uint32 { return binary.BigEndian.Uint32(storageKey[1:]) }
+
+// Format returns storageKey as printable text, BUCKET/KEY for a user key.
+func Format(storageKey []byte) string {
+	switch {
+	case string(storageKey) == UserStart:
+		return "(start)"
+	case string(storageKey) == UserEnd:
+		return "(end)"
+	case IsSystem(storageKey) && len(storageKey) >= 5:
+		return "(system " + strconv.Itoa(int(GetSystemCell(storageKey))) + ")"
+	}
+	quoted := strconv.Quote(string(bytes.Replace(storageKey, []byte{separator}, []byte("/"), 1)))
+	return quoted[1 : len(quoted)-1]
+}
