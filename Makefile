@@ -1,0 +1,42 @@
+TOOLS := $(CURDIR)/bin/tools
+GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
+# Every module that holds code. The tools module only pins versions.
+MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod))
+SEEDS ?= 100000
+
+# $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
+run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done
+
+.PHONY: build test lint generate simulate tools clean
+
+build:
+	go build -o bin/zephyr ./cmd/zephyr
+
+test:
+	$(call run_in_modules,go test ./...)
+
+lint: $(TOOLS)/golangci-lint
+	@files=$$(gofmt -l .); test -z "$$files" || { echo "gofmt would change: $$files"; exit 1; }
+	$(call run_in_modules,go vet ./...)
+	$(call run_in_modules,$(TOOLS)/golangci-lint run --config $(CURDIR)/.golangci.yml ./...)
+
+generate: $(GENERATORS)
+	$(TOOLS)/buf generate --clean
+
+simulate:
+	go test ./test/simulation -count=1 -timeout=0 -seeds=$(SEEDS)
+
+tools: $(GENERATORS) $(TOOLS)/golangci-lint
+
+$(TOOLS)/buf: PACKAGE = github.com/bufbuild/buf/cmd/buf
+$(TOOLS)/golangci-lint: PACKAGE = github.com/golangci/golangci-lint/v2/cmd/golangci-lint
+$(TOOLS)/protoc-gen-connect-go: PACKAGE = connectrpc.com/connect/cmd/protoc-gen-connect-go
+$(TOOLS)/protoc-gen-go: PACKAGE = google.golang.org/protobuf/cmd/protoc-gen-go
+$(TOOLS)/protoc-gen-go-vtproto: PACKAGE = github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto
+
+$(TOOLS)/%: tools/go.mod tools/go.sum
+	go build -C tools -o $@ $(PACKAGE)
+	@touch $@
+
+clean:
+	rm -rf bin
