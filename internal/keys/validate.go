@@ -1,0 +1,141 @@
+package keys
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+)
+
+// The limits of request fields.
+const (
+	MaxBucketBytes       = 255
+	MaxKeyBytes          = 1024
+	MaxAccountBytes      = 255
+	MaxChecksumBytes     = 64
+	MaxLocationBytes     = 1 << 10
+	MaxUserMetadataBytes = 8 << 10 // names and values together
+	MaxRequestIDBytes    = 64
+	MaxPageTokenBytes    = 2 << 10
+	// MaxListKeys is the default and the cap of max_keys.
+	MaxListKeys = 1000
+)
+
+// ValidateGet returns an error that names the first invalid field of request.
+func ValidateGet(request *zephyrv1.GetRequest) error {
+	return validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount())
+}
+
+// ValidatePut returns an error that names the first invalid field of request.
+func ValidatePut(request *zephyrv1.PutRequest) error {
+	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
+		return err
+	}
+	if request.IfVersion != nil && request.IfAbsent {
+		return errors.New("if_version and if_absent are mutually exclusive")
+	}
+	return cmp.Or(
+		validateLength("checksum", len(request.Checksum), MaxChecksumBytes),
+		validateLength("location", len(request.Location), MaxLocationBytes),
+		validateUserMetadata(request.UserMetadata),
+		validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt),
+	)
+}
+
+// ValidateDelete returns an error that names the first invalid field of request.
+func ValidateDelete(request *zephyrv1.DeleteRequest) error {
+	if err := validateObjectName(request.GetBucket(), request.GetKey(), request.GetAccount()); err != nil {
+		return err
+	}
+	return validateWriteOptions(request.IfVersion, request.RequestId, request.FirstSentAt)
+}
+
+// ValidateList returns an error that names the first invalid field of request. It checks only the
+// length of the page token.
+func ValidateList(request *zephyrv1.ListRequest) error {
+	if request.GetMaxKeys() < 0 {
+		return fmt.Errorf("max_keys is %d; it must not be negative", request.MaxKeys)
+	}
+	return cmp.Or(
+		ValidateBucket(request.GetBucket()),
+		validateText("account", request.GetAccount(), MaxAccountBytes),
+		validateText("prefix", request.GetPrefix(), MaxKeyBytes),
+		validateText("delimiter", request.GetDelimiter(), MaxKeyBytes),
+		validateText("start_after", request.GetStartAfter(), MaxKeyBytes),
+		validateLength("page_token", len(request.GetPageToken()), MaxPageTokenBytes),
+	)
+}
+
+// ValidateBucket returns an error unless bucket is 1 to 255 bytes of [A-Za-z0-9._-].
+func ValidateBucket(bucket string) error {
+	if bucket == "" {
+		return fmt.Errorf("bucket is empty; it must have 1 to %d bytes", MaxBucketBytes)
+	}
+	for index := range len(bucket) {
+		if c := bucket[index]; !isBucketByte(c) {
+			return fmt.Errorf("bucket has byte %#02x at index %d; only [A-Za-z0-9._-] is allowed", c, index)
+		}
+	}
+	return validateLength("bucket", len(bucket), MaxBucketBytes)
+}
+
+// ValidateKey returns an error unless key is 1 to 1,024 bytes of UTF-8.
+func ValidateKey(key string) error {
+	if key == "" {
+		return fmt.Errorf("key is empty; it must have 1 to %d bytes", MaxKeyBytes)
+	}
+	return validateText("key", key, MaxKeyBytes)
+}
+
+func isBucketByte(c byte) bool {
+	return 'a' <= c && c <= 'z' || '0' <= c && c <= '9' || 'A' <= c && c <= 'Z' || c == '-' || c == '.' || c == '_'
+}
+
+func validateObjectName(bucket, key, account string) error {
+	if err := ValidateBucket(bucket); err != nil {
+		return err
+	}
+	if err := ValidateKey(key); err != nil {
+		return err
+	}
+	return validateText("account", account, MaxAccountBytes)
+}
+
+func validateWriteOptions(ifVersion *uint64, requestID string, firstSentAt *timestamppb.Timestamp) error {
+	if ifVersion != nil && *ifVersion == 0 {
+		return errors.New("if_version is 0; versions start at 1")
+	}
+	if firstSentAt != nil && !firstSentAt.IsValid() {
+		return errors.New("first_sent_at is not a valid timestamp in the years 1 to 9999")
+	}
+	return validateLength("request_id", len(requestID), MaxRequestIDBytes)
+}
+
+func validateUserMetadata(metadata map[string]string) error {
+	byteCount := 0
+	for name, value := range metadata {
+		if !utf8.ValidString(name) || !utf8.ValidString(value) {
+			return errors.New("user_metadata has a name or value that is not valid UTF-8")
+		}
+		byteCount += len(name) + len(value)
+	}
+	return validateLength("user_metadata", byteCount, MaxUserMetadataBytes)
+}
+
+func validateText(field, text string, maxBytes int) error {
+	if len(text) <= maxBytes && !utf8.ValidString(text) {
+		return fmt.Errorf("%s is not valid UTF-8", field)
+	}
+	return validateLength(field, len(text), maxBytes)
+}
+
+func validateLength(field string, byteCount, maxBytes int) error {
+	if byteCount > maxBytes {
+		return fmt.Errorf("%s has %d bytes; the limit is %d", field, byteCount, maxBytes)
+	}
+	return nil
+}
