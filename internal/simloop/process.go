@@ -1,0 +1,140 @@
+package simloop
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// wallEpoch is the wall clock of a process without skew when the world starts.
+var wallEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Process is one run of a program at an address. It is its own first loop.
+type Process struct {
+	*Loop
+
+	world     *World
+	address   string
+	startedAt time.Duration
+	// wallOffset outlives the process: the next one at the same address inherits it.
+	wallOffset time.Duration
+	loops      []*Loop
+	// conns holds the open connections of all loops, oldest first.
+	conns []*conn
+
+	isCrashed bool
+	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.
+	isHostDown bool
+	isPaused   bool
+
+	workDelay     Interval
+	isWorkStalled bool
+	// blockedWork became due while the process was paused or its work was stalled.
+	blockedWork []func()
+}
+
+// StartProcess starts a process at address. It panics if one is still running there.
+func (w *World) StartProcess(address string) *Process {
+	p := &Process{
+		world:     w,
+		address:   address,
+		startedAt: w.now,
+		workDelay: Interval{50 * time.Microsecond, 500 * time.Microsecond},
+	}
+	p.Loop = p.AddLoop()
+	if previous := w.processes[address]; previous != nil {
+		if !previous.isCrashed {
+			panic("simloop: a process is still running at " + address)
+		}
+		p.wallOffset = previous.wallOffset
+	}
+	w.processes[address] = p
+	w.resumeLinks()
+	return p
+}
+
+// AddLoop returns another loop of the process.
+func (p *Process) AddLoop() *Loop {
+	source := rand.NewPCG(p.world.random.Uint64(), p.world.random.Uint64())
+	loop := &Loop{process: p, random: rand.New(source)}
+	loop.iterate = loop.runIteration
+	p.loops = append(p.loops, loop)
+	return loop
+}
+
+// Address returns the address at which the process listens.
+func (p *Process) Address() string { return p.address }
+
+// IsCrashed reports whether Crash has been called.
+func (p *Process) IsCrashed() bool { return p.isCrashed }
+
+// IsPaused reports whether the process is between Pause and Resume.
+func (p *Process) IsPaused() bool { return p.isPaused }
+
+// Crash ends the process: no further callback or work of it runs, and the messages of its current
+// iteration are lost. With resetConnections its peers notice at once, as after SIGKILL. Without,
+// the address is silent until the next process starts there, as after a power loss.
+func (p *Process) Crash(resetConnections bool) {
+	if p.isCrashed {
+		return
+	}
+	p.isCrashed, p.isHostDown = true, !resetConnections
+	for _, c := range slices.Clone(p.conns) {
+		c.unflushed = nil
+		if resetConnections {
+			c.Close()
+		} else {
+			c.markClosed()
+		}
+	}
+}
+
+// Pause suspends the loops and the background work. Clocks and connections keep running.
+func (p *Process) Pause() { p.isPaused = true }
+
+// Resume ends a pause.
+func (p *Process) Resume() {
+	p.isPaused = false
+	for _, loop := range p.loops {
+		loop.scheduleIteration()
+	}
+	p.releaseWork()
+}
+
+// JumpWallClock moves the wall clock of the process, and of its successors, by offset.
+func (p *Process) JumpWallClock(offset time.Duration) { p.wallOffset += offset }
+
+// SetWorkDelay sets how long the work of each later call of Go takes. The default is 50 to 500 µs.
+func (p *Process) SetWorkDelay(delay Interval) { p.workDelay = delay }
+
+// SetWorkStalled blocks or releases all background work, like a disk that hangs.
+func (p *Process) SetWorkStalled(isStalled bool) {
+	p.isWorkStalled = isStalled
+	p.releaseWork()
+}
+
+func (p *Process) runWork(work func()) {
+	switch {
+	case p.isCrashed:
+	case p.isPaused || p.isWorkStalled:
+		p.blockedWork = append(p.blockedWork, work)
+	default:
+		work()
+	}
+}
+
+func (p *Process) releaseWork() {
+	for _, work := range p.blockedWork {
+		p.world.After(p.world.Draw(p.workDelay), func() { p.runWork(work) })
+	}
+	p.blockedWork = nil
+}
+
+// pickListener returns a random loop that accepts connections, or nil.
+func (p *Process) pickListener() *Loop {
+	listeners := slices.DeleteFunc(slices.Clone(p.loops), func(loop *Loop) bool { return loop.listener == nil })
+	if p.isCrashed || len(listeners) == 0 {
+		return nil
+	}
+	return listeners[p.world.random.IntN(len(listeners))]
+}
