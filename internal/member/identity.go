@@ -1,0 +1,224 @@
+// Package member connects a node to its cluster: it keeps the node's identity on disk, registers
+// the node with its cell's controller, and finds controllers for other calls.
+package member
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	identityFormatVersion = 1
+
+	// The identity file holds an encoded wire.Identity and then its xxh3 checksum.
+	identityFileName  = "IDENTITY"
+	temporaryFileName = "IDENTITY.tmp"
+	lockFileName      = "LOCK"
+	checksumBytes     = 8
+)
+
+var errIdentityClosed = errors.New("the identity file is closed")
+
+// IdentityFile is the locked data directory of a store or witness, and the identity in it.
+// It is safe for concurrent use.
+type IdentityFile struct {
+	fs        vfs.FS
+	directory string
+	node      *wire.Node
+	// current is durable, and is replaced and never modified.
+	current atomic.Pointer[wire.Identity]
+
+	mutex  sync.Mutex // serializes writes and guards the fields below
+	lock   io.Closer  // nil once closed
+	random *rand.Rand
+}
+
+// OpenIdentity locks directory and loads the identity in it. In an empty or missing directory it
+// creates an identity with a new incarnation. random is used only during the call.
+func OpenIdentity(fs vfs.FS, directory string, node *wire.Node, random *rand.Rand) (*IdentityFile, error) {
+	f := &IdentityFile{fs: fs, directory: directory, node: node, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
+	if err := f.open(); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", directory, err), f.Close())
+	}
+	return f, nil
+}
+
+func (f *IdentityFile) open() error {
+	if err := f.createDirectory(f.directory); err != nil {
+		return err
+	}
+	// The check comes before the lock, so that no lock file is left in a foreign directory.
+	if _, err := f.checkContents(); err != nil {
+		return err
+	}
+	lock, err := f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))
+	if err != nil {
+		return fmt.Errorf("locked by another process: %w", err)
+	}
+	f.lock = lock
+	hasIdentity, err := f.checkContents()
+	switch {
+	case err != nil:
+		return err
+	case hasIdentity:
+		return f.load()
+	default:
+		return f.Reset()
+	}
+}
+
+// createDirectory creates directory and its missing parents durably.
+func (f *IdentityFile) createDirectory(directory string) error {
+	parent := f.fs.PathDir(directory)
+	if _, err := f.fs.Stat(directory); err == nil || parent == directory {
+		return nil
+	}
+	if err := f.createDirectory(parent); err != nil {
+		return err
+	}
+	if err := f.fs.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	return f.syncDirectory(parent)
+}
+
+func (f *IdentityFile) checkContents() (hasIdentity bool, err error) {
+	names, err := f.fs.List(f.directory)
+	if err != nil || slices.Contains(names, identityFileName) {
+		return err == nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if name != lockFileName && name != temporaryFileName && name != "lost+found" {
+			return false, fmt.Errorf("not empty and not a Zephyr data directory: it has %q and no %s file", name, identityFileName)
+		}
+	}
+	return false, nil
+}
+
+func (f *IdentityFile) load() error {
+	file, err := f.fs.Open(f.fs.PathJoin(f.directory, identityFileName))
+	if err != nil {
+		return err
+	}
+	data, err := io.ReadAll(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	length := len(data) - checksumBytes
+	if length < 0 || xxh3.Hash(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
+		return fmt.Errorf("%s is corrupt: checksum mismatch", identityFileName)
+	}
+	identity := &wire.Identity{}
+	if err := identity.UnmarshalVT(data[:length]); err != nil {
+		return fmt.Errorf("%s is corrupt: %w", identityFileName, err)
+	}
+	switch {
+	case identity.FormatVersion != identityFormatVersion:
+		return fmt.Errorf("unknown format version %d, expected %d", identity.FormatVersion, identityFormatVersion)
+	case identity.Role != f.node.Role:
+		return fmt.Errorf("created for role %s, not %s", FormatRole(identity.Role), FormatRole(f.node.Role))
+	case identity.Cell != f.node.Cell:
+		return fmt.Errorf("created for cell %d, not %d", identity.Cell, f.node.Cell)
+	case identity.Address != f.node.Address:
+		return fmt.Errorf("created for address %s, not %s", identity.Address, f.node.Address)
+	}
+	f.current.Store(identity)
+	return nil
+}
+
+// FormatRole returns "store", "witness" or "cache".
+func FormatRole(role wire.NodeRole) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "NODE_ROLE_"))
+}
+
+// Get returns the durable identity without blocking. The caller must clone it to modify it.
+func (f *IdentityFile) Get() *wire.Identity { return f.current.Load() }
+
+// Save replaces the identity atomically and durably.
+func (f *IdentityFile) Save(identity *wire.Identity) error {
+	return f.Update(func(*wire.Identity) *wire.Identity { return identity.CloneVT() })
+}
+
+// Reset replaces the identity by one with a new incarnation and no node ID. It keeps the cluster
+// ID and the controller addresses, so that the node rejoins the same cluster.
+func (f *IdentityFile) Reset() error {
+	return f.Update(func(old *wire.Identity) *wire.Identity {
+		addresses := old.GetControllerAddresses()
+		for _, founder := range old.GetBootstrap().GetStores() {
+			addresses = appendMissing(addresses, founder.Address)
+		}
+		return &wire.Identity{
+			FormatVersion: identityFormatVersion, Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
+			Incarnation: max(1, f.random.Uint64()), ClusterId: old.GetClusterId(), ControllerAddresses: addresses,
+		}
+	})
+}
+
+// Update saves the result of modify, which receives a copy of the current identity. No other
+// write comes between the two.
+func (f *IdentityFile) Update(modify func(*wire.Identity) *wire.Identity) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.lock == nil {
+		return errIdentityClosed
+	}
+	identity := modify(f.Get().CloneVT())
+	if err := f.write(identity); err != nil {
+		return fmt.Errorf("write %s: %w", identityFileName, err)
+	}
+	f.current.Store(identity)
+	return nil
+}
+
+func (f *IdentityFile) write(identity *wire.Identity) error {
+	data, err := identity.MarshalVT()
+	if err != nil {
+		return err
+	}
+	temporaryPath := f.fs.PathJoin(f.directory, temporaryFileName)
+	file, err := f.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := f.fs.Rename(temporaryPath, f.fs.PathJoin(f.directory, identityFileName)); err != nil {
+		return err
+	}
+	return f.syncDirectory(f.directory)
+}
+
+func (f *IdentityFile) syncDirectory(directory string) error {
+	file, err := f.fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// Close releases the lock on the directory. Later writes fail.
+func (f *IdentityFile) Close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	lock := f.lock
+	if lock == nil {
+		return nil
+	}
+	f.lock = nil
+	return lock.Close()
+}

@@ -1,0 +1,52 @@
+package member
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The delay between rounds of a search grows from minRetryDelay to maxRetryDelay, as
+	// 1/retryDelayDivisor of the time spent. A cluster that is starting is thus found quickly,
+	// and one that is down is polled cheaply.
+	minRetryDelay     = 15 * time.Millisecond
+	maxRetryDelay     = 500 * time.Millisecond
+	retryDelayDivisor = 10
+	// maxAttemptsPerRound bounds a chain of redirects.
+	maxAttemptsPerRound = 32
+)
+
+// search orders the attempts to find a controller. Each round tries the seeds and every address
+// that a redirect names once, redirects first.
+type search struct {
+	startedAt time.Duration
+	queue     []string
+	tried     []string // in this round
+}
+
+// advance returns the address to try after a failure, and the delay before the attempt. The
+// address is empty if there are no seeds.
+func (s *search) advance(now time.Duration, redirects []string, getSeeds func() []string) (address string, delay time.Duration) {
+	s.queue = slices.DeleteFunc(slices.Concat(redirects, s.queue), func(address string) bool {
+		return slices.Contains(s.tried, address)
+	})
+	if len(s.queue) == 0 || len(s.tried) >= maxAttemptsPerRound {
+		s.queue, s.tried = getSeeds(), nil
+		delay = min(maxRetryDelay, minRetryDelay+(now-s.startedAt)/retryDelayDivisor)
+	}
+	if len(s.queue) > 0 {
+		address = s.queue[0]
+		s.tried = append(s.tried, address)
+	}
+	return address, delay
+}
+
+// appendMissing appends those of additions that are not empty and not in addresses yet.
+func appendMissing(addresses []string, additions ...string) []string {
+	for _, address := range additions {
+		if address != "" && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
