@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxLingeringSockets bounds the descriptors that a long injected partition keeps open.
+const maxLingeringSockets = 1024
+
+// connSet holds the established connections of one loop and the buffers that they share.
+type connSet struct {
+	loop *Loop
+	// bySocket is indexed by file descriptor.
+	bySocket []*conn
+	// dirty lists the connections to flush at the end of the iteration.
+	dirty  []*conn
+	counts trafficCounts
+
+	readBuffer       []byte
+	plaintextBuffer  []byte
+	ciphertextBuffer []byte
+
+	partition Partition
+	// lingering holds the sockets of closed connections whose FIN partition would have dropped.
+	lingering []lingeringSocket
+}
+
+type lingeringSocket struct {
+	socket      socket
+	peerAddress string
+}
+
+func newConnSet(loop *Loop) *connSet {
+	return &connSet{loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
+}
+
+// add registers c. The flush at the end of the iteration adds its socket to the poller.
+func (s *connSet) add(c *conn) {
+	if missing := int(c.socket) + 1 - len(s.bySocket); missing > 0 {
+		s.bySocket = append(s.bySocket, make([]*conn, missing)...)
+	}
+	s.bySocket[c.socket] = c
+	c.blocked = s.getBlockedDirections(c.peerAddress)
+	s.markDirty(c)
+	s.loop.config.Metrics.connections.Inc()
+}
+
+// remove unregisters c and closes its socket.
+func (s *connSet) remove(c *conn) {
+	// Closing alone would not unregister a socket that a child process holds between fork and exec.
+	_ = c.setInterest(0)
+	s.bySocket[c.socket] = nil
+	if c.blocked.outbound && len(s.lingering) < maxLingeringSockets {
+		s.lingering = append(s.lingering, lingeringSocket{c.socket, c.peerAddress})
+	} else {
+		c.socket.close()
+	}
+	s.loop.config.Metrics.connections.Dec()
+}
+
+func (s *connSet) markDirty(c *conn) {
+	if !c.isDirty {
+		c.isDirty = true
+		s.dirty = append(s.dirty, c)
+	}
+}
+
+// handleEvent treats socketEvent only as a hint to read or write, because its descriptor may have
+// been closed and reused earlier in the iteration.
+func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
+	if int(socketEvent.Fd) >= len(s.bySocket) || s.bySocket[socketEvent.Fd] == nil {
+		return
+	}
+	c := s.bySocket[socketEvent.Fd]
+	if socketEvent.Events != unix.EPOLLIN {
+		s.markDirty(c)
+	}
+	if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound {
+		c.receive()
+	}
+}
+
+func (s *connSet) flushAll() {
+	for _, c := range s.dirty {
+		c.isDirty = false
+		c.flush()
+	}
+	clear(s.dirty)
+	s.dirty = s.dirty[:0]
+}
+
+func (s *connSet) closeAll() {
+	for _, c := range s.bySocket {
+		if c != nil {
+			c.Close()
+		}
+	}
+	for _, lingering := range s.lingering {
+		lingering.socket.close()
+	}
+}
+
+func (s *connSet) setPartition(partition Partition) {
+	s.partition = partition
+	for _, c := range s.bySocket {
+		if c != nil {
+			c.blocked = s.getBlockedDirections(c.peerAddress)
+			s.markDirty(c)
+		}
+	}
+	s.lingering = slices.DeleteFunc(s.lingering, func(lingering lingeringSocket) bool {
+		if s.getBlockedDirections(lingering.peerAddress).outbound {
+			return false
+		}
+		lingering.socket.close()
+		return true
+	})
+}
+
+// getBlockedDirections exempts the node's connections to itself, which cross no network.
+func (s *connSet) getBlockedDirections(peerAddress string) blockedDirections {
+	if peerAddress != "" && peerAddress == s.loop.config.Address {
+		return blockedDirections{}
+	}
+	return s.partition.getBlockedDirections(peerAddress)
+}

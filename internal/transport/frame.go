@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// A frame is the big-endian 32-bit length of an encoded wire.Message, followed by that message.
+const (
+	frameHeaderBytes = 4
+	// MaxMessageBytes is the limit on the encoded size of one message.
+	MaxMessageBytes = 16 << 20
+)
+
+// appendFrame encodes message at the end of buffer. After an error, buffer is unchanged.
+func appendFrame(buffer []byte, message *wire.Message) ([]byte, error) {
+	size := message.SizeVT()
+	if size > MaxMessageBytes {
+		return buffer, fmt.Errorf("%T of %d bytes exceeds the limit of %d bytes", message.Body, size, MaxMessageBytes)
+	}
+	start, frameSize := len(buffer), frameHeaderBytes+size
+	extended := slices.Grow(buffer, frameSize)[:start+frameSize]
+	binary.BigEndian.PutUint32(extended[start:], uint32(size))
+	if _, err := message.MarshalToSizedBufferVT(extended[start+frameHeaderBytes:]); err != nil {
+		return buffer, fmt.Errorf("encode %T: %w", message.Body, err)
+	}
+	return extended, nil
+}
+
+// frameDecoder splits a byte stream into messages. Each message owns a buffer of its own.
+type frameDecoder struct {
+	header       [frameHeaderBytes]byte
+	headerLength int
+	// payload is what has arrived of the current message. Its capacity is at most twice its
+	// length, so a peer cannot reserve memory by announcing a large frame.
+	payload []byte
+}
+
+// decode consumes data up to the end of the next frame, and returns its message and the rest of
+// data. If the frame is incomplete, it consumes all of data and returns no message.
+func (d *frameDecoder) decode(data []byte) (message *wire.Message, rest []byte, err error) {
+	copied := copy(d.header[d.headerLength:], data)
+	d.headerLength += copied
+	if d.headerLength < frameHeaderBytes {
+		return nil, nil, nil
+	}
+	size := binary.BigEndian.Uint32(d.header[:])
+	if size > MaxMessageBytes {
+		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxMessageBytes)
+	}
+	data = data[copied:]
+	length := min(int(size), len(d.payload)+len(data))
+	if length > cap(d.payload) {
+		d.payload = append(make([]byte, 0, min(2*length, int(size))), d.payload...)
+	}
+	consumed := length - len(d.payload)
+	d.payload = append(d.payload, data[:consumed]...)
+	if length < int(size) {
+		return nil, nil, nil
+	}
+	payload := d.payload
+	*d = frameDecoder{}
+	message = &wire.Message{}
+	if err := message.UnmarshalVTUnsafe(payload); err != nil {
+		return nil, nil, fmt.Errorf("malformed frame of %d bytes: %w", size, err)
+	}
+	return message, data[consumed:], nil
+}

@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/event"
+)
+
+// After the TLS handshake, the dialer and then the acceptor send a preamble:
+//
+//	magic(4) wire format version(2) address length(1) advertised address
+//
+// The acceptor sends its preamble even if it refuses the dialer's, so both can name the cause.
+const (
+	preambleMagic       = "ZPHR"
+	wireFormatVersion   = 1
+	preambleHeaderBytes = len(preambleMagic) + 2 + 1
+	maxAddressBytes     = 255
+
+	// handshakeTimeout covers connecting, TLS and the preambles.
+	handshakeTimeout = 5 * time.Second
+)
+
+// handshakeResult is an established connection that no loop has adopted yet.
+type handshakeResult struct {
+	socket socket
+	tls    *tlsSession // nil without TLS
+	role   event.Role
+	// peerAddress is the address that the peer advertised. It is empty for a client.
+	peerAddress string
+}
+
+// performHandshake establishes a connection on tcp before ctx ends, and always closes tcp.
+// tlsConfig is nil for plaintext.
+func performHandshake(
+	ctx context.Context, tcp *net.TCPConn, tlsConfig *tls.Config, ownAddress string, isDialer bool,
+) (*handshakeResult, error) {
+	defer func() { _ = tcp.Close() }()
+	defer context.AfterFunc(ctx, func() { _ = tcp.SetDeadline(time.Now()) })()
+
+	wrap, exchangePreambles := tls.Server, answerPreamble
+	if isDialer {
+		wrap, exchangePreambles = tls.Client, offerPreamble
+	}
+	result := &handshakeResult{role: event.RoleAny}
+	var stream io.ReadWriter = tcp
+	if tlsConfig != nil {
+		result.tls = newTLSSession(tcp, tlsConfig, wrap)
+		if err := result.tls.conn.Handshake(); err != nil { //nolint:noctx // ctx sets the deadline of tcp.
+			return nil, fmt.Errorf("TLS handshake: %w", err)
+		}
+		result.role, stream = certs.GetRole(result.tls.conn.ConnectionState()), result.tls.conn
+	}
+	var err error
+	if result.peerAddress, err = exchangePreambles(stream, ownAddress); err != nil {
+		if isDialer && tlsConfig == nil {
+			err = fmt.Errorf("%w (the peer may require TLS)", err)
+		}
+		return nil, err
+	}
+	if result.socket, err = detachSocket(tcp); err != nil {
+		return nil, err
+	}
+	if result.tls != nil {
+		result.tls.stream.isDetached = true
+	}
+	return result, nil
+}
+
+func offerPreamble(stream io.ReadWriter, ownAddress string) (peerAddress string, err error) {
+	if err := writePreamble(stream, ownAddress); err != nil {
+		return "", err
+	}
+	return readPreamble(stream)
+}
+
+func answerPreamble(stream io.ReadWriter, ownAddress string) (peerAddress string, err error) {
+	peerAddress, err = readPreamble(stream)
+	if errors.Is(err, io.EOF) {
+		return "", err
+	}
+	return peerAddress, errors.Join(err, writePreamble(stream, ownAddress))
+}
+
+func writePreamble(writer io.Writer, ownAddress string) error {
+	preamble := binary.BigEndian.AppendUint16([]byte(preambleMagic), wireFormatVersion)
+	preamble = append(append(preamble, byte(len(ownAddress))), ownAddress...)
+	if _, err := writer.Write(preamble); err != nil {
+		return fmt.Errorf("write the preamble: %w", err)
+	}
+	return nil
+}
+
+func readPreamble(reader io.Reader) (peerAddress string, err error) {
+	header := make([]byte, preambleHeaderBytes)
+	if _, err := io.ReadFull(reader, header); err != nil {
+		return "", fmt.Errorf("read the preamble: %w", err)
+	}
+	magic, fields := header[:len(preambleMagic)], header[len(preambleMagic):]
+	if string(magic) != preambleMagic {
+		return "", fmt.Errorf("the peer does not use the native protocol: received %q, expected %q", magic, preambleMagic)
+	}
+	if version := binary.BigEndian.Uint16(fields); version != wireFormatVersion {
+		return "", fmt.Errorf("the peer uses wire format version %d, expected %d", version, wireFormatVersion)
+	}
+	address := make([]byte, fields[2])
+	if _, err := io.ReadFull(reader, address); err != nil {
+		return "", fmt.Errorf("read the preamble: %w", err)
+	}
+	return string(address), nil
+}

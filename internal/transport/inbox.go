@@ -1,0 +1,60 @@
+package transport
+
+import "sync"
+
+// inbox passes callbacks from any goroutine to the loop. It wakes the loop only if it is asleep.
+type inbox struct {
+	wake func()
+
+	mutex     sync.Mutex
+	callbacks []func()
+	// isAsleep is set while the loop may be blocked in the poller and no wake-up is under way.
+	isAsleep bool
+	isClosed bool
+
+	// taken is the slice that take returned last. It belongs to the loop.
+	taken []func()
+}
+
+// push reports whether callback will run, which it does unless the inbox is closed.
+func (b *inbox) push(callback func()) bool {
+	b.mutex.Lock()
+	isOpen := !b.isClosed
+	if isOpen {
+		b.callbacks = append(b.callbacks, callback)
+	}
+	b.unlockAndWake()
+	return isOpen
+}
+
+func (b *inbox) close() {
+	b.mutex.Lock()
+	b.isClosed = true
+	b.unlockAndWake()
+}
+
+func (b *inbox) unlockAndWake() {
+	wasAsleep := b.isAsleep
+	b.isAsleep = false
+	b.mutex.Unlock()
+	if wasAsleep {
+		b.wake()
+	}
+}
+
+// trySleep reports whether the loop may block. If so, the next push wakes it.
+func (b *inbox) trySleep() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isAsleep = len(b.callbacks) == 0 && !b.isClosed
+	return b.isAsleep
+}
+
+// take returns the pending callbacks, in a slice that is valid until the next call.
+func (b *inbox) take() (callbacks []func(), isOpen bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isAsleep = false
+	b.taken, b.callbacks = b.callbacks, b.taken[:0]
+	return b.taken, !b.isClosed
+}

@@ -1,0 +1,215 @@
+// Package transport implements [event.Loop] on epoll, with framed protobuf messages over TCP and
+// mutual TLS.
+//
+// System calls and thread wake-ups are most of the cost of a small message. A loop therefore
+// makes one read and one write per active connection and iteration, and a busy loop paces its
+// iterations so that each one finds a batch (see pacer). Connecting and handshaking happen on
+// ordinary goroutines, which then hand the socket to the loop.
+package transport
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/event"
+)
+
+// DefaultPacingInterval is the default of LoopConfig.PacingInterval.
+const DefaultPacingInterval = 250 * time.Microsecond
+
+// ErrLoopClosed is returned by Call once the loop is closed.
+var ErrLoopClosed = errors.New("the event loop is closed")
+
+// clockOrigin is the origin of Now for all loops. The offset keeps Now positive.
+var clockOrigin = time.Now().Add(-time.Second)
+
+// LoopConfig configures a Loop. The zero value is a plaintext loop with default settings.
+type LoopConfig struct {
+	// Credentials secure the connections that the loop dials. nil means plaintext.
+	Credentials *certs.Credentials
+	// Address is the native address of this node, which it advertises when it dials.
+	// It is empty for a client.
+	Address string
+	// PacingInterval is the minimum time between the starts of two iterations while the loop is
+	// busy. A negative value disables pacing.
+	PacingInterval time.Duration
+	// Faults injects network partitions. It may be nil.
+	Faults *Faults
+	Logger *slog.Logger
+	// Metrics may be nil, and may be shared by several loops.
+	Metrics *Metrics
+}
+
+// Loop is an event.Loop on its own goroutine. Post, Run and Close are safe for concurrent use.
+// All other methods must be called on the loop.
+type Loop struct {
+	config LoopConfig
+	poller *poller
+	inbox  inbox
+	// ctx ends when Close is called, which aborts the dials in progress.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// goroutines counts the loop's own goroutine, its workers and its dialers.
+	goroutines sync.WaitGroup
+	dialSlots  chan struct{}
+
+	// The remaining fields belong to the loop's goroutine.
+
+	now      time.Duration
+	wallTime time.Time
+	random   *rand.Rand
+	timers   timerHeap
+	deferred []func()
+	workers  workerPool
+	pacer    pacer
+	conns    *connSet
+}
+
+var _ event.Loop = (*Loop)(nil)
+
+// NewLoop starts a loop.
+func NewLoop(config LoopConfig) (*Loop, error) {
+	if len(config.Address) > maxAddressBytes {
+		return nil, fmt.Errorf("address %q is longer than %d bytes", config.Address, maxAddressBytes)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Metrics == nil {
+		config.Metrics = NewMetrics(nil)
+	}
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It never fails.
+	l := &Loop{
+		config:    config,
+		poller:    poller,
+		inbox:     inbox{wake: poller.wake},
+		dialSlots: make(chan struct{}, maxConcurrentDials),
+		random:    rand.New(rand.NewChaCha8(seed)),
+		pacer:     pacer{interval: cmp.Or(config.PacingInterval, DefaultPacingInterval)},
+	}
+	l.ctx, l.cancel = context.WithCancel(context.Background())
+	l.workers = workerPool{post: l.Post, goroutines: &l.goroutines}
+	l.conns = newConnSet(l)
+	l.updateClocks()
+	config.Faults.subscribe(l)
+	l.goroutines.Go(l.runIterations)
+	return l, nil
+}
+
+// Now implements event.Loop.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// WallTime implements event.Loop.
+func (l *Loop) WallTime() time.Time { return l.wallTime }
+
+// ReadClocks implements event.Loop.
+func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
+	var bootTime unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &bootTime); err != nil {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	}
+	return time.Duration(bootTime.Nano()), time.Now().Round(0)
+}
+
+// Rand implements event.Loop.
+func (l *Loop) Rand() *rand.Rand { return l.random }
+
+// Post implements event.Loop. After Close it does nothing.
+func (l *Loop) Post(callback func()) { l.inbox.push(callback) }
+
+// Defer implements event.Loop.
+func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
+
+// After implements event.Loop.
+func (l *Loop) After(delay time.Duration, callback func()) {
+	l.timers.push(l.now+min(max(0, delay), maxTimerDelay), callback)
+}
+
+// Go implements event.Loop.
+func (l *Loop) Go(work, done func()) { l.workers.submit(work, done) }
+
+// Run runs callback on the loop and waits for it. After Close it does nothing.
+// It must not be called on the loop.
+func (l *Loop) Run(callback func()) {
+	done := make(chan struct{})
+	if l.inbox.push(func() { callback(); close(done) }) {
+		<-done
+	}
+}
+
+// Close runs the callbacks that are already posted, closes all connections without notifying
+// their handlers, and waits for the work started with Go. It must not be called on the loop.
+func (l *Loop) Close() {
+	l.config.Faults.unsubscribe(l)
+	l.inbox.close()
+	l.cancel()
+	l.goroutines.Wait()
+}
+
+func (l *Loop) runIterations() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for l.runIteration() {
+	}
+	l.conns.closeAll()
+	l.workers.close()
+	l.poller.close()
+}
+
+// runIteration reports whether the loop is still open.
+func (l *Loop) runIteration() bool {
+	ready := l.waitForEvents()
+	posted, isOpen := l.inbox.take()
+	l.updateClocks()
+
+	for _, callback := range posted {
+		callback()
+	}
+	for _, socketEvent := range ready {
+		l.conns.handleEvent(socketEvent)
+	}
+	l.timers.runExpired(l.now)
+	for i := 0; i < len(l.deferred); i++ { // A callback may append.
+		l.deferred[i]()
+	}
+	clear(l.deferred)
+	l.deferred = l.deferred[:0]
+	l.conns.flushAll()
+
+	l.pacer.recordIteration(l.now, len(posted)+l.conns.counts.receivedMessages)
+	l.config.Metrics.recordIteration(l.conns.counts)
+	l.conns.counts = trafficCounts{}
+	clear(posted)
+	return isOpen
+}
+
+func (l *Loop) waitForEvents() []unix.EpollEvent {
+	if start, isPaced := l.pacer.getNextStart(); isPaced {
+		sleepThread(start - time.Since(clockOrigin))
+	}
+	timeout := time.Duration(0)
+	if l.inbox.trySleep() {
+		timeout = max(0, l.timers.getNextDeadline(l.now+time.Hour)-time.Since(clockOrigin))
+	}
+	return l.poller.wait(timeout)
+}
+
+func (l *Loop) updateClocks() {
+	now := time.Now()
+	// Round strips the monotonic reading, which would hide jumps of the wall clock.
+	l.now, l.wallTime = now.Sub(clockOrigin), now.Round(0)
+}

@@ -1,0 +1,59 @@
+package transport
+
+import "time"
+
+const (
+	// minPacedBatch is the mean number of events per interval from which pacing pays.
+	minPacedBatch = 3
+	// maxPacingCredit lets pacing outlast a few iterations with small batches.
+	maxPacingCredit = 8 * minPacedBatch
+	// pacingWindow is how often an unpaced loop considers pacing.
+	pacingWindow = 10 * time.Millisecond
+)
+
+// pacer decides when a loop waits for a fixed interval instead of for the next event.
+//
+// A loop that blocks in epoll is woken for nearly every message, and both the sender and the
+// receiver pay for each wake-up. Sleeping outside epoll collects a batch for one wake-up instead.
+// That helps only if the events are independent: a sequential caller also causes a high event
+// rate, but sends nothing more while it waits. So pacing starts as a probe, when the rate is high
+// and events have coincided, and lasts only while the paced iterations do find batches.
+// journal/event-loop.md has the measurements.
+type pacer struct {
+	// interval is negative if pacing is disabled.
+	interval  time.Duration
+	lastStart time.Duration
+	isPaced   bool
+	// credit is the sum of the events above minPacedBatch in paced iterations, capped.
+	credit int
+
+	// The window observes an unpaced loop.
+	windowStart      time.Duration
+	windowEventCount int
+	windowHasBatch   bool
+}
+
+// getNextStart returns the earliest start of the next iteration, if there is one.
+func (p *pacer) getNextStart() (start time.Duration, isPaced bool) {
+	return p.lastStart + p.interval, p.isPaced
+}
+
+// recordIteration records an iteration that handled eventCount messages and posted callbacks.
+func (p *pacer) recordIteration(start time.Duration, eventCount int) {
+	p.lastStart = start
+	if p.interval < 0 {
+		return
+	}
+	if p.isPaced {
+		p.credit = min(p.credit+eventCount-minPacedBatch, maxPacingCredit)
+		p.isPaced = p.credit >= 0
+		p.windowStart = start
+		return
+	}
+	p.windowEventCount += eventCount
+	p.windowHasBatch = p.windowHasBatch || eventCount >= minPacedBatch
+	if elapsed := start - p.windowStart; elapsed >= pacingWindow {
+		p.isPaced = p.windowHasBatch && time.Duration(p.windowEventCount)*p.interval >= minPacedBatch*elapsed
+		p.credit, p.windowStart, p.windowEventCount, p.windowHasBatch = 0, start, 0, false
+	}
+}

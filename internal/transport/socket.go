@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is the file descriptor of a non-blocking TCP socket outside Go's network poller.
+// Its calls never block, so they bypass the scheduler. recvfrom and sendto skip the file layer
+// that read and write go through.
+type socket int
+
+const noSocket socket = -1
+
+// detachSocket returns a duplicate of the socket of conn. The caller still closes conn, which
+// removes it from Go's network poller and leaves the connection open.
+func detachSocket(conn *net.TCPConn) (socket, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return noSocket, err
+	}
+	var duplicate int
+	var duplicateError error
+	if err := raw.Control(func(fd uintptr) {
+		duplicate, duplicateError = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+	}); err != nil {
+		return noSocket, err
+	}
+	return socket(duplicate), os.NewSyscallError("fcntl", duplicateError)
+}
+
+// receive returns 0 and no error if nothing has arrived, and io.EOF if the peer has closed.
+func (s socket) receive(buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(s),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, nil
+	case errno != 0:
+		return 0, os.NewSyscallError("recvfrom", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return int(count), nil
+}
+
+// send returns how many bytes of data the kernel accepted.
+func (s socket) send(data []byte) (int, error) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s),
+		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, nil
+	case errno != 0:
+		return 0, os.NewSyscallError("sendto", errno)
+	}
+	return int(count), nil
+}
+
+func (s socket) close() { _ = unix.Close(int(s)) }

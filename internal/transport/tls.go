@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+)
+
+// maxRecordBytes is the most plaintext that one TLS record holds.
+const maxRecordBytes = 16 << 10
+
+// tlsSession encrypts and decrypts in memory, so that the loop does all socket I/O itself.
+type tlsSession struct {
+	conn   *tls.Conn
+	stream recordStream
+}
+
+// newTLSSession returns a session whose handshake runs on tcp. wrap is tls.Client or tls.Server.
+func newTLSSession(tcp net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+	s := &tlsSession{stream: recordStream{Conn: tcp}}
+	s.conn = wrap(&s.stream, config)
+	return s
+}
+
+// encrypt appends the records for plaintext to buffer.
+func (s *tlsSession) encrypt(buffer, plaintext []byte) ([]byte, error) {
+	// Decrypting can leave a record behind: an alert, or the response to a key update.
+	s.stream.output = append(buffer, s.stream.output...)
+	_, err := s.conn.Write(plaintext)
+	buffer, s.stream.output = s.stream.output, nil
+	return buffer, err
+}
+
+// setInput supplies ciphertext, which must stay valid until decrypt returns no plaintext.
+func (s *tlsSession) setInput(ciphertext []byte) { s.stream.input = ciphertext }
+
+// decrypt returns the plaintext of the next record in buffer, or none once the input is used up.
+func (s *tlsSession) decrypt(buffer []byte) ([]byte, error) {
+	count, err := s.conn.Read(buffer)
+	if count > 0 || err == error(wouldBlockError{}) { //nolint:errorlint // crypto/tls does not wrap it.
+		return buffer[:count], nil // The next call repeats a permanent error.
+	}
+	return nil, err
+}
+
+// recordStream is the net.Conn below a tls.Conn: the socket during the handshake, then buffers.
+type recordStream struct {
+	net.Conn
+	isDetached bool
+	input      []byte
+	output     []byte
+}
+
+func (s *recordStream) Read(buffer []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.input) == 0 {
+		return 0, wouldBlockError{}
+	}
+	count := copy(buffer, s.input)
+	s.input = s.input[count:]
+	return count, nil
+}
+
+func (s *recordStream) Write(data []byte) (int, error) {
+	if !s.isDetached {
+		return s.Conn.Write(data)
+	}
+	s.output = append(s.output, data...)
+	return len(data), nil
+}
+
+// wouldBlockError is a temporary net.Error. crypto/tls keeps a partial record after such an error
+// and resumes it in the next Read, whereas any other error is permanent.
+type wouldBlockError struct{}
+
+func (wouldBlockError) Error() string   { return "no more input" }
+func (wouldBlockError) Timeout() bool   { return true }
+func (wouldBlockError) Temporary() bool { return true }
