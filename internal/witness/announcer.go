@@ -1,0 +1,123 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// keepaliveInterval is how often a store sends an empty announcement to an otherwise idle witness.
+// It tells the store whether the witness is reachable, and the witness where to send InitRequests.
+const keepaliveInterval = 200 * time.Millisecond
+
+// AnnouncerConfig holds the callbacks of an [Announcer]. All are required.
+type AnnouncerConfig struct {
+	// OnAdvance reports that gate.Witnessed() has risen. It is never called from within a method
+	// of the announcer.
+	OnAdvance func(rangeID uint64, gate *Gate)
+	// OnInit passes on a witness's request to initialize a tag. A store that leads the range notes
+	// the position of its last log entry, confirms its term, and then calls reply.
+	OnInit func(tag *wire.TagInit, reply func(position routing.Position))
+	// IsRevoked reports whether the revocation of a witness has been published.
+	IsRevoked func(witnessID uint32) bool
+}
+
+// Announcer is a store's side of the witness protocol. It sends the announcements of all ranges
+// in one message per witness and iteration, and opens their gates as acknowledgements arrive.
+type Announcer struct {
+	loop   event.Loop
+	config AnnouncerConfig
+	// streams is sorted by witness ID. A cell has few witnesses.
+	streams  []*stream
+	isClosed bool
+}
+
+// NewAnnouncer returns an announcer without connections.
+func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
+	a := &Announcer{loop: loop, config: config}
+	event.Every(loop, keepaliveInterval, a.maintainStreams)
+	return a
+}
+
+// Announce appends an entry to gate, and sends announcement to witnesses until a quorum has
+// acknowledged it or the gate is closed. The caller must not modify announcement afterwards.
+// gate.Witnessed() rises at once, without OnAdvance, if the entry needs no acknowledgement.
+func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
+	entry := gate.appendEntry(index, announcement, witnesses)
+	if entry == nil || a.isClosed {
+		return
+	}
+	for i, witness := range witnesses {
+		a.getStream(witness).enqueue(delivery{rangeID: rangeID, entry: entry, witnessBit: 1 << i})
+	}
+}
+
+// Retain keeps a connection to each of witnesses until the matching call of Release.
+func (a *Announcer) Retain(witnesses []*wire.Member) { a.addReferences(witnesses, 1) }
+
+// Release undoes one call of Retain.
+func (a *Announcer) Release(witnesses []*wire.Member) { a.addReferences(witnesses, -1) }
+
+// GetReachableIDs returns, in ascending order, the witnesses that acknowledge announcements.
+func (a *Announcer) GetReachableIDs() []uint32 {
+	var ids []uint32
+	for _, s := range a.streams {
+		if s.isReachable() {
+			ids = append(ids, s.witnessID)
+		}
+	}
+	return ids
+}
+
+// RecheckRevocations is called when IsRevoked may have changed. A revoked witness counts as having
+// acknowledged everything.
+func (a *Announcer) RecheckRevocations() {
+	for _, s := range a.streams {
+		if !s.isRevoked && a.config.IsRevoked(s.witnessID) {
+			s.revoke()
+		}
+	}
+}
+
+// Close closes all connections. No callback runs afterwards.
+func (a *Announcer) Close() {
+	for _, s := range a.streams {
+		s.close()
+	}
+	a.streams, a.isClosed = nil, true
+}
+
+func (a *Announcer) addReferences(witnesses []*wire.Member, delta int) {
+	if a.isClosed {
+		return
+	}
+	for _, witness := range witnesses {
+		a.getStream(witness).referenceCount += delta
+	}
+}
+
+func (a *Announcer) getStream(witness *wire.Member) *stream {
+	index, exists := slices.BinarySearchFunc(a.streams, witness.Id, func(s *stream, id uint32) int {
+		return cmp.Compare(s.witnessID, id)
+	})
+	if !exists {
+		a.streams = slices.Insert(a.streams, index, newStream(a.loop, &a.config, witness))
+	}
+	return a.streams[index]
+}
+
+func (a *Announcer) maintainStreams() bool {
+	a.streams = slices.DeleteFunc(a.streams, func(s *stream) bool {
+		if s.isUnused() {
+			s.close()
+			return true
+		}
+		s.requestKeepalive()
+		return false
+	})
+	return !a.isClosed
+}

@@ -1,0 +1,69 @@
+package witness
+
+// maxWays is the number of keys that fit in a cache line beside the floor.
+const maxWays = 7
+
+// bucket is one cache line of a table. It remembers the stamps of the most recently written keys
+// that hash to it, and an upper bound for all the others.
+type bucket struct {
+	// A fingerprint is the lower half of a key hash. It is meaningless while its stamp is 0.
+	fingerprints [maxWays]uint32
+	stamps       [maxWays]stamp
+	// floor is at least the stamp of every key that was evicted.
+	floor stamp
+	_     uint32
+}
+
+func (b *bucket) getStamp(fingerprint uint32) stamp {
+	bound := b.floor
+	for i, stored := range &b.fingerprints {
+		if stored == fingerprint {
+			bound = max(bound, b.stamps[i])
+		}
+	}
+	return bound
+}
+
+// raiseStamp raises the stamp of fingerprint within the first wayCount ways, and reports whether
+// that evicted a key. The oldest key goes, which may be the new one.
+func (b *bucket) raiseStamp(fingerprint uint32, value stamp, wayCount int) (hasEvicted bool) {
+	if value <= b.floor {
+		return false
+	}
+	oldest := 0
+	for i := range wayCount {
+		if b.fingerprints[i] == fingerprint {
+			b.stamps[i] = max(b.stamps[i], value)
+			return false
+		}
+		if b.stamps[i] < b.stamps[oldest] {
+			oldest = i
+		}
+	}
+	evicted := min(value, b.stamps[oldest])
+	if value > evicted {
+		b.fingerprints[oldest], b.stamps[oldest] = fingerprint, value
+	}
+	b.floor = max(b.floor, evicted)
+	return evicted != 0
+}
+
+// splitInto moves the keys whose fingerprint has bit set to target, which it overwrites.
+func (b *bucket) splitInto(target *bucket, bit uint32) {
+	*target = *b
+	for i, fingerprint := range &b.fingerprints {
+		if fingerprint&bit == 0 {
+			target.stamps[i] = 0
+		} else {
+			b.stamps[i] = 0
+		}
+	}
+}
+
+// mergeFrom adds the keys and the floor of source.
+func (b *bucket) mergeFrom(source *bucket, wayCount int) {
+	b.floor = max(b.floor, source.floor)
+	for i, fingerprint := range &source.fingerprints {
+		b.raiseStamp(fingerprint, source.stamps[i], wayCount)
+	}
+}

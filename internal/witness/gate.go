@@ -1,0 +1,124 @@
+package witness
+
+import (
+	"fmt"
+	"math/bits"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// Gate keeps a leader's commit index behind the entries that a witness quorum has acknowledged.
+//
+// It serves one term of one range. Acknowledgements are attached to the gate's own entries, so
+// one that arrives late can never count for another entry at the same index in a later term.
+type Gate struct {
+	// witnessed ends the prefix of the log that is committed, or acknowledged in this term.
+	witnessed uint64
+	// entries holds the log from witnessed+1, without gaps. The first one lacks a quorum.
+	entries []*gateEntry
+	// realIndexes holds the highest index that each replica has acknowledged in this term.
+	realIndexes []replicaIndex
+	isClosed    bool
+}
+
+type replicaIndex struct {
+	replicaID uint64
+	index     uint64
+}
+
+// gateEntry is a log entry that needs a witness quorum. A nil one needs none.
+type gateEntry struct {
+	gate         *Gate
+	announcement *wire.Announcement
+	// acknowledged has one bit for each member of the entry's witness set.
+	acknowledged uint8
+}
+
+// NewGate returns the gate of a term that starts with the given commit index.
+func NewGate(commitIndex uint64) *Gate { return &Gate{witnessed: commitIndex} }
+
+// Append adds the next entry of the log. An entry without announcement or without witnesses needs
+// no acknowledgement. Any other holds the gate until an [Announcer] has collected its quorum, so
+// it is added through [Announcer.Announce].
+func (g *Gate) Append(index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
+	g.appendEntry(index, announcement, witnesses)
+}
+
+// Clamp records that a replica has acknowledged the log up to index, and returns the index to
+// report to Raft.
+func (g *Gate) Clamp(replicaID uint64, index uint64) uint64 {
+	if known := g.findReplica(replicaID); known != nil {
+		known.index = max(known.index, index)
+	} else {
+		g.realIndexes = append(g.realIndexes, replicaIndex{replicaID, index})
+	}
+	return min(index, g.witnessed)
+}
+
+// GetRealIndex returns the highest index that was passed to Clamp for a replica, or 0.
+func (g *Gate) GetRealIndex(replicaID uint64) uint64 {
+	if known := g.findReplica(replicaID); known != nil {
+		return known.index
+	}
+	return 0
+}
+
+// Witnessed returns the highest index that may commit.
+func (g *Gate) Witnessed() uint64 { return g.witnessed }
+
+// Close ends the term. Later acknowledgements are ignored.
+func (g *Gate) Close() { g.isClosed, g.entries = true, nil }
+
+// IsClosed reports whether Close has been called.
+func (g *Gate) IsClosed() bool { return g.isClosed }
+
+func (g *Gate) findReplica(replicaID uint64) *replicaIndex {
+	for i := range g.realIndexes {
+		if g.realIndexes[i].replicaID == replicaID {
+			return &g.realIndexes[i]
+		}
+	}
+	return nil
+}
+
+// appendEntry returns nil if there is nothing to announce.
+func (g *Gate) appendEntry(index uint64, announcement *wire.Announcement, witnesses []*wire.Member) *gateEntry {
+	if g.isClosed {
+		return nil
+	}
+	if expected := g.witnessed + uint64(len(g.entries)) + 1; index != expected {
+		panic(fmt.Sprintf("commit gate: appended index %d, expected %d", index, expected))
+	}
+	var entry *gateEntry
+	if announcement != nil && len(witnesses) > 0 {
+		entry = &gateEntry{gate: g, announcement: announcement}
+	}
+	g.entries = append(g.entries, entry)
+	g.advance()
+	return entry
+}
+
+// advance raises witnessed as far as the acknowledgements permit, and reports whether it rose.
+func (g *Gate) advance() bool {
+	count := 0
+	for count < len(g.entries) && !g.entries[count].isPending() {
+		count++
+	}
+	if count == 0 {
+		return false
+	}
+	clear(g.entries[:count])
+	if count == len(g.entries) {
+		g.entries = g.entries[:0]
+	} else {
+		g.entries = g.entries[count:]
+	}
+	g.witnessed += uint64(count)
+	return true
+}
+
+// isPending reports whether another acknowledgement of the entry would matter.
+func (e *gateEntry) isPending() bool {
+	return e != nil && !e.gate.isClosed && bits.OnesCount8(e.acknowledged) < routing.WitnessQuorum
+}

@@ -1,0 +1,119 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// At most initBurst tags are requested per initWindow, because each costs its leader a
+	// ReadIndex round and may wake an idle range.
+	initBurst  = 512
+	initWindow = 25 * time.Millisecond
+	// A request is repeated after initRetryDelay, unless the tag has not been checked for
+	// initAbandonDelay. The next check starts over.
+	initRetryDelay   = 100 * time.Millisecond
+	initAbandonDelay = time.Second
+	// maxBufferedInitBytes is the backlog at which a store that does not read is skipped.
+	maxBufferedInitBytes = 1 << 20
+)
+
+// initializer asks the leaders for the positions that initialize tags. A witness knows no routing,
+// so it asks every store that announces to it, and only the leader of a range answers.
+type initializer struct {
+	loop    event.Loop
+	tags    *tagSet
+	metrics *metrics
+	sender  *event.Trigger
+	stores  []event.Conn
+	// queue holds the tags to request, each at most once and at most tags.maxTagCount in all.
+	queue []*tagState
+
+	windowEndsAt time.Duration
+	// allowance is how many more tags may be requested before windowEndsAt.
+	allowance int
+}
+
+func newInitializer(loop event.Loop, tags *tagSet, metrics *metrics) *initializer {
+	i := &initializer{loop: loop, tags: tags, metrics: metrics}
+	i.sender = event.NewTrigger(loop, i.sendRequests)
+	return i
+}
+
+func (i *initializer) addStore(conn event.Conn) {
+	if !slices.Contains(i.stores, conn) {
+		i.stores = append(i.stores, conn)
+	}
+}
+
+func (i *initializer) removeStore(conn event.Conn) {
+	i.stores = slices.DeleteFunc(i.stores, func(other event.Conn) bool { return other == conn })
+}
+
+// request initializes a tag. Its state exists, so the recording has started before any request.
+func (i *initializer) request(state *tagState) {
+	if !state.isInitRequested && len(i.queue) < i.tags.maxTagCount {
+		state.isInitRequested = true
+		i.queue = append(i.queue, state)
+		i.sender.Schedule()
+	}
+}
+
+func (i *initializer) handleResponse(response *wire.InitResponse) {
+	for _, answer := range response.Tags {
+		state := i.tags.find(routing.Tag{RangeID: answer.RangeId, WitnessEpoch: answer.WitnessEpoch})
+		if state != nil && !state.isInitialized && state.nonce == answer.Nonce && answer.Position != 0 {
+			state.raiseFloor(routing.Position(answer.Position))
+			state.isInitialized = true
+			i.metrics.initializations.Inc()
+		}
+	}
+}
+
+func (i *initializer) sendRequests() {
+	now := i.loop.Now()
+	if now >= i.windowEndsAt {
+		i.windowEndsAt, i.allowance = now+initWindow, initBurst
+	}
+	var batch []*tagState
+	for ; len(i.queue) > 0 && len(batch) < i.allowance; i.queue = i.queue[1:] {
+		if state := i.queue[0]; !state.isInitialized && !state.isForgotten {
+			batch = append(batch, state)
+		}
+	}
+	if len(i.queue) > 0 {
+		i.sender.ScheduleAfter(i.windowEndsAt - now)
+	}
+	if len(batch) > 0 {
+		i.allowance -= len(batch)
+		i.broadcastBatch(batch)
+		i.loop.After(initRetryDelay, func() { i.retryBatch(batch) })
+	}
+}
+
+func (i *initializer) broadcastBatch(batch []*tagState) {
+	request := &wire.InitRequest{}
+	for _, state := range batch {
+		request.Tags = append(request.Tags,
+			&wire.TagInit{RangeId: state.tag.RangeID, WitnessEpoch: state.tag.WitnessEpoch, Nonce: state.nonce})
+	}
+	message := &wire.Message{Body: &wire.Message_InitRequest{InitRequest: request}}
+	for _, conn := range i.stores {
+		if conn.BufferedBytes() < maxBufferedInitBytes {
+			conn.Send(message)
+		}
+	}
+}
+
+func (i *initializer) retryBatch(batch []*tagState) {
+	for _, state := range batch {
+		state.isInitRequested = false
+		if !state.isInitialized && i.loop.Now()-state.lastCheckedAt < initAbandonDelay {
+			i.request(state)
+		}
+	}
+}

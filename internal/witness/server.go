@@ -1,0 +1,193 @@
+package witness
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	// maxKeysPerIteration bounds how long checks delay the acknowledgements of an iteration.
+	maxKeysPerIteration = 4096
+	// maxQueuedKeys is the backlog at which checks are shed.
+	maxQueuedKeys = 1 << 18
+	sweepInterval = time.Second
+)
+
+// server answers announcements and checks under one ID. It acknowledges announcements as they
+// arrive, and answers checks at the end of the iteration.
+type server struct {
+	loop        event.Loop
+	metrics     *metrics
+	tags        *tagSet
+	initializer *initializer
+
+	// id is 0 while the node is not a member. lease and tags belong to this ID only.
+	id    uint32
+	lease lease
+
+	checks         []queuedCheck
+	queuedKeyCount int
+	checker        *event.Trigger
+	isClosed       bool
+}
+
+type queuedCheck struct {
+	conn     event.Conn
+	message  *wire.Message
+	deadline time.Duration
+	// reply is set once the tables have been read.
+	reply *wire.Message
+}
+
+func newServer(loop event.Loop, config Config) *server {
+	s := &server{
+		loop:    loop,
+		metrics: newMetrics(config.Metrics),
+		tags:    newTagSet(config.MemoryBytes, config.MaxSlotsPerRange, loop.Rand()),
+	}
+	s.initializer = newInitializer(loop, s.tags, s.metrics)
+	s.checker = event.NewTrigger(loop, s.answerChecks)
+	event.Every(loop, sweepInterval, func() bool {
+		s.tags.sweep(loop.Now() - config.TagIdleTimeout)
+		s.metrics.tags.Set(float64(len(s.tags.list)))
+		s.metrics.tableBytes.Set(float64(s.tags.arena.getUsedPageCount() * pageBytes))
+		return !s.isClosed
+	})
+	return s
+}
+
+// setID discards the lease and the state of the previous ID.
+func (s *server) setID(id uint32) {
+	if id != s.id {
+		s.id, s.lease = id, lease{}
+		s.tags.forgetAll()
+	}
+}
+
+func (s *server) hasLease() bool { return s.lease.isValid(s.loop.ReadClocks()) }
+
+// HandleMessage implements [event.Handler].
+func (s *server) HandleMessage(conn event.Conn, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Message_AnnounceRequest:
+		rpc.Reply(conn, message, s.recordAnnouncements(conn, body.AnnounceRequest))
+	case *wire.Message_CheckRequest:
+		if refusal := s.enqueueCheck(conn, message); refusal != nil {
+			s.metrics.refusedChecks.Inc()
+			rpc.Reply(conn, message, refusal)
+		}
+	case *wire.Message_InitResponse:
+		s.initializer.handleResponse(body.InitResponse)
+	default:
+		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a witness does not serve %T", body))
+	}
+}
+
+// HandleClose implements [event.Handler].
+func (s *server) HandleClose(conn event.Conn, _ error) { s.initializer.removeStore(conn) }
+
+// checkAddressee returns a refusal for a message to another ID, or nil.
+func (s *server) checkAddressee(witnessID uint32) *wire.Message {
+	if witnessID == s.id && s.id != 0 {
+		return nil
+	}
+	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the message is for witness %d, and this is witness %d", witnessID, s.id)
+}
+
+// recordAnnouncements needs neither state nor a lease: a tag without state will be initialized to
+// a position that the leader notes later.
+func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequest) *wire.Message {
+	if refusal := s.checkAddressee(request.WitnessId); refusal != nil {
+		return refusal
+	}
+	s.initializer.addStore(conn)
+	keyCount, evictionsBefore := 0, s.tags.evictionCount
+	for _, announcement := range request.Announcements {
+		s.tags.record(announcement)
+		keyCount += len(announcement.KeyHashes)
+	}
+	s.metrics.announcedKeys.Add(float64(keyCount))
+	s.metrics.evictions.Add(float64(s.tags.evictionCount - evictionsBefore))
+	return &wire.Message{}
+}
+
+func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *wire.Message) {
+	request := message.GetCheckRequest()
+	keyCount := len(request.KeyHashes)
+	if keyCount == 0 || len(request.RangeIds) != keyCount || len(request.WitnessEpochs) != keyCount {
+		return rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT,
+			"a check needs equal, nonzero counts of range_ids, witness_epochs and key_hashes, and has %d, %d and %d",
+			len(request.RangeIds), len(request.WitnessEpochs), keyCount)
+	}
+	if s.queuedKeyCount >= maxQueuedKeys {
+		return rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "witness %d has %d keys to check", s.id, s.queuedKeyCount)
+	}
+	s.checks = append(s.checks, queuedCheck{conn: conn, message: message, deadline: s.loop.Now() + rpc.GetTimeout(message)})
+	s.queuedKeyCount += keyCount
+	s.checker.Schedule()
+	return nil
+}
+
+func (s *server) answerChecks() {
+	count, keyCount := 0, 0
+	for ; count < len(s.checks) && keyCount < maxKeysPerIteration; count++ {
+		check := &s.checks[count]
+		request := check.message.GetCheckRequest()
+		s.queuedKeyCount -= len(request.KeyHashes)
+		if check.deadline < s.loop.Now() {
+			continue
+		}
+		keyCount += len(request.KeyHashes)
+		if check.reply = s.checkAddressee(request.WitnessId); check.reply == nil {
+			check.reply = s.readBounds(request)
+		}
+	}
+	// A lease that is valid now was valid while the tables were read. In the opposite order, a
+	// pause between the two steps could outlast the revocation.
+	hasLease := s.hasLease()
+	for _, check := range s.checks[:count] {
+		if !hasLease && check.reply.GetCheckResponse() != nil {
+			check.reply = rpc.NewError(wire.Code_CODE_UNAVAILABLE, "witness %d has no valid lease", s.id)
+		}
+		if check.reply.GetCheckResponse() == nil {
+			s.metrics.refusedChecks.Inc()
+		}
+		if check.reply != nil {
+			rpc.Reply(check.conn, check.message, check.reply)
+		}
+	}
+	clear(s.checks[:count])
+	if count == len(s.checks) {
+		s.checks = s.checks[:0]
+	} else {
+		s.checks = s.checks[count:]
+		s.loop.Post(s.checker.Schedule)
+	}
+}
+
+func (s *server) readBounds(request *wire.CheckRequest) *wire.Message {
+	now := s.loop.Now()
+	bounds := make([]uint64, len(request.KeyHashes))
+	uninitializedCount := 0
+	for i, keyHash := range request.KeyHashes {
+		state := s.tags.findOrCreate(routing.Tag{RangeID: request.RangeIds[i], WitnessEpoch: request.WitnessEpochs[i]})
+		if state == nil {
+			uninitializedCount++
+			continue
+		}
+		state.lastCheckedAt = now
+		if state.isInitialized {
+			bounds[i] = uint64(state.getBound(keyHash))
+		} else {
+			uninitializedCount++
+			s.initializer.request(state)
+		}
+	}
+	s.metrics.checkedKeys.Add(float64(len(bounds)))
+	s.metrics.uninitializedChecks.Add(float64(uninitializedCount))
+	return &wire.Message{Body: &wire.Message_CheckResponse{CheckResponse: &wire.CheckResponse{Bounds: bounds}}}
+}

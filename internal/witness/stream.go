@@ -1,0 +1,173 @@
+package witness
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	announceTimeout = time.Second
+	// retransmitDelay is the pause after a failed call, and between probes of a silent witness.
+	retransmitDelay = 20 * time.Millisecond
+	// maxBatchBytes ends a batch of announcements.
+	maxBatchBytes = 256 << 10
+	// announcementOverheadBytes bounds the encoded size of an announcement without its key hashes.
+	announcementOverheadBytes = 40
+)
+
+// stream carries one store's announcements to one witness ID.
+//
+// An entry is retransmitted only while it lacks a quorum: any two witnesses include one that has
+// it. So the queue of a dead witness is bounded by the uncommitted entries of the store.
+type stream struct {
+	config    *AnnouncerConfig
+	witnessID uint32
+	peer      *rpc.Peer
+	// sender and retransmitter both run flush, at the end of the iteration and after a delay.
+	sender, retransmitter *event.Trigger
+
+	queue          []delivery
+	initReplies    []*wire.TagInit
+	needsKeepalive bool
+	callCount      int
+	referenceCount int
+
+	// isAcknowledging is whether the last call that finished was acknowledged.
+	isAcknowledging bool
+	isRevoked       bool
+	isClosed        bool
+}
+
+// delivery is one entry on its way to one witness.
+type delivery struct {
+	rangeID    uint64
+	entry      *gateEntry
+	witnessBit uint8
+}
+
+func newStream(loop event.Loop, config *AnnouncerConfig, witness *wire.Member) *stream {
+	s := &stream{
+		config:    config,
+		witnessID: witness.Id,
+		peer:      rpc.NewPeer(loop, strings.Clone(witness.Address)),
+		isRevoked: config.IsRevoked(witness.Id),
+	}
+	s.sender, s.retransmitter = event.NewTrigger(loop, s.flush), event.NewTrigger(loop, s.flush)
+	s.peer.OnMessage = s.handleInitRequest
+	s.requestKeepalive()
+	return s
+}
+
+func (s *stream) enqueue(d delivery) {
+	s.queue = append(s.queue, d)
+	s.sender.Schedule()
+}
+
+func (s *stream) requestKeepalive() {
+	if s.callCount == 0 {
+		s.needsKeepalive = true
+		s.sender.Schedule()
+	}
+}
+
+func (s *stream) isReachable() bool {
+	return s.isAcknowledging && !s.isRevoked && s.peer.IsResponsive()
+}
+
+func (s *stream) isUnused() bool {
+	return s.referenceCount == 0 && s.callCount == 0 && len(s.queue) == 0
+}
+
+// revoke fails the calls in flight. Their deliveries return to the queue, which flush acknowledges.
+func (s *stream) revoke() {
+	s.isRevoked = true
+	s.peer.Close()
+	s.sender.Schedule()
+}
+
+func (s *stream) close() {
+	s.isClosed = true
+	s.peer.Close()
+}
+
+func (s *stream) flush() {
+	if s.isClosed {
+		return
+	}
+	queue := slices.DeleteFunc(s.queue, func(d delivery) bool { return !d.entry.isPending() })
+	initReplies := s.initReplies
+	s.queue, s.initReplies = nil, nil
+	switch {
+	case s.isRevoked:
+		s.acknowledge(queue)
+	case !s.peer.IsResponsive():
+		// The witness repeats its InitRequests, so their replies can be dropped.
+		s.queue = queue
+		s.retransmitter.ScheduleAfter(retransmitDelay)
+	default:
+		for len(queue) > 0 || s.needsKeepalive {
+			queue = s.sendBatch(queue)
+		}
+		if len(initReplies) > 0 {
+			response := &wire.InitResponse{Tags: initReplies}
+			s.peer.Send(&wire.Message{Body: &wire.Message_InitResponse{InitResponse: response}})
+		}
+	}
+}
+
+// sendBatch sends a prefix of queue in one call, and returns the rest.
+func (s *stream) sendBatch(queue []delivery) []delivery {
+	announcements := make([]*wire.Announcement, 0, len(queue))
+	for size := 0; len(announcements) < len(queue) && size < maxBatchBytes; {
+		announcement := queue[len(announcements)].entry.announcement
+		announcements = append(announcements, announcement)
+		size += announcementOverheadBytes + 8*len(announcement.KeyHashes)
+	}
+	batch := queue[:len(announcements)]
+	request := &wire.AnnounceRequest{WitnessId: s.witnessID, Announcements: announcements}
+	s.needsKeepalive = false
+	s.callCount++
+	s.peer.Call(&wire.Message{Body: &wire.Message_AnnounceRequest{AnnounceRequest: request}}, announceTimeout,
+		func(reply *wire.Message) { s.handleReply(batch, reply) })
+	return queue[len(batch):]
+}
+
+func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
+	s.callCount--
+	s.isAcknowledging = reply.Body == nil
+	if s.isAcknowledging {
+		s.acknowledge(batch)
+	} else if len(batch) > 0 {
+		s.queue = append(s.queue, batch...)
+		s.retransmitter.ScheduleAfter(retransmitDelay)
+	}
+}
+
+// acknowledge marks the whole batch first, so that each gate advances once.
+func (s *stream) acknowledge(batch []delivery) {
+	for _, d := range batch {
+		d.entry.acknowledged |= d.witnessBit
+	}
+	for _, d := range batch {
+		if !s.isClosed && d.entry.gate.advance() {
+			s.config.OnAdvance(d.rangeID, d.entry.gate)
+		}
+	}
+}
+
+func (s *stream) handleInitRequest(message *wire.Message) {
+	for _, tag := range message.GetInitRequest().GetTags() {
+		s.config.OnInit(tag, func(position routing.Position) {
+			s.initReplies = append(s.initReplies, &wire.TagInit{
+				RangeId: tag.RangeId, WitnessEpoch: tag.WitnessEpoch, Nonce: tag.Nonce, Position: uint64(position),
+			})
+			s.sender.Schedule()
+		})
+	}
+}

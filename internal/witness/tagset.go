@@ -1,0 +1,192 @@
+package witness
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// tagBytes estimates the heap memory of a tag. Tags may use 1/tagBudgetDivisor of the budget.
+	tagBytes         = 256
+	tagBudgetDivisor = 16
+	// minTagLimit keeps a tiny budget from evicting tags faster than they initialize.
+	minTagLimit = 64
+	// sweepStepCount is the number of calls of sweep that visit all tags once.
+	sweepStepCount = 10
+	// stealInterval is the number of evictions per attempt to take a page from another table.
+	stealInterval = 16
+)
+
+// tagState is what a witness knows about one tag.
+type tagState struct {
+	table
+	tag routing.Tag
+	// nonce names this period of recording. The table holds every announcement of the period.
+	nonce uint64
+	// isInitialized is set once the table also covers everything before the period.
+	isInitialized bool
+	// isInitRequested is set while the initializer holds the tag.
+	isInitRequested bool
+	isForgotten     bool
+	lastCheckedAt   time.Duration
+	// recentWrites is a decaying count of announced keys.
+	recentWrites float64
+	// listIndex is the index in tagSet.list.
+	listIndex int
+}
+
+// tagSet holds the state of all tags and divides the memory budget among their tables.
+//
+// A table takes another page whenever it evicts a key. Once no page is free, it takes pages from
+// tables that have more of them per recent write, so all tables remember about equally far back.
+type tagSet struct {
+	// byRange holds only the newest epoch of each range. A cache that checks an older one is told
+	// "uninitialized", and learns the new descriptor from its fallback read.
+	byRange map[uint64]*tagState
+	list    []*tagState
+	random  *rand.Rand
+	arena   *arena
+
+	maxTagCount    int
+	maxBucketCount uint32
+	wayCount       int
+
+	sweepIndex    int
+	evictionCount uint64
+}
+
+// newTagSet counts the floor of a bucket as one of maxSlotsPerRange slots. 0 means no limit.
+func newTagSet(memoryBytes int64, maxSlotsPerRange int, random *rand.Rand) *tagSet {
+	if maxSlotsPerRange <= 0 || maxSlotsPerRange > math.MaxInt32 {
+		maxSlotsPerRange = math.MaxInt32
+	}
+	tagBudget := memoryBytes / tagBudgetDivisor
+	return &tagSet{
+		byRange:        map[uint64]*tagState{},
+		random:         random,
+		arena:          newArena(max(1, int(memoryBytes-tagBudget)/pageBytes)),
+		maxTagCount:    max(minTagLimit, int(tagBudget/tagBytes)),
+		maxBucketCount: uint32(max(1, maxSlotsPerRange/(maxWays+1))),
+		wayCount:       min(maxWays, maxSlotsPerRange-1),
+	}
+}
+
+func (s *tagSet) find(tag routing.Tag) *tagState {
+	if state := s.byRange[tag.RangeID]; state != nil && state.tag == tag {
+		return state
+	}
+	return nil
+}
+
+// findOrCreate starts recording for a tag that has no state. It returns nil for a superseded tag.
+func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
+	existing := s.byRange[tag.RangeID]
+	switch {
+	case existing == nil:
+		if len(s.list) >= s.maxTagCount {
+			s.forget(s.pickStaleTag())
+		}
+	case existing.tag == tag:
+		return existing
+	case existing.tag.WitnessEpoch > tag.WitnessEpoch:
+		return nil
+	default:
+		s.forget(existing)
+	}
+	state := &tagState{
+		table: table{arena: s.arena, wayCount: s.wayCount},
+		tag:   tag, nonce: s.random.Uint64(), listIndex: len(s.list),
+	}
+	s.byRange[tag.RangeID] = state
+	s.list = append(s.list, state)
+	return state
+}
+
+// record applies an announcement, if its tag has state.
+func (s *tagSet) record(announcement *wire.Announcement) {
+	state := s.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
+	if state == nil {
+		return
+	}
+	position := routing.Position(announcement.Position)
+	if announcement.RaisesFloor {
+		state.raiseFloor(position)
+	}
+	state.recentWrites += float64(len(announcement.KeyHashes))
+	if state.bucketCount == 0 && len(announcement.KeyHashes) > 0 {
+		s.growTable(state)
+	}
+	for _, keyHash := range announcement.KeyHashes {
+		if state.recordWrite(keyHash, position) {
+			s.evictionCount++
+			if !s.arena.isFull() || s.evictionCount%stealInterval == 0 {
+				s.growTable(state)
+			}
+		}
+	}
+}
+
+func (s *tagSet) growTable(state *tagState) {
+	if s.wayCount == 0 || state.bucketCount >= s.maxBucketCount {
+		return
+	}
+	if s.arena.isFull() {
+		victim := s.pickRandomTag()
+		// Compare the pages per write, with a margin that keeps pages from moving back and forth.
+		const margin = 1.25
+		if float64(len(victim.pages))*state.recentWrites <= margin*float64(len(state.pages)+1)*victim.recentWrites {
+			return
+		}
+		victim.removePage()
+	}
+	state.addPage(s.maxBucketCount)
+}
+
+// sweep visits a share of the tags. It forgets those last checked before idleBefore.
+func (s *tagSet) sweep(idleBefore time.Duration) {
+	const decayPerVisit = 0.9
+	for range (len(s.list) + sweepStepCount - 1) / sweepStepCount {
+		s.sweepIndex %= len(s.list)
+		state := s.list[s.sweepIndex]
+		if state.lastCheckedAt < idleBefore {
+			s.forget(state)
+			continue
+		}
+		state.recentWrites *= decayPerVisit
+		s.sweepIndex++
+	}
+}
+
+func (s *tagSet) forgetAll() {
+	for len(s.list) > 0 {
+		s.forget(s.list[0])
+	}
+}
+
+func (s *tagSet) forget(state *tagState) {
+	state.releasePages()
+	state.isForgotten = true
+	delete(s.byRange, state.tag.RangeID)
+	last := len(s.list) - 1
+	s.list[last].listIndex = state.listIndex
+	s.list[state.listIndex], s.list[last] = s.list[last], nil
+	s.list = s.list[:last]
+}
+
+func (s *tagSet) pickRandomTag() *tagState { return s.list[s.random.IntN(len(s.list))] }
+
+// pickStaleTag approximates the least recently checked tag by sampling.
+func (s *tagSet) pickStaleTag() *tagState {
+	const sampleCount = 5
+	stalest := s.pickRandomTag()
+	for range sampleCount - 1 {
+		if other := s.pickRandomTag(); other.lastCheckedAt < stalest.lastCheckedAt {
+			stalest = other
+		}
+	}
+	return stalest
+}
