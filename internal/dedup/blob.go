@@ -1,0 +1,171 @@
+package dedup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// A blob is the persistent form of records: a concatenation of sections. A section holds the
+// records that one batch applied to one range. Records contain no key, so the section's header
+// bounds their keys, which lets a snapshot select the sections of its span.
+
+// ErrMalformedBlob is returned for bytes that SectionBuilder cannot have produced.
+var ErrMalformedBlob = errors.New("malformed blob of deduplication records")
+
+const (
+	// A key bound takes at most this many bytes per record, and as many again per section. Short
+	// bounds keep small sections small, and only make a snapshot select more of them.
+	boundBytesPerRecord = 8
+	hashBytes           = 24
+)
+
+// SectionBuilder collects the records of one section. The zero value is empty.
+type SectionBuilder struct {
+	minKey, maxKey []byte
+	maxFirstSent   int64
+	records        []byte
+	recordCount    int
+	// lastModified is the base of the delta encoding of timestamps.
+	lastModified int64
+}
+
+// Add records result as the outcome of write, unless write has no request hash.
+func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
+	if !hasRequestHash(write) {
+		return
+	}
+	if b.recordCount == 0 || bytes.Compare(write.Key, b.minKey) < 0 {
+		b.minKey = append(b.minKey[:0], write.Key...)
+	}
+	if bytes.Compare(write.Key, b.maxKey) > 0 {
+		b.maxKey = append(b.maxKey[:0], write.Key...)
+	}
+	b.maxFirstSent = max(b.maxFirstSent, write.FirstSentUnixMilliseconds)
+	b.recordCount++
+
+	b.records = binary.LittleEndian.AppendUint64(b.records, write.RequestHashHigh)
+	b.records = binary.LittleEndian.AppendUint64(b.records, write.RequestHashLow)
+	b.records = binary.LittleEndian.AppendUint64(b.records, write.PayloadHash)
+	b.records = protowire.AppendVarint(b.records, uint64(result.Code))
+	b.records = protowire.AppendVarint(b.records, result.Version)
+	if result.Version != 0 {
+		b.records = protowire.AppendVarint(b.records, protowire.EncodeZigZag(result.ModifiedUnixNanoseconds-b.lastModified))
+		b.lastModified = result.ModifiedUnixNanoseconds
+	}
+	b.records = protowire.AppendBytes(b.records, result.Previous)
+}
+
+// Finish appends the section to blob, unless it is empty, and resets the builder.
+func (b *SectionBuilder) Finish(blob []byte) []byte {
+	if b.recordCount == 0 {
+		return blob
+	}
+	maxBoundBytes := boundBytesPerRecord * (b.recordCount + 1)
+	blob = protowire.AppendBytes(blob, truncateKey(b.minKey, maxBoundBytes))
+	blob = protowire.AppendBytes(blob, truncateKey(b.maxKey, maxBoundBytes))
+	blob = protowire.AppendVarint(blob, uint64(b.maxFirstSent))
+	blob = protowire.AppendBytes(blob, b.records)
+	*b = SectionBuilder{minKey: b.minKey[:0], maxKey: b.maxKey[:0], records: b.records[:0]}
+	return blob
+}
+
+func truncateKey(key []byte, maxBytes int) []byte { return key[:min(len(key), maxBytes)] }
+
+func hasRequestHash(write *wire.Write) bool { return write.RequestHashHigh|write.RequestHashLow != 0 }
+
+// AppendOverlapping appends to output the sections of blob that may have a record for a key in
+// [start, end).
+func AppendOverlapping(output, blob, start, end []byte) ([]byte, error) {
+	err := visitSections(blob, func(s section) error {
+		if bytes.Compare(s.minKeyPrefix, end) < 0 && bytes.Compare(truncateKey(start, len(s.maxKeyPrefix)), s.maxKeyPrefix) <= 0 {
+			output = append(output, s.encoded...)
+		}
+		return nil
+	})
+	return output, err
+}
+
+// section is a decoded header. Its slices alias the blob.
+type section struct {
+	minKeyPrefix, maxKeyPrefix []byte
+	maxFirstSent               int64
+	records                    []byte
+	// encoded is the whole section.
+	encoded []byte
+}
+
+func visitSections(blob []byte, visit func(section) error) error {
+	for d := (decoder{remaining: blob}); len(d.remaining) > 0; {
+		encoded := d.remaining
+		s := section{
+			minKeyPrefix: d.readBytes(), maxKeyPrefix: d.readBytes(),
+			maxFirstSent: int64(d.readVarint()), records: d.readBytes(),
+		}
+		if d.isMalformed {
+			return ErrMalformedBlob
+		}
+		s.encoded = encoded[:len(encoded)-len(d.remaining)]
+		if err := visit(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s section) visitRecords(visit func(r record, previous []byte)) error {
+	var lastModified int64
+	for d := (decoder{remaining: s.records}); len(d.remaining) > 0; {
+		hashes := d.remaining
+		if len(hashes) < hashBytes {
+			return ErrMalformedBlob
+		}
+		d.remaining = hashes[hashBytes:]
+		r := record{
+			hash:        requestHash{high: binary.LittleEndian.Uint64(hashes), low: binary.LittleEndian.Uint64(hashes[8:])},
+			payloadHash: binary.LittleEndian.Uint64(hashes[16:]),
+			code:        wire.Code(d.readVarint()),
+			version:     d.readVarint(),
+		}
+		if r.version != 0 {
+			lastModified += protowire.DecodeZigZag(d.readVarint())
+			r.modifiedUnixNanoseconds = lastModified
+		}
+		previous := d.readBytes()
+		if d.isMalformed {
+			return ErrMalformedBlob
+		}
+		visit(r, previous)
+	}
+	return nil
+}
+
+type decoder struct {
+	remaining   []byte
+	isMalformed bool
+}
+
+func (d *decoder) readVarint() uint64 {
+	value, length := protowire.ConsumeVarint(d.remaining)
+	d.advanceBy(length)
+	return value
+}
+
+func (d *decoder) readBytes() []byte {
+	value, length := protowire.ConsumeBytes(d.remaining)
+	d.advanceBy(length)
+	return value
+}
+
+// advanceBy consumes length bytes. A negative length is a protowire error.
+func (d *decoder) advanceBy(length int) {
+	if length < 0 {
+		d.remaining, d.isMalformed = nil, true
+		return
+	}
+	d.remaining = d.remaining[length:]
+}

@@ -1,0 +1,146 @@
+// Package dedup remembers the results of recent writes, so that a retry applies at most once.
+//
+// Every replica records results when it applies them, and the leader looks a write up before it
+// proposes it. The invariant is: for each write applied to a range that the store hosts, either
+// the table has its record or its first-sent time is at or below the horizon. Writes at or below
+// the horizon are refused. Clocks only decide when records are evicted and the horizon rises, so
+// a wrong clock costs availability and never causes a second application.
+package dedup
+
+import (
+	"sync/atomic"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	// Window is how far a write's first-sent time may be from the leader's wall clock.
+	Window = 30 * time.Second
+	// MinRetention is the least monotonic time for which a record is kept. After it, a record is
+	// evicted once its first-sent time has left the window.
+	MinRetention = 35 * time.Second
+	// MaxRetention bounds the table when the wall clock is too far behind for that to happen.
+	MaxRetention = 2 * time.Minute
+
+	// shardCount keeps the rebuild of one index, which blocks lookups in its shard, short.
+	shardCount = 256
+)
+
+// bucket is the records that were inserted between two calls of Expire.
+type bucket struct {
+	closedAt     time.Duration
+	maxFirstSent int64
+	// endSequences has, for each shard, the sequence number after the bucket's last record.
+	endSequences [shardCount]uint32
+}
+
+// Table holds the records of one store. The zero value is an empty table. It is safe for
+// concurrent use, except that Expire must not overlap with Insert or with another Expire.
+type Table struct {
+	shards [shardCount]shard
+	// horizon is in Unix milliseconds. It rises before the records that it covers are evicted.
+	horizon atomic.Int64
+	// openMaxFirstSent is the maxFirstSent of the open bucket, and 0 while that bucket is empty.
+	openMaxFirstSent atomic.Int64
+	// closedBuckets is in insertion order, and its first element has the number firstBucket.
+	closedBuckets []*bucket
+	firstBucket   uint64
+}
+
+func (t *Table) getShard(hash requestHash) *shard { return &t.shards[hash.high%shardCount] }
+
+// Lookup returns nil if write is new and may be proposed. Otherwise it returns the first result,
+// INVALID_ARGUMENT if the request ID was used with another payload, or DEADLINE_EXCEEDED if the
+// write's first-sent time is outside the window or not above the horizon.
+func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	if !hasRequestHash(write) {
+		return nil
+	}
+	hash := requestHash{high: write.RequestHashHigh, low: write.RequestHashLow}
+	if r, previous, exists := t.getShard(hash).findRecord(hash); exists {
+		if r.payloadHash != write.PayloadHash {
+			return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
+		}
+		return &wire.WriteResult{
+			Code: r.code, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: previous,
+		}
+	}
+	// The horizon is read after the shard, so it covers a record that was evicted concurrently.
+	firstSent, now := write.FirstSentUnixMilliseconds, wallTime.UnixMilli()
+	if firstSent <= t.horizon.Load() || firstSent < now-Window.Milliseconds() || firstSent > now+Window.Milliseconds() {
+		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
+	}
+	return nil
+}
+
+// Insert adds the records of blob to the open bucket.
+func (t *Table) Insert(blob []byte) error {
+	return visitSections(blob, func(s section) error {
+		raiseTo(&t.openMaxFirstSent, max(s.maxFirstSent, 1))
+		return s.visitRecords(func(r record, previous []byte) { t.getShard(r.hash).insertRecord(r, previous) })
+	})
+}
+
+// SelectUnknown validates blob and returns the sections that have a record which the table lacks.
+// Without this filter, the snapshots of adjacent ranges would multiply the sections that they share.
+func (t *Table) SelectUnknown(blob []byte) ([]byte, error) {
+	var selected []byte
+	err := visitSections(blob, func(s section) error {
+		isKnown := true
+		err := s.visitRecords(func(r record, _ []byte) {
+			if isKnown {
+				existing, _, _ := t.getShard(r.hash).findRecord(r.hash)
+				isKnown = existing == r
+			}
+		})
+		if !isKnown {
+			selected = append(selected, s.encoded...)
+		}
+		return err
+	})
+	return selected, err
+}
+
+// GetHorizon returns the highest first-sent time, in Unix milliseconds, whose record may be missing.
+func (t *Table) GetHorizon() int64 { return t.horizon.Load() }
+
+// RaiseHorizon raises the horizon to at least unixMilliseconds.
+func (t *Table) RaiseHorizon(unixMilliseconds int64) { raiseTo(&t.horizon, unixMilliseconds) }
+
+// GetBuckets returns the numbers of the oldest retained bucket and of the open one. Numbers start
+// at 0. It must not overlap with Expire.
+func (t *Table) GetBuckets() (first, open uint64) {
+	return t.firstBucket, t.firstBucket + uint64(len(t.closedBuckets))
+}
+
+// Expire closes the open bucket, unless it is empty, and evicts the buckets whose retention has
+// ended. now is monotonic.
+func (t *Table) Expire(now time.Duration, wallTime time.Time) {
+	if maxFirstSent := t.openMaxFirstSent.Swap(0); maxFirstSent != 0 {
+		closed := &bucket{closedAt: now, maxFirstSent: maxFirstSent}
+		for index := range t.shards {
+			closed.endSequences[index] = t.shards[index].getNextSequence()
+		}
+		t.closedBuckets = append(t.closedBuckets, closed)
+	}
+	windowStart := wallTime.Add(-Window).UnixMilli()
+	for len(t.closedBuckets) > 0 {
+		oldest := t.closedBuckets[0]
+		if age := now - oldest.closedAt; age < MinRetention || (age < MaxRetention && oldest.maxFirstSent >= windowStart) {
+			return
+		}
+		t.RaiseHorizon(oldest.maxFirstSent)
+		for index := range t.shards {
+			t.shards[index].evictBefore(oldest.endSequences[index])
+		}
+		t.closedBuckets = t.closedBuckets[1:]
+		t.firstBucket++
+	}
+}
+
+func raiseTo(value *atomic.Int64, minimum int64) {
+	for current := value.Load(); current < minimum && !value.CompareAndSwap(current, minimum); {
+		current = value.Load()
+	}
+}

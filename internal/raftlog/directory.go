@@ -1,0 +1,175 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	formatVersion     = 1
+	segmentNameFormat = "%016x-%016x.v%d"
+	freeSuffix        = ".free"
+	// maxFreeFiles bounds the released files that are kept for reuse.
+	maxFreeFiles = 2
+)
+
+// segmentID is stored in the segment's file name. Numbers are consecutive and start at 1.
+type segmentID struct {
+	number uint64
+	salt   uint64
+}
+
+func (id segmentID) getFileName() string {
+	return fmt.Sprintf(segmentNameFormat, id.number, id.salt, formatVersion)
+}
+
+// segmentDirectory creates, lists and recycles segment files. It is safe for concurrent use.
+type segmentDirectory struct {
+	fs   vfs.FS
+	path string
+
+	// mutex guards freeNames and is never held during I/O.
+	mutex     sync.Mutex
+	freeNames []string
+}
+
+// openDirectory creates path if necessary and returns its segments in ascending order.
+func openDirectory(fs vfs.FS, path string) (*segmentDirectory, []segmentID, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, nil, err
+	}
+	// A killed process may have left renames that are visible but not durable.
+	if err := syncDirectory(fs, path); err != nil {
+		return nil, nil, err
+	}
+	names, err := fs.List(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	slices.Sort(names)
+	directory := &segmentDirectory{fs: fs, path: path}
+	var segments []segmentID
+	for _, name := range names {
+		if strings.HasSuffix(name, freeSuffix) {
+			directory.freeNames = append(directory.freeNames, name)
+			continue
+		}
+		var id segmentID
+		var version int
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &id.number, &id.salt, &version); err != nil {
+			continue
+		}
+		if version != formatVersion {
+			return nil, nil, fmt.Errorf("segment %s has format version %d, expected %d", name, version, formatVersion)
+		}
+		if name == id.getFileName() {
+			segments = append(segments, id)
+		}
+	}
+	return directory, segments, nil
+}
+
+// createDirectory creates path and its missing ancestors durably.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := createDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (d *segmentDirectory) getPath(id segmentID) string {
+	return d.fs.PathJoin(d.path, id.getFileName())
+}
+
+// readSegment returns the content of a segment, after making it durable: a killed process may
+// have written a frame without syncing it.
+func (d *segmentDirectory) readSegment(id segmentID) (content []byte, err error) {
+	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.SyncData(), file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content = make([]byte, info.Size())
+	_, err = io.ReadFull(file, content)
+	return content, err
+}
+
+// openSegment returns a writer that continues the segment after frames, its valid prefix.
+func (d *segmentDirectory) openSegment(id segmentID, frames []byte) (*segmentWriter, error) {
+	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return newSegmentWriter(id, file, frames)
+}
+
+// createSegment creates an empty segment, in a released file if there is one.
+func (d *segmentDirectory) createSegment(number uint64) (*segmentWriter, error) {
+	id := segmentID{number: number, salt: rand.Uint64()}
+	if name, exists := d.takeFreeName(); exists {
+		if err := d.fs.Rename(d.fs.PathJoin(d.path, name), d.getPath(id)); err != nil {
+			return nil, err
+		}
+	}
+	writer, err := d.openSegment(id, nil)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncDirectory(d.fs, d.path); err != nil {
+		return nil, errors.Join(err, writer.file.Close())
+	}
+	return writer, nil
+}
+
+func (d *segmentDirectory) takeFreeName() (name string, exists bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.freeNames) == 0 {
+		return "", false
+	}
+	name, d.freeNames = d.freeNames[0], d.freeNames[1:]
+	return name, true
+}
+
+// releaseSegment durably removes a segment from the log.
+func (d *segmentDirectory) releaseSegment(id segmentID) error {
+	d.mutex.Lock()
+	keepsFile := len(d.freeNames) < maxFreeFiles
+	d.mutex.Unlock()
+	if !keepsFile {
+		return errors.Join(d.fs.Remove(d.getPath(id)), syncDirectory(d.fs, d.path))
+	}
+	if err := errors.Join(d.fs.Rename(d.getPath(id), d.getPath(id)+freeSuffix), syncDirectory(d.fs, d.path)); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.freeNames = append(d.freeNames, id.getFileName()+freeSuffix)
+	return nil
+}

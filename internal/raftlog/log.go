@@ -1,0 +1,157 @@
+// Package raftlog is the write-ahead log that all Raft groups of a store share.
+//
+// The log is read only at recovery; the store keeps live entries in memory. It is a sequence of
+// segments, and each starts with a checkpoint: a batch from which every group can be recovered
+// without the older segments, once the state machine has been flushed. Truncation therefore
+// writes no deletions. It renames whole files, which later segments overwrite.
+//
+// docs/formats.md describes the files.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+var errClosed = errors.New("the Raft log is closed")
+
+// Log is an open log. Write, BeginEpoch and Close must not overlap, and neither must two calls of
+// ReleaseOldSegments. All other calls may be concurrent.
+type Log struct {
+	directory *segmentDirectory
+	// writer is nil until the first segment exists.
+	writer *segmentWriter
+	// writeError is permanent: after a failed write or fdatasync the file's content is unknown.
+	writeError error
+
+	// mutex guards the fields below and is never held during I/O.
+	mutex sync.Mutex
+	// state reflects durable frames only. The writing goroutine reads it without the mutex.
+	state storeState
+	// segments lists, in ascending order, the unreleased segments whose checkpoint is durable.
+	segments []segmentID
+}
+
+// Write makes batch durable, atomically and with one fdatasync, and returns the mark that covers
+// it. If startsSegment is set, batch must be a checkpoint: it holds the hard state, a Rebase and
+// the entries after the base for every group. After an error, every later Write fails.
+func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
+	if l.writeError != nil {
+		return nil, l.writeError
+	}
+	startsSegment = startsSegment || l.writer == nil
+	if err := l.writeFrame(batch, startsSegment); err != nil {
+		l.writeError = fmt.Errorf("write Raft log in %s: %w", l.directory.path, err)
+		return nil, l.writeError
+	}
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if startsSegment {
+		l.segments = append(l.segments, l.writer.id)
+	}
+	l.state.sequence++
+	if err := replayRecords(batch.storeRecords, &l.state, nil); err != nil {
+		return nil, err
+	}
+	return l.state.getMark(), nil
+}
+
+func (l *Log) writeFrame(batch *Batch, startsSegment bool) error {
+	var checkpointRecords []byte
+	if startsSegment {
+		number := l.getNextSegmentNumber()
+		if err := l.closeWriter(); err != nil {
+			return err
+		}
+		writer, err := l.directory.createSegment(number)
+		if err != nil {
+			return err
+		}
+		l.writer, checkpointRecords = writer, l.state.encodeRecords()
+	}
+	return l.writer.writeFrame(l.state.sequence+1, checkpointRecords, batch.storeRecords, batch.groupRecords)
+}
+
+func (l *Log) getNextSegmentNumber() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.segments) == 0 {
+		return 1
+	}
+	return l.segments[len(l.segments)-1].number + 1
+}
+
+// ReleaseOldSegments discards everything before the newest durable checkpoint. The caller must
+// have flushed the state machine up to the bases of that checkpoint, and must not write another
+// checkpoint between that flush and this call.
+func (l *Log) ReleaseOldSegments() error {
+	l.mutex.Lock()
+	oldSegments := slices.Clone(l.segments[:max(len(l.segments)-1, 0)])
+	l.mutex.Unlock()
+	// Each release is durable before the next one starts, so that a crash leaves no gap.
+	for _, id := range oldSegments {
+		if err := l.directory.releaseSegment(id); err != nil {
+			return fmt.Errorf("release Raft log segment %s: %w", l.directory.getPath(id), err)
+		}
+		l.mutex.Lock()
+		l.segments = l.segments[1:]
+		l.mutex.Unlock()
+	}
+	return nil
+}
+
+// BeginEpoch durably starts the boot epoch of this process. The number is at least wallTime in
+// Unix milliseconds, so that a store on a restored disk does not repeat a number that it lost.
+func (l *Log) BeginEpoch(wallTime time.Time) (*wire.Mark, error) {
+	mark := l.state.getMark()
+	var batch Batch
+	batch.addBootEpoch(bootEpoch{
+		number:        max(mark.BootEpoch+1, uint64(max(wallTime.UnixMilli(), 0))),
+		firstSequence: mark.Sequence + 1,
+	})
+	return l.Write(&batch, false)
+}
+
+// HasReached reports whether this log contains everything up to mark, which may be nil. If the
+// store once advertised mark, false means that its disk is old or damaged.
+func (l *Log) HasReached(mark *wire.Mark) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.hasReached(mark)
+}
+
+// GetPeerMarks returns a new map with the durable mark of each peer, by store ID.
+func (l *Log) GetPeerMarks() map[uint32]*wire.Mark {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return maps.Clone(l.state.peerMarks)
+}
+
+// GetRangeIDEpoch returns the last durable value of Batch.SetRangeIDEpoch, or 0.
+func (l *Log) GetRangeIDEpoch() uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.rangeIDEpoch
+}
+
+// Close closes the current segment. Later writes fail.
+func (l *Log) Close() error {
+	l.writeError = errClosed
+	return l.closeWriter()
+}
+
+func (l *Log) closeWriter() error {
+	if l.writer == nil {
+		return nil
+	}
+	file := l.writer.file
+	l.writer = nil
+	return file.Close()
+}

@@ -1,0 +1,64 @@
+package raftlog
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	blockBytes = 4096
+	// maxPreallocationBytes bounds the zeros that one write adds to the end of a file.
+	maxPreallocationBytes = 512 << 10
+)
+
+// segmentWriter appends frames to a segment.
+//
+// It writes whole blocks, so that the kernel never reads a block of a recycled file to complete
+// it. It extends the file with zeros ahead of the frames, so that most calls of fdatasync
+// overwrite allocated blocks and need no file system journal commit.
+type segmentWriter struct {
+	id        segmentID
+	file      vfs.File
+	fileBytes int64
+	// buffer holds the written part of the last block, which starts at bufferOffset.
+	buffer       []byte
+	bufferOffset int64
+}
+
+// newSegmentWriter continues the segment after frames, its valid prefix. It takes ownership of
+// file.
+func newSegmentWriter(id segmentID, file vfs.File, frames []byte) (*segmentWriter, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	w := &segmentWriter{id: id, file: file, fileBytes: info.Size()}
+	w.retainLastBlock(frames)
+	return w, nil
+}
+
+// writeFrame appends one frame and makes it durable.
+func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
+	frames := appendFrame(w.buffer, w.id, sequence, parts...)
+	end := roundUpToBlock(w.bufferOffset + int64(len(frames)))
+	if end > w.fileBytes {
+		end += min(roundUpToBlock(w.fileBytes/4), maxPreallocationBytes)
+		w.fileBytes = end
+	}
+	w.buffer = append(frames, make([]byte, int(end-w.bufferOffset)-len(frames))...)
+	if _, err := w.file.WriteAt(w.buffer, w.bufferOffset); err != nil {
+		return err
+	}
+	w.retainLastBlock(frames)
+	return w.file.SyncData()
+}
+
+// retainLastBlock advances past the whole blocks of frames, which start at bufferOffset.
+func (w *segmentWriter) retainLastBlock(frames []byte) {
+	wholeBlockBytes := len(frames) / blockBytes * blockBytes
+	w.buffer = append(w.buffer[:0], frames[wholeBlockBytes:]...)
+	w.bufferOffset += int64(wholeBlockBytes)
+}
+
+func roundUpToBlock(size int64) int64 { return (size + blockBytes - 1) / blockBytes * blockBytes }

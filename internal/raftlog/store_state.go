@@ -1,0 +1,70 @@
+package raftlog
+
+import (
+	"maps"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// bootEpoch is the part of the log that one process wrote. It ends where the next epoch starts.
+type bootEpoch struct {
+	number        uint64
+	firstSequence uint64
+}
+
+// storeState is the durable state that belongs to no group. Every segment starts with a copy.
+type storeState struct {
+	// sequence is the number of the newest fsynced frame. Frames are numbered from 1.
+	sequence uint64
+	// epochs is in ascending order.
+	epochs       []bootEpoch
+	peerMarks    map[uint32]*wire.Mark
+	rangeIDEpoch uint32
+}
+
+func (s *storeState) getMark() *wire.Mark {
+	mark := &wire.Mark{Sequence: s.sequence}
+	if len(s.epochs) > 0 {
+		mark.BootEpoch = s.epochs[len(s.epochs)-1].number
+	}
+	return mark
+}
+
+// addEpoch ignores an epoch that is already known from an older segment.
+func (s *storeState) addEpoch(epoch bootEpoch) {
+	if epoch.number > s.getMark().BootEpoch {
+		s.epochs = append(s.epochs, epoch)
+	}
+}
+
+func (s *storeState) hasReached(mark *wire.Mark) bool {
+	if mark.GetBootEpoch() == 0 {
+		return true
+	}
+	lastSequence := s.sequence
+	for _, epoch := range slices.Backward(s.epochs) {
+		if epoch.number == mark.BootEpoch {
+			return mark.Sequence <= lastSequence
+		}
+		lastSequence = epoch.firstSequence - 1
+	}
+	return false
+}
+
+// encodeRecords returns the records that restore s.
+func (s *storeState) encodeRecords() []byte {
+	var batch Batch
+	batch.SetRangeIDEpoch(s.rangeIDEpoch)
+	for _, storeID := range slices.Sorted(maps.Keys(s.peerMarks)) {
+		batch.SetPeerMark(storeID, s.peerMarks[storeID])
+	}
+	for _, epoch := range s.epochs {
+		batch.addBootEpoch(epoch)
+	}
+	return batch.storeRecords
+}
+
+func (b *Batch) addBootEpoch(epoch bootEpoch) {
+	b.storeRecords = appendRecord(b.storeRecords, recordBootEpoch, epoch.number, epoch.firstSequence)
+}

@@ -1,0 +1,142 @@
+// Package state is the replicated state machine of a store: the keys, range states and
+// deduplication records of all its ranges, in one Pebble instance.
+//
+// Pebble's write-ahead log is off. A crash loses the memtables, that is, a suffix of the committed
+// batches. Each batch holds the applied position of its ranges together with the effects, so the
+// store recovers by replaying the Raft log from the positions that Load returns.
+//
+// docs/formats.md describes the records.
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	formatVersion = "1"
+	// incomingDirectory holds the SSTs of snapshots that are being received.
+	incomingDirectory = "incoming"
+)
+
+// Engine is the storage of one store. It is safe for concurrent use.
+type Engine struct {
+	options       Options
+	pebbleOptions *pebble.Options
+	db            *pebble.DB
+	health        *healthMonitor
+	requests      *requestStore
+	// lastIncomingFile numbers the files in incomingDirectory.
+	lastIncomingFile atomic.Uint64
+
+	// lifetime is cancelled when Close starts.
+	lifetime       context.Context
+	cancelLifetime context.CancelFunc
+	// closeMutex keeps db open during a metrics scrape, which the owner cannot order with Close.
+	closeMutex sync.RWMutex
+}
+
+// Open creates or opens the engine in options.Directory.
+func Open(options Options) (*Engine, error) {
+	options = options.applyDefaults()
+	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
+	e.pebbleOptions = newPebbleOptions(options, e.health)
+	var err error
+	if e.db, err = pebble.Open(options.Directory, e.pebbleOptions); err == nil {
+		if err = e.initialize(); err != nil {
+			err = errors.Join(err, e.db.Close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
+	}
+	return e, nil
+}
+
+func (e *Engine) initialize() error {
+	e.lifetime, e.cancelLifetime = context.WithCancel(context.Background())
+	reader, err := e.NewReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if err := e.checkFormat(reader); err != nil {
+		return err
+	}
+	if e.requests, err = loadRequestStore(e.db, reader); err != nil {
+		return err
+	}
+	fs := e.options.FS
+	incomingPath := fs.PathJoin(e.options.Directory, incomingDirectory)
+	if err := errors.Join(fs.RemoveAll(incomingPath), fs.MkdirAll(incomingPath, 0o750)); err != nil {
+		return err
+	}
+	if e.options.Metrics == nil {
+		return nil
+	}
+	return e.options.Metrics.Register(collector{e})
+}
+
+// checkFormat verifies the format version, or records it in an empty database. As the first
+// write, the record is durable no later than any other.
+func (e *Engine) checkFormat(reader *Reader) error {
+	key := encodeLocalKey(kindFormat)
+	version, err := reader.Get(key)
+	if err != nil || string(version) == formatVersion {
+		return err
+	}
+	if version != nil || reader.iterator.First() {
+		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
+	}
+	return errors.Join(reader.iterator.Error(), e.db.Set(key, []byte(formatVersion), pebble.NoSync))
+}
+
+// Flush makes every committed batch durable. While the disk is full or failing, it blocks until
+// the disk recovers or the engine is closed.
+func (e *Engine) Flush() error {
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return fmt.Errorf("flush storage: %w", err)
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-e.lifetime.Done():
+		return errors.New("the storage was closed during a flush")
+	}
+}
+
+// IsStalled reports whether commits are blocked, or flushes or compactions are failing.
+func (e *Engine) IsStalled() bool { return e.health.isWriteStalled.Load() || e.health.isFailing() }
+
+// IsCorrupt reports whether a read or a compaction has found a damaged file.
+func (e *Engine) IsCorrupt() bool { return e.health.isCorrupt.Load() }
+
+// IsCorruptionError reports whether err, returned by this package, is caused by a damaged file.
+func IsCorruptionError(err error) bool { return pebble.IsCorruptionError(err) }
+
+// GetDiskUsage returns the size and the free space of the file system in bytes, or zeros if it
+// does not report them.
+func (e *Engine) GetDiskUsage() (capacity, available uint64) {
+	usage, err := e.options.FS.GetDiskUsage(e.options.Directory)
+	if err != nil {
+		return 0, 0
+	}
+	return usage.TotalBytes, usage.AvailBytes
+}
+
+// Close releases the engine without flushing it. Every reader, snapshot and batch must have ended.
+func (e *Engine) Close() error {
+	e.cancelLifetime()
+	if e.options.Metrics != nil {
+		e.options.Metrics.Unregister(collector{e})
+	}
+	e.closeMutex.Lock()
+	defer e.closeMutex.Unlock()
+	return e.db.Close()
+}

@@ -1,0 +1,89 @@
+package state
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// retryDelay is the pause before a file is created while background work is failing.
+	retryDelay = 250 * time.Millisecond
+	// failureDuration is how long one background error marks the engine as failing. Pebble retries
+	// failed work, so a persistent cause renews the mark.
+	failureDuration = 4 * retryDelay
+)
+
+// healthMonitor tracks the events in which Pebble reports that it cannot make progress.
+type healthMonitor struct {
+	logger         *slog.Logger
+	isWriteStalled atomic.Bool
+	isCorrupt      atomic.Bool
+	// lastFailure is the time of the newest background error, or nil.
+	lastFailure atomic.Pointer[time.Time]
+}
+
+func (h *healthMonitor) isFailing() bool {
+	lastFailure := h.lastFailure.Load()
+	return lastFailure != nil && time.Since(*lastFailure) < failureDuration
+}
+
+func (h *healthMonitor) newEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		BackgroundError: func(err error) {
+			if !h.isFailing() {
+				h.logger.Error("storage background work failed", "error", err)
+			}
+			h.lastFailure.Store(new(time.Now()))
+		},
+		// Pebble's default exits the process. The read that found the damage returns an error.
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			if !h.isCorrupt.Swap(true) {
+				h.logger.Error("storage file is corrupt", "path", info.Path, "error", info.Details)
+			}
+		},
+		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+			h.logger.Warn("storage writes are stalled", "reason", info.Reason)
+			h.isWriteStalled.Store(true)
+		},
+		WriteStallEnd: func() { h.isWriteStalled.Store(false) },
+	}
+}
+
+// backoffFS delays the retries of failed flushes and compactions, which Pebble would otherwise
+// repeat without a pause on a full disk. The delay cannot be in the BackgroundError callback,
+// because Pebble calls that with its mutex held.
+type backoffFS struct {
+	vfs.FS
+	health *healthMonitor
+}
+
+func (fs backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if fs.health.isFailing() {
+		time.Sleep(retryDelay)
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs backoffFS) Unwrap() vfs.FS { return fs.FS }
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return: Pebble calls it when its manifest is in an unknown state.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.Errorf(format, arguments...)
+	panic(fmt.Sprintf(format, arguments...))
+}

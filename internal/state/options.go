@@ -1,0 +1,88 @@
+package state
+
+import (
+	"cmp"
+	"log/slog"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	defaultBlockCacheBytes = 256 << 20
+	defaultMemTableBytes   = 64 << 20
+	// deterministicMemTableBytes exceeds what a simulation writes between two explicit flushes.
+	deterministicMemTableBytes = 8 << 20
+	// maxMemTableCount is the number of full memtables at which writes stall.
+	maxMemTableCount = 4
+)
+
+// Options configures an Engine. A zero value selects the default.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// BlockCacheBytes excludes the memtables.
+	BlockCacheBytes int64
+	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most four.
+	MemTableBytes int64
+	// IsDeterministic disables background flushes and compactions, for simulations.
+	IsDeterministic bool
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+}
+
+func (o Options) applyDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.IsDeterministic {
+		o.MemTableBytes = deterministicMemTableBytes
+	}
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
+	o.MemTableBytes = cmp.Or(o.MemTableBytes, defaultMemTableBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	return o
+}
+
+// newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
+func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 backoffFS{FS: options.FS, health: health},
+		Logger:             pebbleLogger{options.Logger},
+		EventListener:      health.newEventListener(),
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// The Raft log is the write-ahead log.
+		DisableWAL: true,
+		// Pebble charges memtables to the block cache.
+		CacheSize:                   options.BlockCacheBytes + 2*options.MemTableBytes,
+		MemTableSize:                uint64(options.MemTableBytes),
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       40,
+		LBaseMaxBytes:               8 * options.MemTableBytes,
+		MaxOpenFiles:                16384,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	o.Levels[0] = pebble.LevelOptions{
+		BlockSize:      4 << 10,
+		IndexBlockSize: 256 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+	}
+	o.Experimental.ReadSamplingMultiplier = -1
+	// An ingestion that is queued as a memtable is durable only through Pebble's WAL.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	if options.IsDeterministic {
+		o.DisableAutomaticCompactions = true
+		o.DisableTableStats = true
+		o.L0StopWritesThreshold = math.MaxInt32
+		o.Experimental.FileCacheShards = 1
+	}
+	o.EnsureDefaults()
+	return o
+}

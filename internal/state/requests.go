@@ -1,0 +1,129 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/dedup"
+)
+
+// requestStore keeps the deduplication table and its persistent copy equal. A blob's key starts
+// with the time bucket of its records, so one range deletion mirrors each eviction.
+type requestStore struct {
+	db    *pebble.DB
+	table dedup.Table
+	// bucketOffset maps the table's bucket numbers to those in keys. The blobs of earlier processes
+	// have lower numbers, and their records are in the table's bucket 0.
+	bucketOffset uint64
+	lastBlob     atomic.Uint64
+
+	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
+	// and exclusively to change buckets or to write the horizon. Lookups do not take it.
+	mutex sync.RWMutex
+	// firstStoredBucket is the number, as in keys, below which all blobs have been deleted.
+	firstStoredBucket uint64
+}
+
+func loadRequestStore(db *pebble.DB, reader *Reader) (*requestStore, error) {
+	s := &requestStore{db: db}
+	horizon, err := reader.readHorizon()
+	if err != nil {
+		return nil, err
+	}
+	s.table.RaiseHorizon(horizon)
+	start, end := getLocalSpan(kindRequestBlob)
+	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
+		s.bucketOffset = getKeyComponent(key, 0) + 1
+		err = s.table.Insert(blob)
+		return err == nil
+	})
+	return s, errors.Join(scanErr, err)
+}
+
+func (r *Reader) readHorizon() (int64, error) {
+	value, err := r.Get(encodeLocalKey(kindHorizon))
+	horizon, _ := binary.Varint(value)
+	return horizon, err
+}
+
+// commitBatch commits batch together with blob, which may be empty.
+func (s *requestStore) commitBatch(batch *pebble.Batch, blob []byte) error {
+	if len(blob) == 0 {
+		return batch.Commit(pebble.NoSync)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, openBucket := s.table.GetBuckets()
+	if err := batch.Set(encodeLocalKey(kindRequestBlob, s.bucketOffset+openBucket, s.lastBlob.Add(1)), blob, nil); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return s.table.Insert(blob)
+}
+
+// importRecords adds the horizon and the records of another store. The records describe committed
+// writes, so they are valid even if the snapshot that carried them is never installed.
+func (s *requestStore) importRecords(horizon int64, blob []byte) error {
+	unknown, err := s.table.SelectUnknown(blob)
+	if err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	if err := errors.Join(s.commitBatch(batch, unknown), batch.Close()); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if horizon <= s.table.GetHorizon() {
+		return nil
+	}
+	s.table.RaiseHorizon(horizon)
+	return s.putHorizon(s.db)
+}
+
+// putHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
+func (s *requestStore) putHorizon(writer pebble.Writer) error {
+	return writer.Set(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()), pebble.NoSync)
+}
+
+func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.Expire(now, wallTime)
+	firstBucket, _ := s.table.GetBuckets()
+	if firstBucket == 0 || s.bucketOffset+firstBucket == s.firstStoredBucket {
+		return nil
+	}
+	start := encodeLocalKey(kindRequestBlob, s.firstStoredBucket)
+	s.firstStoredBucket = s.bucketOffset + firstBucket
+	batch := s.db.NewBatch()
+	err := errors.Join(s.putHorizon(batch), batch.DeleteRange(start, encodeLocalKey(kindRequestBlob, s.firstStoredBucket), nil))
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+// LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as
+// dedup.Table.Lookup does. It sees every committed batch and never waits for the disk.
+func (e *Engine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	return e.requests.table.Lookup(write, wallTime)
+}
+
+// ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
+// monotonic now. It blocks during a write stall.
+func (e *Engine) ExpireRequests(now time.Duration, wallTime time.Time) error {
+	if err := e.requests.expireRecords(now, wallTime); err != nil {
+		return fmt.Errorf("expire deduplication records: %w", err)
+	}
+	return nil
+}
