@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+// holdAcknowledgements holds the replies of all witnesses to the store until the filter is replaced.
+func (f *fixture) holdAcknowledgements() *[]*simloop.Packet {
+	var held []*simloop.Packet
+	f.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.To == "store" {
+			held = append(held, packet)
+		}
+		return packet.To != "store"
+	})
+	return &held
+}
+
+func (f *fixture) deliverPackets(packets []*simloop.Packet) {
+	for _, packet := range packets {
+		packet.Deliver()
+	}
+	f.RunFor(time.Millisecond)
+}
+
+func TestGateClampsToWitnessedPrefix(t *testing.T) {
+	gate := NewGate(10)
+	gate.Append(11, nil, []*wire.Member{{}})
+	gate.Append(12, &wire.Announcement{}, nil)
+	gate.Append(13, &wire.Announcement{}, []*wire.Member{{}})
+	gate.Append(14, nil, nil)
+	require.EqualValues(t, 12, gate.Clamp(1, 14))
+	require.EqualValues(t, 9, gate.Clamp(1, 9))
+	require.EqualValues(t, 14, gate.GetRealIndex(1))
+	require.Zero(t, gate.GetRealIndex(2))
+	require.Panics(t, func() { gate.Append(16, nil, nil) })
+}
+
+func TestGateNeedsTwoWitnessesAndRetransmits(t *testing.T) {
+	f := newFixture(t)
+	gate := NewGate(10)
+	f.processes[0].Crash(true)
+	f.announce(gate, 11, 100)
+	require.EqualValues(t, 11, gate.Witnessed())
+
+	f.processes[1].Crash(true)
+	f.announce(gate, 12, 100)
+	f.RunFor(time.Minute)
+	require.EqualValues(t, 11, gate.Witnessed())
+	require.Equal(t, []uint32{3}, f.announcer.GetReachableIDs())
+
+	f.restartWitness(1)
+	require.EqualValues(t, 12, gate.Witnessed())
+	require.Equal(t, 2, f.advanceCount)
+	require.Empty(t, f.announcer.streams[0].queue, "entries with a quorum are not kept for a dead witness")
+}
+
+func TestAcknowledgementIsNotCumulative(t *testing.T) {
+	f := newFixture(t)
+	gate := NewGate(10)
+	held := f.holdAcknowledgements()
+	f.announce(gate, 11, 100)
+	f.SetFilter(nil)
+	f.announce(gate, 12, 200)
+	require.EqualValues(t, 10, gate.Witnessed())
+	f.deliverPackets(*held)
+	require.EqualValues(t, 12, gate.Witnessed())
+}
+
+func TestAcknowledgementDoesNotCountInLaterTerm(t *testing.T) {
+	f := newFixture(t)
+	oldGate, newGate := NewGate(10), NewGate(10)
+	held := f.holdAcknowledgements()
+	f.announce(oldGate, 11, 100)
+	oldAcknowledgements := *held
+	oldGate.Close()
+	f.announce(newGate, 11, 200)
+	f.deliverPackets(oldAcknowledgements)
+	require.EqualValues(t, 10, oldGate.Witnessed())
+	require.EqualValues(t, 10, newGate.Witnessed())
+	require.Zero(t, f.advanceCount)
+	f.deliverPackets(*held)
+	require.EqualValues(t, 11, newGate.Witnessed())
+}
+
+func TestRefusalIsNoAcknowledgement(t *testing.T) {
+	f := newFixture(t)
+	f.members = []*wire.Member{f.members[0], {Id: 8, Address: "witness1"}, {Id: 9, Address: "witness2"}}
+	gate := NewGate(10)
+	f.announce(gate, 11, 100)
+	f.RunFor(time.Second)
+	require.EqualValues(t, 10, gate.Witnessed())
+}
+
+func TestRevocationAcknowledgesEverything(t *testing.T) {
+	f := newFixture(t)
+	gate := NewGate(10)
+	f.processes[0].Crash(false)
+	f.processes[1].Crash(false)
+	f.announce(gate, 11, 100)
+	require.EqualValues(t, 10, gate.Witnessed())
+	f.isRevoked[1] = true
+	f.announcer.RecheckRevocations()
+	f.RunFor(100 * time.Millisecond)
+	require.EqualValues(t, 11, gate.Witnessed())
+	f.announce(gate, 12, 100)
+	require.EqualValues(t, 12, gate.Witnessed())
+}
+
+func TestLargeBacklogIsSplitIntoBatches(t *testing.T) {
+	f := newFixture(t)
+	gate := NewGate(0)
+	for index := range uint64(10) {
+		announcement := &wire.Announcement{KeyHashes: make([]uint64, maxBatchBytes/16)}
+		f.announcer.Announce(testRangeID, gate, index+1, announcement, f.members)
+	}
+	f.RunFor(time.Second)
+	require.EqualValues(t, 10, gate.Witnessed())
+	require.Equal(t, 5, f.advanceCount)
+}
+
+func TestReleaseClosesConnections(t *testing.T) {
+	f := newFixture(t)
+	require.Len(t, f.nodes[0].initializer.stores, 1)
+	f.announcer.Release(f.members)
+	f.RunFor(time.Second)
+	require.Empty(t, f.nodes[0].initializer.stores)
+	require.Empty(t, f.announcer.GetReachableIDs())
+}
