@@ -63,6 +63,8 @@ type Loop struct {
 	// goroutines counts the loop's own goroutine, its workers and its dialers.
 	goroutines sync.WaitGroup
 	dialSlots  chan struct{}
+	// stopped is closed after the last iteration.
+	stopped chan struct{}
 
 	// The remaining fields belong to the loop's goroutine.
 
@@ -98,6 +100,7 @@ func NewLoop(config LoopConfig) (*Loop, error) {
 		poller:    poller,
 		inbox:     inbox{wake: poller.wake},
 		dialSlots: make(chan struct{}, maxConcurrentDials),
+		stopped:   make(chan struct{}),
 		random:    rand.New(rand.NewChaCha8(seed)),
 		pacer:     pacer{interval: cmp.Or(config.PacingInterval, DefaultPacingInterval)},
 	}
@@ -142,12 +145,14 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 // Go implements event.Loop.
 func (l *Loop) Go(work, done func()) { l.workers.submit(work, done) }
 
-// Run runs callback on the loop and waits for it. After Close it does nothing.
-// It must not be called on the loop.
+// Run runs callback on the loop and waits for it. Once Close has been called, it only waits for
+// the last iteration to end. It must not be called on the loop.
 func (l *Loop) Run(callback func()) {
 	done := make(chan struct{})
-	if l.inbox.push(func() { callback(); close(done) }) {
-		<-done
+	l.Post(func() { callback(); close(done) })
+	select {
+	case <-done:
+	case <-l.stopped:
 	}
 }
 
@@ -165,6 +170,7 @@ func (l *Loop) runIterations() {
 	defer runtime.UnlockOSThread()
 	for l.runIteration() {
 	}
+	close(l.stopped)
 	l.conns.closeAll()
 	l.workers.close()
 	l.poller.close()

@@ -1,0 +1,179 @@
+// Package client is the Go client of Zephyr, a linearizable metadata service for object stores.
+//
+// A [Client] sends each request to the cache that holds its key, moves to another cache when one
+// fails, and retries until the context's deadline, or for 5 seconds if there is none. A retried
+// write is applied at most once. Share one Client among all goroutines of a process, so that their
+// requests are batched.
+//
+// The package runs on Linux only.
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/clientcore"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/transport"
+)
+
+// readinessPollInterval is how often Dial checks whether routing has arrived.
+const readinessPollInterval = 2 * time.Millisecond
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints are the HTTP addresses (HOST:PORT) of some caches. One must be reachable during
+	// Dial. The client learns the other caches by itself.
+	Endpoints []string
+	// CertificateDirectory holds ca.crt, ROLE.crt and ROLE.key. Empty means plaintext.
+	CertificateDirectory string
+	// Role selects the certificate in CertificateDirectory. The default is "client".
+	Role string
+	// MaxBatchDelay is the longest that a request waits for concurrent ones to share a network
+	// write with. The default is 1 ms. A sequential caller never waits. A negative value disables
+	// batching delays, which lowers latency and costs more CPU on the client and the caches.
+	MaxBatchDelay time.Duration
+	// MaxOutstanding is the number of unfinished calls at which new ones fail with
+	// ErrResourceExhausted. The default is 65,536.
+	MaxOutstanding int
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	credentials *certs.Credentials
+	loop        *transport.Loop
+	// core is used only on loop.
+	core      *clientcore.Client
+	closeOnce sync.Once
+	// closed is closed once loop has stopped.
+	closed chan struct{}
+}
+
+// Dial connects to a cluster and loads its routing map. ctx limits only the call itself.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if config.MaxOutstanding < 0 {
+		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
+	}
+	c := &Client{closed: make(chan struct{})}
+	if err := c.connect(ctx, config); err != nil {
+		return nil, fmt.Errorf("zephyr: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Client) connect(ctx context.Context, config Config) (err error) {
+	if config.CertificateDirectory != "" {
+		if c.credentials, err = certs.Load(config.CertificateDirectory, cmp.Or(config.Role, certs.RoleClient)); err != nil {
+			return err
+		}
+	}
+	addresses, err := clientcore.Discover(ctx, config.Endpoints, c.credentials)
+	if err != nil {
+		return err
+	}
+	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger}
+	if config.MaxBatchDelay != 0 {
+		loopConfig.PacingInterval = min(config.MaxBatchDelay, transport.DefaultPacingInterval)
+	}
+	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
+		return err
+	}
+	c.loop.Run(func() {
+		c.core = clientcore.New(c.loop, clientcore.Config{
+			CacheAddresses: addresses, MaxBatchDelay: config.MaxBatchDelay,
+			MaxOutstanding: config.MaxOutstanding, Logger: config.Logger,
+		})
+	})
+	if err = c.waitUntilReady(ctx); err != nil {
+		_ = c.Close()
+	}
+	return err
+}
+
+func (c *Client) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
+	defer cancel()
+	for {
+		var isReady bool
+		var routingError error
+		c.loop.Run(func() { isReady, routingError = c.core.IsReady(), c.core.GetRoutingError() })
+		switch {
+		case isReady:
+			return nil
+		case ctx.Err() == nil:
+			time.Sleep(readinessPollInterval)
+		case routingError != nil:
+			return fmt.Errorf("load the routing map: %w (%w)", ctx.Err(), routingError)
+		default:
+			return fmt.Errorf("load the routing map: %w", ctx.Err())
+		}
+	}
+}
+
+// ReloadCertificates reads CertificateDirectory again, for the connections opened from now on.
+// After an error the old certificates stay in use. Without TLS it does nothing.
+func (c *Client) ReloadCertificates() error {
+	if c.credentials == nil {
+		return nil
+	}
+	return c.credentials.Reload()
+}
+
+// Close releases the client's connections and its thread. Unfinished and later calls fail with
+// ErrClosed. Close always returns nil, and may be called more than once.
+func (c *Client) Close() error {
+	c.closeOnce.Do(func() {
+		c.loop.Close()
+		close(c.closed)
+	})
+	return nil
+}
+
+// execute runs one operation of the core and waits for its reply.
+func execute[Request, Reply any](
+	ctx context.Context, c *Client, request *Request,
+	start func(*clientcore.Client, *Request, time.Duration, func(*Reply, *wire.Error)) *clientcore.Operation,
+) (*Reply, error) {
+	timeout := getTimeout(ctx)
+	if err := ctx.Err(); err != nil || timeout <= 0 {
+		return nil, newContextError(cmp.Or(err, context.DeadlineExceeded))
+	}
+	type result struct {
+		reply   *Reply
+		failure *wire.Error
+	}
+	results := make(chan result, 1)
+	var operation *clientcore.Operation
+	c.loop.Post(func() {
+		operation = start(c.core, request, timeout, func(reply *Reply, failure *wire.Error) { results <- result{reply, failure} })
+	})
+	select {
+	case result := <-results:
+		if result.failure != nil {
+			return nil, newServiceError(result.failure)
+		}
+		return result.reply, nil
+	case <-ctx.Done():
+		// The request aliases the caller's memory, so the loop must be done with it on return.
+		c.loop.Run(func() { operation.Cancel() })
+		return nil, newContextError(ctx.Err())
+	case <-c.closed:
+		return nil, &Error{Code: CodeUnavailable, Message: ErrClosed.Error(), cause: ErrClosed}
+	}
+}
+
+func getTimeout(ctx context.Context) time.Duration {
+	const maxTimeout = 24 * time.Hour
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(time.Until(deadline), maxTimeout)
+	}
+	return rpc.DefaultTimeout
+}

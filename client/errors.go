@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// Code classifies an Error. The values are the error codes of the HTTP and gRPC interface.
+type Code string
+
+// The error codes.
+const (
+	// CodeNotFound means that Get found no such key.
+	CodeNotFound Code = "not_found"
+	// CodeFailedPrecondition means that a write's condition did not hold. Nothing changed.
+	CodeFailedPrecondition Code = "failed_precondition"
+	// CodeInvalidArgument means that a field is invalid, which the message names. Nothing changed.
+	CodeInvalidArgument Code = "invalid_argument"
+	// CodePermissionDenied means that the certificate's role does not permit the call.
+	CodePermissionDenied Code = "permission_denied"
+	// CodeResourceExhausted means that the call was shed under overload. Nothing changed.
+	CodeResourceExhausted Code = "resource_exhausted"
+	// CodeUnavailable means that no attempt succeeded. A write may or may not have been applied.
+	CodeUnavailable Code = "unavailable"
+	// CodeDeadlineExceeded means that time ran out. A write may or may not have been applied.
+	CodeDeadlineExceeded Code = "deadline_exceeded"
+	// CodeCanceled means that the context was canceled. A write may or may not have been applied.
+	CodeCanceled Code = "canceled"
+)
+
+// Targets for errors.Is. Each matches every Error with its code. An Error with CodeCanceled matches
+// context.Canceled, and one with CodeDeadlineExceeded also matches context.DeadlineExceeded.
+var (
+	ErrNotFound           error = &Error{Code: CodeNotFound}
+	ErrFailedPrecondition error = &Error{Code: CodeFailedPrecondition}
+	ErrInvalidArgument    error = &Error{Code: CodeInvalidArgument}
+	ErrPermissionDenied   error = &Error{Code: CodePermissionDenied}
+	ErrResourceExhausted  error = &Error{Code: CodeResourceExhausted}
+	ErrUnavailable        error = &Error{Code: CodeUnavailable}
+	ErrDeadlineExceeded   error = &Error{Code: CodeDeadlineExceeded}
+)
+
+// ErrClosed is the cause of the Error, with CodeUnavailable, that a closed Client returns.
+var ErrClosed = errors.New("the client is closed")
+
+// Error is the type of every error from Get, Put, Delete, List and ListAll.
+type Error struct {
+	Code    Code
+	Message string
+	// RetryAfter is how long the service asks the caller to wait, or 0.
+	RetryAfter time.Duration
+
+	cause error
+}
+
+// Error returns the code and the message.
+func (e *Error) Error() string {
+	if e.Message == "" {
+		return "zephyr: " + string(e.Code)
+	}
+	return "zephyr: " + string(e.Code) + ": " + e.Message
+}
+
+// Is reports whether target is an Error with the same code.
+func (e *Error) Is(target error) bool {
+	other, isError := target.(*Error)
+	return isError && other.Code == e.Code
+}
+
+// Unwrap returns the context's error or ErrClosed, if one of them is the cause.
+func (e *Error) Unwrap() error { return e.cause }
+
+var codesByWireCode = map[wire.Code]Code{
+	wire.Code_CODE_NOT_FOUND:           CodeNotFound,
+	wire.Code_CODE_FAILED_PRECONDITION: CodeFailedPrecondition,
+	wire.Code_CODE_INVALID_ARGUMENT:    CodeInvalidArgument,
+	wire.Code_CODE_PERMISSION_DENIED:   CodePermissionDenied,
+	wire.Code_CODE_RESOURCE_EXHAUSTED:  CodeResourceExhausted,
+	wire.Code_CODE_DEADLINE_EXCEEDED:   CodeDeadlineExceeded,
+}
+
+// newServiceError maps any other code to CodeUnavailable, which promises nothing about the outcome.
+func newServiceError(failure *wire.Error) *Error {
+	code, isKnown := codesByWireCode[failure.Code]
+	if !isKnown {
+		code = CodeUnavailable
+	}
+	err := &Error{Code: code, Message: failure.Message, RetryAfter: time.Duration(failure.RetryAfterMilliseconds) * time.Millisecond}
+	if code == CodeDeadlineExceeded {
+		err.cause = context.DeadlineExceeded
+	}
+	return err
+}
+
+func newContextError(cause error) *Error {
+	code := CodeCanceled
+	if errors.Is(cause, context.DeadlineExceeded) {
+		code = CodeDeadlineExceeded
+	}
+	return &Error{Code: code, Message: cause.Error(), cause: cause}
+}
+
+func newDecodingError(cause error) *Error {
+	return &Error{Code: CodeUnavailable, Message: "decode the reply: " + cause.Error()}
+}

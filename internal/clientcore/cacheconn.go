@@ -1,0 +1,84 @@
+package clientcore
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+// maxUnsentBytes is the output at which a connection accepts no new operations.
+const maxUnsentBytes = 16 << 20
+
+// cacheConn is the connection to one cache, with the attempts in flight on it.
+type cacheConn struct {
+	loop    event.Loop
+	peer    *rpc.Peer
+	onReply func(cache *cacheConn, o *Operation, reply *wire.Message)
+
+	// attempts holds every attempt object, in flight or free. Reusing them saves a closure per call.
+	attempts     []*attempt
+	freeAttempts []*attempt
+	// inFlightCount counts the attempts that have an operation.
+	inFlightCount int
+
+	batch batch
+}
+
+type attempt struct {
+	// operation is nil while the attempt is free or abandoned.
+	operation   *Operation
+	handleReply func(reply *wire.Message)
+}
+
+func newCacheConn(loop event.Loop, address string, onReply func(*cacheConn, *Operation, *wire.Message)) *cacheConn {
+	return &cacheConn{loop: loop, peer: rpc.NewPeer(loop, address), onReply: onReply}
+}
+
+func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
+
+func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.operations) == 0 }
+
+// sendAttempt sends o now. onReply is called for it exactly once, after sendAttempt has returned.
+func (c *cacheConn) sendAttempt(o *Operation) {
+	if o.isCanceled {
+		c.loop.Post(func() { c.onReply(c, o, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
+		return
+	}
+	a := c.allocateAttempt()
+	a.operation = o
+	c.inFlightCount++
+	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), maxAttemptTimeout), a.handleReply)
+}
+
+func (c *cacheConn) allocateAttempt() *attempt {
+	if last := len(c.freeAttempts) - 1; last >= 0 {
+		a := c.freeAttempts[last]
+		c.freeAttempts = c.freeAttempts[:last]
+		return a
+	}
+	a := &attempt{}
+	a.handleReply = func(reply *wire.Message) {
+		c.freeAttempts = append(c.freeAttempts, a)
+		c.finishAttempt(a, reply)
+	}
+	c.attempts = append(c.attempts, a)
+	return a
+}
+
+func (c *cacheConn) finishAttempt(a *attempt, reply *wire.Message) {
+	if o := a.operation; o != nil {
+		a.operation = nil
+		c.inFlightCount--
+		c.onReply(c, o, reply)
+	}
+}
+
+// abandonAttempts fails the attempts in flight. Their replies, should they arrive, are ignored.
+func (c *cacheConn) abandonAttempts() {
+	reply := rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache %s is not responding", c.peer.Address())
+	for _, a := range c.attempts {
+		c.finishAttempt(a, reply)
+	}
+}

@@ -1,0 +1,127 @@
+package clientcore
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+	// maxImmediateFailovers is how many unreachable caches an operation skips without a backoff.
+	maxImmediateFailovers = 4
+	// deduplicationWindow is how long after first_sent_at a write can still be applied.
+	deduplicationWindow = 30 * time.Second
+
+	// The retry budget allows a burst, then a share of the successes plus a low fixed rate.
+	maxRetryTokens        = 100
+	retryTokensPerSuccess = 0.1
+	retryTokensPerSecond  = 10
+)
+
+// retryBudget is a token bucket that keeps retries from multiplying the load on an overloaded cluster.
+type retryBudget struct {
+	tokens     float64
+	refilledAt time.Duration
+}
+
+func (b *retryBudget) recordSuccess() { b.tokens = min(b.tokens+retryTokensPerSuccess, maxRetryTokens) }
+
+func (b *retryBudget) tryAcquire(now time.Duration) bool {
+	b.tokens = min(b.tokens+(now-b.refilledAt).Seconds()*retryTokensPerSecond, maxRetryTokens)
+	b.refilledAt = now
+	if b.tokens < 1 {
+		return false
+	}
+	b.tokens--
+	return true
+}
+
+// getBackoff returns the delay after the given number of consecutive failures, which is at least 1.
+func getBackoff(failureCount int) time.Duration {
+	return min(minBackoff<<min(failureCount-1, 16), maxBackoff)
+}
+
+// addJitter returns between one and two times delay.
+func addJitter(loop event.Loop, delay time.Duration) time.Duration {
+	return delay + time.Duration(loop.Rand().Int64N(int64(delay)))
+}
+
+func isRetryable(code wire.Code) bool {
+	return code == wire.Code_CODE_RESOURCE_EXHAUSTED || code == wire.Code_CODE_UNAVAILABLE ||
+		code == wire.Code_CODE_DEADLINE_EXCEEDED
+}
+
+// retryOperation handles a retryable failure of o. isCacheDown means that the connection failed or
+// is silent, as opposed to the cache reporting failure.
+func (c *Client) retryOperation(o *Operation, failure *wire.Error, isCacheDown bool) {
+	o.failureCount++
+	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
+		o.isOutcomeUnknown = o.firstSentAt != nil
+		if !isCacheDown {
+			o.rank++ // The cache may be starting, stopping or cut off from the stores.
+		}
+	}
+	delay, isAllowed := c.chooseRetryDelay(o, failure, isCacheDown)
+	switch {
+	case !isAllowed:
+		c.abortOperation(o, failure)
+	case delay == 0:
+		c.resendOperation(o, failure)
+	default:
+		c.loop.After(delay, func() { c.resendOperation(o, failure) })
+	}
+}
+
+func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown bool) (time.Duration, bool) {
+	remaining := o.deadline - c.loop.Now()
+	if o.isCanceled || remaining <= 0 ||
+		o.firstSentAt != nil && c.loop.WallTime().Sub(o.firstSentAt.AsTime()) > deduplicationWindow {
+		return 0, false
+	}
+	// Moving to another cache is outside the budget: it adds no load to the one that failed.
+	if isCacheDown {
+		if o.failureCount <= maxImmediateFailovers && c.router.pickCache(o).peer.IsResponsive() {
+			return 0, true
+		}
+	} else if o.failureCount == 1 && failure.Code == wire.Code_CODE_UNAVAILABLE && failure.RetryAfterMilliseconds == 0 {
+		return 0, true
+	}
+	backoff := getBackoff(o.failureCount)
+	if !isCacheDown && !c.retryBudget.tryAcquire(c.loop.Now()) {
+		// Without budget, shed work fails. Anything else is retried at the lowest rate.
+		if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && !o.isOutcomeUnknown {
+			return 0, false
+		}
+		backoff = maxBackoff
+	}
+	retryAfter := time.Duration(failure.RetryAfterMilliseconds) * time.Millisecond
+	delay := addJitter(c.loop, max(backoff, retryAfter))
+	return delay, delay < remaining
+}
+
+func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error) {
+	switch {
+	case c.isClosed:
+		c.finishOperation(o, nil, newClosedError())
+	case c.loop.Now() >= o.deadline:
+		c.abortOperation(o, lastFailure)
+	default:
+		c.router.pickCache(o).sendAttempt(o)
+	}
+}
+
+// abortOperation fails o with its last failure. RESOURCE_EXHAUSTED promises that nothing changed,
+// so it must not follow an attempt that may have been applied.
+func (c *Client) abortOperation(o *Operation, failure *wire.Error) {
+	if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && o.isOutcomeUnknown {
+		failure = &wire.Error{
+			Code:                   wire.Code_CODE_UNAVAILABLE,
+			Message:                "an earlier attempt may have been applied, and the last was shed: " + failure.Message,
+			RetryAfterMilliseconds: failure.RetryAfterMilliseconds,
+		}
+	}
+	c.finishOperation(o, nil, failure)
+}
