@@ -99,6 +99,9 @@ func (l *Link) GetControllerAddresses() []string {
 	return l.getIdentity().ControllerAddresses
 }
 
+// GetCell returns the number of the node's cell. It may be called from any goroutine.
+func (l *Link) GetCell() uint32 { return l.config.Node.Cell }
+
 // Call sends control to the controller of any cell, or to the root. See [Caller.Call].
 func (l *Link) Call(control *wire.Control, timeout time.Duration, done func(reply *wire.Message)) {
 	l.caller.Call(control, timeout, done)
@@ -227,6 +230,8 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 			l.reportedIncarnation, l.isExpedited = 0, false
 			l.finishHeartbeat()
 		default:
+			// The controller gives a node work only once a heartbeat has carried its ID.
+			l.isExpedited = true
 			done()
 		}
 	})

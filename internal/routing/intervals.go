@@ -38,6 +38,20 @@ func (m intervalMap[V]) find(key []byte) (found interval[V], ok bool) {
 	return found, ok
 }
 
+// findBefore returns the interval that contains the keys just below key.
+func (m intervalMap[V]) findBefore(key []byte) (found interval[V], ok bool) {
+	m.tree.DescendLessOrEqual(interval[V]{start: key}, func(candidate interval[V]) bool {
+		if bytes.Equal(candidate.start, key) {
+			return true
+		}
+		if bytes.Compare(key, candidate.end) <= 0 {
+			found, ok = candidate, true
+		}
+		return false
+	})
+	return found, ok
+}
+
 // ascend visits the intervals that end after from, in key order, until visit returns false.
 func (m intervalMap[V]) ascend(from []byte, visit func(interval[V]) bool) {
 	if first, ok := m.find(from); ok {

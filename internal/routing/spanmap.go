@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -73,6 +74,12 @@ func (m *SpanMap) FindCellID(key []byte) uint32 {
 	return span.value.cell
 }
 
+// FindCellIDBefore is like FindCellID for the keys just below key.
+func (m *SpanMap) FindCellIDBefore(key []byte) uint32 {
+	span, _ := m.spans.findBefore(key)
+	return span.value.cell
+}
+
 // FindCell returns the cell that holds key, or nil if the span or its cell is unknown.
 func (m *SpanMap) FindCell(key []byte) *wire.Cell { return m.GetCell(m.FindCellID(key)) }
 
@@ -97,6 +104,18 @@ func (m *SpanMap) Ascend(from []byte, visit func(*wire.Span) bool) {
 	m.spans.ascend(from, func(span interval[spanOwner]) bool {
 		return visit(&wire.Span{StartKey: span.start, EndKey: span.end, Cell: span.value.cell, Generation: span.value.generation})
 	})
+}
+
+// FindOverlaps returns the spans that have a key from start up to, and not including, end.
+func (m *SpanMap) FindOverlaps(start, end []byte) (spans []*wire.Span) {
+	m.Ascend(start, func(span *wire.Span) bool {
+		if bytes.Compare(span.StartKey, end) >= 0 {
+			return false
+		}
+		spans = append(spans, span)
+		return true
+	})
+	return spans
 }
 
 // ExportSpans returns up to SpansPerUpdate spans from the given key on, and the key at which to

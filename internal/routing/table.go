@@ -45,6 +45,25 @@ func (t *Table) Find(key []byte) *wire.Route {
 	return found.value
 }
 
+// FindBefore returns the newest route that contains the keys just below key, or nil.
+func (t *Table) FindBefore(key []byte) *wire.Route {
+	found, _ := t.byKey.findBefore(key)
+	return found.value
+}
+
+// Covers reports whether every key of span has a route of at least the span's generation.
+func (t *Table) Covers(span *wire.Span) bool {
+	cursor := span.StartKey
+	t.byKey.ascend(cursor, func(part interval[*wire.Route]) bool {
+		if bytes.Compare(part.start, cursor) > 0 || part.value.Range.Generation < span.Generation {
+			return false
+		}
+		cursor = part.end
+		return bytes.Compare(cursor, span.EndKey) < 0
+	})
+	return bytes.Compare(cursor, span.EndKey) >= 0
+}
+
 // FindByID returns the newest route of a range, or nil if it is unknown or was merged away.
 func (t *Table) FindByID(rangeID uint64) *wire.Route {
 	entry, _ := t.byID.Get(idEntry{rangeID: rangeID})

@@ -84,6 +84,15 @@ type Control struct {
 	//
 	//	*Control_Heartbeat
 	//	*Control_GetStatus
+	//	*Control_ListCells
+	//	*Control_ListRanges
+	//	*Control_Split
+	//	*Control_Drain
+	//	*Control_Verify
+	//	*Control_Recover
+	//	*Control_CellReport
+	//	*Control_ImportRange
+	//	*Control_LookupRange
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -151,6 +160,87 @@ func (x *Control) GetGetStatus() *v1.GetStatusRequest {
 	return nil
 }
 
+func (x *Control) GetListCells() *ListCells {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ListCells); ok {
+			return x.ListCells
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetListRanges() *ListRanges {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ListRanges); ok {
+			return x.ListRanges
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetSplit() *v1.SplitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetDrain() *v1.DrainRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Drain); ok {
+			return x.Drain
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetVerify() *v1.VerifyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetRecover() *v1.RecoverRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Control_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetCellReport() *CellReport {
+	if x != nil {
+		if x, ok := x.Body.(*Control_CellReport); ok {
+			return x.CellReport
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetImportRange() *ImportRange {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ImportRange); ok {
+			return x.ImportRange
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetLookupRange() *LookupRange {
+	if x != nil {
+		if x, ok := x.Body.(*Control_LookupRange); ok {
+			return x.LookupRange
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -163,9 +253,64 @@ type Control_GetStatus struct {
 	GetStatus *v1.GetStatusRequest `protobuf:"bytes,3,opt,name=get_status,json=getStatus,proto3,oneof"`
 }
 
+type Control_ListCells struct {
+	ListCells *ListCells `protobuf:"bytes,4,opt,name=list_cells,json=listCells,proto3,oneof"`
+}
+
+type Control_ListRanges struct {
+	ListRanges *ListRanges `protobuf:"bytes,5,opt,name=list_ranges,json=listRanges,proto3,oneof"`
+}
+
+type Control_Split struct {
+	// Answered with RANGE_MISMATCH if another cell holds the key.
+	Split *v1.SplitRequest `protobuf:"bytes,6,opt,name=split,proto3,oneof"`
+}
+
+type Control_Drain struct {
+	Drain *v1.DrainRequest `protobuf:"bytes,7,opt,name=drain,proto3,oneof"`
+}
+
+type Control_Verify struct {
+	Verify *v1.VerifyRequest `protobuf:"bytes,8,opt,name=verify,proto3,oneof"`
+}
+
+type Control_Recover struct {
+	Recover *v1.RecoverRequest `protobuf:"bytes,9,opt,name=recover,proto3,oneof"`
+}
+
+type Control_CellReport struct {
+	CellReport *CellReport `protobuf:"bytes,10,opt,name=cell_report,json=cellReport,proto3,oneof"`
+}
+
+type Control_ImportRange struct {
+	ImportRange *ImportRange `protobuf:"bytes,11,opt,name=import_range,json=importRange,proto3,oneof"`
+}
+
+type Control_LookupRange struct {
+	LookupRange *LookupRange `protobuf:"bytes,12,opt,name=lookup_range,json=lookupRange,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
+
+func (*Control_ListCells) isControl_Body() {}
+
+func (*Control_ListRanges) isControl_Body() {}
+
+func (*Control_Split) isControl_Body() {}
+
+func (*Control_Drain) isControl_Body() {}
+
+func (*Control_Verify) isControl_Body() {}
+
+func (*Control_Recover) isControl_Body() {}
+
+func (*Control_CellReport) isControl_Body() {}
+
+func (*Control_ImportRange) isControl_Body() {}
+
+func (*Control_LookupRange) isControl_Body() {}
 
 type ControlResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -173,6 +318,15 @@ type ControlResponse struct {
 	//
 	//	*ControlResponse_Heartbeat
 	//	*ControlResponse_GetStatus
+	//	*ControlResponse_ListCells
+	//	*ControlResponse_ListRanges
+	//	*ControlResponse_Split
+	//	*ControlResponse_Drain
+	//	*ControlResponse_Verify
+	//	*ControlResponse_Recover
+	//	*ControlResponse_CellReport
+	//	*ControlResponse_ImportRange
+	//	*ControlResponse_LookupRange
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +387,87 @@ func (x *ControlResponse) GetGetStatus() *v1.GetStatusResponse {
 	return nil
 }
 
+func (x *ControlResponse) GetListCells() *ListCellsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ListCells); ok {
+			return x.ListCells
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetListRanges() *ListRangesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ListRanges); ok {
+			return x.ListRanges
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetSplit() *v1.SplitResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Split); ok {
+			return x.Split
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetDrain() *v1.DrainResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Drain); ok {
+			return x.Drain
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetVerify() *v1.VerifyResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Verify); ok {
+			return x.Verify
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetRecover() *v1.RecoverResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_Recover); ok {
+			return x.Recover
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetCellReport() *CellReportResponse {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_CellReport); ok {
+			return x.CellReport
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetImportRange() *Reconfigure {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ImportRange); ok {
+			return x.ImportRange
+		}
+	}
+	return nil
+}
+
+func (x *ControlResponse) GetLookupRange() *Route {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_LookupRange); ok {
+			return x.LookupRange
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -245,9 +480,64 @@ type ControlResponse_GetStatus struct {
 	GetStatus *v1.GetStatusResponse `protobuf:"bytes,2,opt,name=get_status,json=getStatus,proto3,oneof"`
 }
 
+type ControlResponse_ListCells struct {
+	ListCells *ListCellsResponse `protobuf:"bytes,3,opt,name=list_cells,json=listCells,proto3,oneof"`
+}
+
+type ControlResponse_ListRanges struct {
+	ListRanges *ListRangesResponse `protobuf:"bytes,4,opt,name=list_ranges,json=listRanges,proto3,oneof"`
+}
+
+type ControlResponse_Split struct {
+	Split *v1.SplitResponse `protobuf:"bytes,5,opt,name=split,proto3,oneof"`
+}
+
+type ControlResponse_Drain struct {
+	Drain *v1.DrainResponse `protobuf:"bytes,6,opt,name=drain,proto3,oneof"`
+}
+
+type ControlResponse_Verify struct {
+	Verify *v1.VerifyResponse `protobuf:"bytes,7,opt,name=verify,proto3,oneof"`
+}
+
+type ControlResponse_Recover struct {
+	Recover *v1.RecoverResponse `protobuf:"bytes,8,opt,name=recover,proto3,oneof"`
+}
+
+type ControlResponse_CellReport struct {
+	CellReport *CellReportResponse `protobuf:"bytes,9,opt,name=cell_report,json=cellReport,proto3,oneof"`
+}
+
+type ControlResponse_ImportRange struct {
+	// The target placement, without a generation.
+	ImportRange *Reconfigure `protobuf:"bytes,10,opt,name=import_range,json=importRange,proto3,oneof"`
+}
+
+type ControlResponse_LookupRange struct {
+	LookupRange *Route `protobuf:"bytes,11,opt,name=lookup_range,json=lookupRange,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
+
+func (*ControlResponse_ListCells) isControlResponse_Body() {}
+
+func (*ControlResponse_ListRanges) isControlResponse_Body() {}
+
+func (*ControlResponse_Split) isControlResponse_Body() {}
+
+func (*ControlResponse_Drain) isControlResponse_Body() {}
+
+func (*ControlResponse_Verify) isControlResponse_Body() {}
+
+func (*ControlResponse_Recover) isControlResponse_Body() {}
+
+func (*ControlResponse_CellReport) isControlResponse_Body() {}
+
+func (*ControlResponse_ImportRange) isControlResponse_Body() {}
+
+func (*ControlResponse_LookupRange) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -896,21 +1186,840 @@ func (x *CacheReport) GetShedPerSecond() float64 {
 	return 0
 }
 
+// ListCells reads the directory of any controller, the root included.
+type ListCells struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A storage key whose cell to look up, or empty.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCells) Reset() {
+	*x = ListCells{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCells) ProtoMessage() {}
+
+func (x *ListCells) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
+func (*ListCells) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListCells) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type ListCellsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	CellOfKey     uint32                 `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCellsResponse) Reset() {
+	*x = ListCellsResponse{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCellsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCellsResponse) ProtoMessage() {}
+
+func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
+func (*ListCellsResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListCellsResponse) GetCells() []uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *ListCellsResponse) GetCellOfKey() uint32 {
+	if x != nil {
+		return x.CellOfKey
+	}
+	return 0
+}
+
+// ListRanges reads one page of a cell's ranges, system ranges first.
+type ListRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRanges) Reset() {
+	*x = ListRanges{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRanges) ProtoMessage() {}
+
+func (x *ListRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
+func (*ListRanges) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListRanges) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+type ListRangesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*v1.RangeStatus      `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The start_key of the next page. Empty at the end.
+	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRangesResponse) Reset() {
+	*x = ListRangesResponse{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRangesResponse) ProtoMessage() {}
+
+func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
+func (*ListRangesResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *ListRangesResponse) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
+// LookupRange asks another cell for its newest route of a key.
+type LookupRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Find the range of the keys just below key.
+	IsBefore      bool `protobuf:"varint,2,opt,name=is_before,json=isBefore,proto3" json:"is_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupRange) Reset() {
+	*x = LookupRange{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupRange) ProtoMessage() {}
+
+func (x *LookupRange) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
+func (*LookupRange) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LookupRange) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LookupRange) GetIsBefore() bool {
+	if x != nil {
+		return x.IsBefore
+	}
+	return false
+}
+
+// CellReport is all that the root controller sees of a cell. It also polls the directory.
+type CellReport struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The incarnation of the first founding store. It tells two cells with one number apart.
+	FounderIncarnation uint64 `protobuf:"fixed64,2,opt,name=founder_incarnation,json=founderIncarnation,proto3" json:"founder_incarnation,omitempty"`
+	Cell               *Cell  `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Absent while the cell cannot take part in moves.
+	Usage *CellUsage `protobuf:"bytes,4,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Ranges that are in another cell than the cell's copy of the directory says.
+	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The cell has every change of the directory up to this version.
+	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// Continues a full export. directory_version is then the version at which the export began.
+	ExportKey     []byte `protobuf:"bytes,7,opt,name=export_key,json=exportKey,proto3" json:"export_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellReport) Reset() {
+	*x = CellReport{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellReport) ProtoMessage() {}
+
+func (x *CellReport) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
+func (*CellReport) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CellReport) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *CellReport) GetFounderIncarnation() uint64 {
+	if x != nil {
+		return x.FounderIncarnation
+	}
+	return 0
+}
+
+func (x *CellReport) GetCell() *Cell {
+	if x != nil {
+		return x.Cell
+	}
+	return nil
+}
+
+func (x *CellReport) GetUsage() *CellUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *CellReport) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *CellReport) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *CellReport) GetExportKey() []byte {
+	if x != nil {
+		return x.ExportKey
+	}
+	return nil
+}
+
+type CellReportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Changes after the reported version, or one page of a full export.
+	Update *RoutingUpdate `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
+	// The values for the next report.
+	DirectoryVersion uint64   `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	ExportKey        []byte   `protobuf:"bytes,3,opt,name=export_key,json=exportKey,proto3" json:"export_key,omitempty"`
+	RootAddresses    []string `protobuf:"bytes,4,rep,name=root_addresses,json=rootAddresses,proto3" json:"root_addresses,omitempty"`
+	// The sum over all cells, and the cells to which this one should offer ranges.
+	Total         *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
+	ExportTargets []*CellUsage `protobuf:"bytes,6,rep,name=export_targets,json=exportTargets,proto3" json:"export_targets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellReportResponse) Reset() {
+	*x = CellReportResponse{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellReportResponse) ProtoMessage() {}
+
+func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
+func (*CellReportResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *CellReportResponse) GetExportKey() []byte {
+	if x != nil {
+		return x.ExportKey
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetRootAddresses() []string {
+	if x != nil {
+		return x.RootAddresses
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetTotal() *CellUsage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetExportTargets() []*CellUsage {
+	if x != nil {
+		return x.ExportTargets
+	}
+	return nil
+}
+
+// CellUsage sums up a cell's live stores and its user ranges, with the moves in progress counted
+// at their targets.
+type CellUsage struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cell       uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	StoreCount uint32                 `protobuf:"varint,2,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	// Stored and available bytes together.
+	CapacityBytes   uint64  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	RangeCount      uint32  `protobuf:"varint,4,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	ReadsPerSecond  float64 `protobuf:"fixed64,5,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	WritesPerSecond float64 `protobuf:"fixed64,6,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	// Of one replica of each range.
+	SizeBytes     uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellUsage) Reset() {
+	*x = CellUsage{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellUsage) ProtoMessage() {}
+
+func (x *CellUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
+func (*CellUsage) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *CellUsage) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CellUsage) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *CellUsage) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *CellUsage) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *CellUsage) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *CellUsage) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *CellUsage) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+// ImportRange asks a cell for stores and witnesses. The cell refuses with RESOURCE_EXHAUSTED if
+// it is busy, or if by its current figures the move would not improve the balance.
+type ImportRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Load          *RangeLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	Source        *CellUsage             `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Total         *CellUsage             `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRange) Reset() {
+	*x = ImportRange{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRange) ProtoMessage() {}
+
+func (x *ImportRange) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
+func (*ImportRange) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ImportRange) GetLoad() *RangeLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *ImportRange) GetSource() *CellUsage {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ImportRange) GetTotal() *CellUsage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
+// MembershipRecord is the persistent membership of a cell.
+type MembershipRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with every change, and is the version of the roster.
+	Version                uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LastIssuedId           uint32          `protobuf:"varint,2,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	Members                []*MemberRecord `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	DrainingCacheAddresses []string        `protobuf:"bytes,4,rep,name=draining_cache_addresses,json=drainingCacheAddresses,proto3" json:"draining_cache_addresses,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *MembershipRecord) Reset() {
+	*x = MembershipRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipRecord) ProtoMessage() {}
+
+func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
+func (*MembershipRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MembershipRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MembershipRecord) GetLastIssuedId() uint32 {
+	if x != nil {
+		return x.LastIssuedId
+	}
+	return 0
+}
+
+func (x *MembershipRecord) GetMembers() []*MemberRecord {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *MembershipRecord) GetDrainingCacheAddresses() []string {
+	if x != nil {
+		return x.DrainingCacheAddresses
+	}
+	return nil
+}
+
+type MemberRecord struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Node        *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	IsDraining  bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The intent to revoke a witness. It gets no further lease.
+	IsRevoking    bool `protobuf:"varint,5,opt,name=is_revoking,json=isRevoking,proto3" json:"is_revoking,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberRecord) Reset() {
+	*x = MemberRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberRecord) ProtoMessage() {}
+
+func (x *MemberRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
+func (*MemberRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MemberRecord) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *MemberRecord) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *MemberRecord) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *MemberRecord) GetIsRevoking() bool {
+	if x != nil {
+		return x.IsRevoking
+	}
+	return false
+}
+
+// DirectoryRecord is the persistent state of a directory, apart from its spans and cells.
+type DirectoryRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	RootAddresses []string               `protobuf:"bytes,2,rep,name=root_addresses,json=rootAddresses,proto3" json:"root_addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryRecord) Reset() {
+	*x = DirectoryRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryRecord) ProtoMessage() {}
+
+func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
+func (*DirectoryRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *DirectoryRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *DirectoryRecord) GetRootAddresses() []string {
+	if x != nil {
+		return x.RootAddresses
+	}
+	return nil
+}
+
 var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/store.proto\"\x9e\x01\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa9\x05\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
 	"\n" +
-	"get_status\x18\x03 \x01(\v2\x1b.zephyr.v1.GetStatusRequestH\x00R\tgetStatusB\x06\n" +
-	"\x04body\"\x9b\x01\n" +
+	"get_status\x18\x03 \x01(\v2\x1b.zephyr.v1.GetStatusRequestH\x00R\tgetStatus\x12:\n" +
+	"\n" +
+	"list_cells\x18\x04 \x01(\v2\x19.zephyr.wire.v1.ListCellsH\x00R\tlistCells\x12=\n" +
+	"\vlist_ranges\x18\x05 \x01(\v2\x1a.zephyr.wire.v1.ListRangesH\x00R\n" +
+	"listRanges\x12/\n" +
+	"\x05split\x18\x06 \x01(\v2\x17.zephyr.v1.SplitRequestH\x00R\x05split\x12/\n" +
+	"\x05drain\x18\a \x01(\v2\x17.zephyr.v1.DrainRequestH\x00R\x05drain\x122\n" +
+	"\x06verify\x18\b \x01(\v2\x18.zephyr.v1.VerifyRequestH\x00R\x06verify\x125\n" +
+	"\arecover\x18\t \x01(\v2\x19.zephyr.v1.RecoverRequestH\x00R\arecover\x12=\n" +
+	"\vcell_report\x18\n" +
+	" \x01(\v2\x1a.zephyr.wire.v1.CellReportH\x00R\n" +
+	"cellReport\x12@\n" +
+	"\fimport_range\x18\v \x01(\v2\x1b.zephyr.wire.v1.ImportRangeH\x00R\vimportRange\x12@\n" +
+	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRangeB\x06\n" +
+	"\x04body\"\xbc\x05\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
-	"get_status\x18\x02 \x01(\v2\x1c.zephyr.v1.GetStatusResponseH\x00R\tgetStatusB\x06\n" +
+	"get_status\x18\x02 \x01(\v2\x1c.zephyr.v1.GetStatusResponseH\x00R\tgetStatus\x12B\n" +
+	"\n" +
+	"list_cells\x18\x03 \x01(\v2!.zephyr.wire.v1.ListCellsResponseH\x00R\tlistCells\x12E\n" +
+	"\vlist_ranges\x18\x04 \x01(\v2\".zephyr.wire.v1.ListRangesResponseH\x00R\n" +
+	"listRanges\x120\n" +
+	"\x05split\x18\x05 \x01(\v2\x18.zephyr.v1.SplitResponseH\x00R\x05split\x120\n" +
+	"\x05drain\x18\x06 \x01(\v2\x18.zephyr.v1.DrainResponseH\x00R\x05drain\x123\n" +
+	"\x06verify\x18\a \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x06verify\x126\n" +
+	"\arecover\x18\b \x01(\v2\x1a.zephyr.v1.RecoverResponseH\x00R\arecover\x12E\n" +
+	"\vcell_report\x18\t \x01(\v2\".zephyr.wire.v1.CellReportResponseH\x00R\n" +
+	"cellReport\x12@\n" +
+	"\fimport_range\x18\n" +
+	" \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vimportRange\x12:\n" +
+	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRangeB\x06\n" +
 	"\x04body\"\xc7\x01\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -973,7 +2082,71 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x19\n" +
 	"\bhit_rate\x18\x04 \x01(\x01R\ahitRate\x12&\n" +
-	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond*f\n" +
+	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond\"\x1d\n" +
+	"\tListCells\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"I\n" +
+	"\x11ListCellsResponse\x12\x14\n" +
+	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
+	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\")\n" +
+	"\n" +
+	"ListRanges\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\"_\n" +
+	"\x12ListRangesResponse\x12.\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12\x19\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\"<\n" +
+	"\vLookupRange\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
+	"\tis_before\x18\x02 \x01(\bR\bisBefore\"\xaf\x02\n" +
+	"\n" +
+	"CellReport\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12/\n" +
+	"\x13founder_incarnation\x18\x02 \x01(\x06R\x12founderIncarnation\x12(\n" +
+	"\x04cell\x18\x03 \x01(\v2\x14.zephyr.wire.v1.CellR\x04cell\x12/\n" +
+	"\x05usage\x18\x04 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05usage\x12*\n" +
+	"\x05spans\x18\x05 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12+\n" +
+	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
+	"\n" +
+	"export_key\x18\a \x01(\fR\texportKey\"\xb1\x02\n" +
+	"\x12CellReportResponse\x125\n" +
+	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
+	"\n" +
+	"export_key\x18\x03 \x01(\fR\texportKey\x12%\n" +
+	"\x0eroot_addresses\x18\x04 \x03(\tR\rrootAddresses\x12/\n" +
+	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12@\n" +
+	"\x0eexport_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\rexportTargets\"\xfd\x01\n" +
+	"\tCellUsage\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
+	"\vstore_count\x18\x02 \x01(\rR\n" +
+	"storeCount\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x1f\n" +
+	"\vrange_count\x18\x04 \x01(\rR\n" +
+	"rangeCount\x12(\n" +
+	"\x10reads_per_second\x18\x05 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\"\xa0\x01\n" +
+	"\vImportRange\x12-\n" +
+	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
+	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
+	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\xc4\x01\n" +
+	"\x10MembershipRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
+	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
+	"\amembers\x18\x03 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\amembers\x128\n" +
+	"\x18draining_cache_addresses\x18\x04 \x03(\tR\x16drainingCacheAddresses\"\xac\x01\n" +
+	"\fMemberRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12(\n" +
+	"\x04node\x18\x03 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12\x1f\n" +
+	"\vis_draining\x18\x04 \x01(\bR\n" +
+	"isDraining\x12\x1f\n" +
+	"\vis_revoking\x18\x05 \x01(\bR\n" +
+	"isRevoking\"R\n" +
+	"\x0fDirectoryRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0eroot_addresses\x18\x02 \x03(\tR\rrootAddresses*f\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x01\x12\x15\n" +
@@ -993,7 +2166,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -1005,31 +2178,86 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*StoreReport)(nil),          // 7: zephyr.wire.v1.StoreReport
 	(*RangeLoad)(nil),            // 8: zephyr.wire.v1.RangeLoad
 	(*CacheReport)(nil),          // 9: zephyr.wire.v1.CacheReport
-	(*v1.GetStatusRequest)(nil),  // 10: zephyr.v1.GetStatusRequest
-	(*v1.GetStatusResponse)(nil), // 11: zephyr.v1.GetStatusResponse
-	(*Bootstrap)(nil),            // 12: zephyr.wire.v1.Bootstrap
-	(*Roster)(nil),               // 13: zephyr.wire.v1.Roster
-	(*Route)(nil),                // 14: zephyr.wire.v1.Route
+	(*ListCells)(nil),            // 10: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),    // 11: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),           // 12: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),   // 13: zephyr.wire.v1.ListRangesResponse
+	(*LookupRange)(nil),          // 14: zephyr.wire.v1.LookupRange
+	(*CellReport)(nil),           // 15: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),   // 16: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),            // 17: zephyr.wire.v1.CellUsage
+	(*ImportRange)(nil),          // 18: zephyr.wire.v1.ImportRange
+	(*MembershipRecord)(nil),     // 19: zephyr.wire.v1.MembershipRecord
+	(*MemberRecord)(nil),         // 20: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 21: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 22: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 23: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 24: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 25: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 26: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 27: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 28: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 29: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 30: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 31: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 32: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 33: zephyr.wire.v1.Route
+	(*Bootstrap)(nil),            // 34: zephyr.wire.v1.Bootstrap
+	(*Roster)(nil),               // 35: zephyr.wire.v1.Roster
+	(*v1.RangeStatus)(nil),       // 36: zephyr.v1.RangeStatus
+	(*Cell)(nil),                 // 37: zephyr.wire.v1.Cell
+	(*Span)(nil),                 // 38: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 39: zephyr.wire.v1.RoutingUpdate
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	5,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	10, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	6,  // 2: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	11, // 3: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	0,  // 4: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 5: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	12, // 6: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	3,  // 7: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	7,  // 8: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	9,  // 9: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	13, // 10: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	14, // 11: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	8,  // 12: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	10, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	12, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	23, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	24, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	25, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	26, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	15, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	18, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	14, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	6,  // 11: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	27, // 12: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	11, // 13: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	13, // 14: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	28, // 15: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	29, // 16: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	30, // 17: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	31, // 18: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	16, // 19: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	32, // 20: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	33, // 21: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	0,  // 22: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 23: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	34, // 24: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	3,  // 25: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	7,  // 26: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	9,  // 27: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	35, // 28: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	33, // 29: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	8,  // 30: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	36, // 31: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	37, // 32: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	17, // 33: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	38, // 34: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	39, // 35: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	17, // 36: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17, // 37: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	8,  // 38: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	17, // 39: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	17, // 40: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	20, // 41: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	3,  // 42: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -1042,10 +2270,28 @@ func file_zephyr_wire_v1_control_proto_init() {
 	file_zephyr_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Heartbeat)(nil),
 		(*Control_GetStatus)(nil),
+		(*Control_ListCells)(nil),
+		(*Control_ListRanges)(nil),
+		(*Control_Split)(nil),
+		(*Control_Drain)(nil),
+		(*Control_Verify)(nil),
+		(*Control_Recover)(nil),
+		(*Control_CellReport)(nil),
+		(*Control_ImportRange)(nil),
+		(*Control_LookupRange)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
 		(*ControlResponse_GetStatus)(nil),
+		(*ControlResponse_ListCells)(nil),
+		(*ControlResponse_ListRanges)(nil),
+		(*ControlResponse_Split)(nil),
+		(*ControlResponse_Drain)(nil),
+		(*ControlResponse_Verify)(nil),
+		(*ControlResponse_Recover)(nil),
+		(*ControlResponse_CellReport)(nil),
+		(*ControlResponse_ImportRange)(nil),
+		(*ControlResponse_LookupRange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1053,7 +2299,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// Assessment is the health of a cell, by the placements that have been applied.
+type Assessment struct {
+	// The counts are of user ranges.
+	RangeCount, UnderReplicatedCount, UnavailableCount, LeaderlessCount, UnderWitnessedCount int
+	// IsFullyReplicated means that every range, system ones too, has all its voters on working stores.
+	IsFullyReplicated bool
+	// Nodes has an entry for each node that a range names or is moving to.
+	Nodes map[uint32]NodeUsage
+	// Usage is the summary for the root controller. It is nil if the cell lacks the stores or
+	// witnesses to hold a range.
+	Usage *wire.CellUsage
+}
+
+// NodeUsage is what one store or witness holds. Reads count at the leader only.
+type NodeUsage struct {
+	RangeCount, LeaderCount int
+	Load
+}
+
+// Assess counts the ranges of a cell by their health and by their nodes.
+func Assess(summary *Summary) *Assessment {
+	p := newPlanner(summary)
+	a := &Assessment{IsFullyReplicated: true, Nodes: map[uint32]NodeUsage{}}
+	if len(p.stores) >= p.ReplicationFactor && len(p.witnesses) >= routing.WitnessCount {
+		a.Usage = p.usage.encode(p.Cell)
+	}
+	countIf := func(count *int, condition bool) {
+		if condition {
+			*count++
+		}
+	}
+	for _, r := range summary.Ranges {
+		a.addNodeUsage(r)
+		if len(r.Stores) == 0 {
+			continue // It is still in another cell.
+		}
+		isUnderReplicated := p.countNodes(r.Stores, Draining) < max(p.ReplicationFactor, len(r.Stores))
+		a.IsFullyReplicated = a.IsFullyReplicated && !isUnderReplicated
+		if !r.IsSystem {
+			a.RangeCount++
+			countIf(&a.UnderReplicatedCount, isUnderReplicated)
+			countIf(&a.UnavailableCount, !p.hasQuorum(r))
+			countIf(&a.LeaderlessCount, r.Target == nil && p.getNode(r.Leader).State < Draining)
+			countIf(&a.UnderWitnessedCount, p.countNodes(r.Witnesses, Draining) < routing.WitnessCount)
+		}
+	}
+	return a
+}
+
+func (a *Assessment) addNodeUsage(r *Range) {
+	for _, id := range r.Stores {
+		usage := a.Nodes[id]
+		usage.RangeCount++
+		usage.Writes += r.Writes
+		usage.SizeBytes += r.SizeBytes
+		if id == r.Leader {
+			usage.LeaderCount++
+			usage.Reads += r.Reads
+		}
+		a.Nodes[id] = usage
+	}
+	others := r.Witnesses
+	if r.Target != nil {
+		others = slices.Concat(others, slices.DeleteFunc(slices.Concat(r.Target.Stores, r.Target.Witnesses), func(id uint32) bool {
+			return slices.Contains(r.Stores, id) || slices.Contains(r.Witnesses, id)
+		}))
+	}
+	for _, id := range others {
+		usage := a.Nodes[id]
+		usage.RangeCount++
+		a.Nodes[id] = usage
+	}
+}

@@ -1,0 +1,210 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// A move between cells takes three decisions. The root pairs cells from their summaries
+// (PairCells). The source picks ranges for its targets (planExports). The target checks each offer
+// against its own current figures (planImports), so stale summaries and several sources at once
+// cannot overfill it.
+
+const (
+	maxExportTargets = 8
+	// nominalReplicationFactor converts a cell's figures, which count each range once, to usage.
+	nominalReplicationFactor = 3
+)
+
+// cellUsage is a wire.CellUsage that planning can modify.
+type cellUsage struct {
+	storeCount    uint32
+	capacityBytes uint64
+	rangeCount    float64
+	reads, writes float64
+	sizeBytes     float64
+}
+
+func decodeUsage(u *wire.CellUsage) cellUsage {
+	return cellUsage{
+		storeCount: u.GetStoreCount(), capacityBytes: u.GetCapacityBytes(), rangeCount: float64(u.GetRangeCount()),
+		reads: u.GetReadsPerSecond(), writes: u.GetWritesPerSecond(), sizeBytes: float64(u.GetSizeBytes()),
+	}
+}
+
+func (u *cellUsage) encode(cell uint32) *wire.CellUsage {
+	return &wire.CellUsage{
+		Cell: cell, StoreCount: u.storeCount, CapacityBytes: u.capacityBytes, RangeCount: uint32(u.rangeCount),
+		ReadsPerSecond: max(0, u.reads), WritesPerSecond: max(0, u.writes), SizeBytes: uint64(max(0, u.sizeBytes)),
+	}
+}
+
+func (u *cellUsage) addRange(load Load, factor float64) {
+	u.rangeCount += factor
+	u.reads += load.Reads * factor
+	u.writes += load.Writes * factor
+	u.sizeBytes += float64(load.SizeBytes) * factor
+}
+
+func (u *cellUsage) getVector() vector {
+	return vector{
+		leaderLoad:   u.reads*readCost + u.writes*leaderWriteCost,
+		writeLoad:    u.writes * replicaWriteCost * nominalReplicationFactor,
+		storedBytes:  u.sizeBytes * nominalReplicationFactor,
+		replicaCount: u.rangeCount * nominalReplicationFactor,
+	}
+}
+
+// fleet measures cells against the total of all cells.
+type fleet struct {
+	scale
+	total cellUsage
+}
+
+func newFleet(total *wire.CellUsage, policy Policy) *fleet {
+	f := &fleet{total: decodeUsage(total)}
+	f.scale = newScale(f.newBin(&f.total), policy)
+	return f
+}
+
+func (f *fleet) newBin(u *cellUsage) bin {
+	diskShare := float64(max(1, u.capacityBytes)) * float64(max(1, f.total.storeCount)) / float64(max(1, f.total.capacityBytes))
+	return bin{usage: u.getVector(), share: newShare(float64(max(1, u.storeCount)), diskShare)}
+}
+
+func getCellDelta(load Load, fraction float64) vector {
+	var usage cellUsage
+	usage.addRange(load, fraction)
+	return usage.getVector()
+}
+
+// PairCells returns the sum of cells, and for each cell that should give up ranges the cells to
+// which it should offer them, emptiest first.
+func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, targets map[uint32][]*wire.CellUsage) {
+	total, targets = &wire.CellUsage{}, map[uint32][]*wire.CellUsage{}
+	for _, cell := range cells {
+		total.StoreCount += cell.StoreCount
+		total.CapacityBytes += cell.CapacityBytes
+		total.RangeCount += cell.RangeCount
+		total.ReadsPerSecond += cell.ReadsPerSecond
+		total.WritesPerSecond += cell.WritesPerSecond
+		total.SizeBytes += cell.SizeBytes
+	}
+	type cellBin struct {
+		bin
+		summary *wire.CellUsage
+	}
+	f := newFleet(total, policy.applyDefaults())
+	bins := make([]*cellBin, len(cells))
+	for index, cell := range cells {
+		usage := decodeUsage(cell)
+		bins[index] = &cellBin{f.newBin(&usage), cell}
+	}
+	for d := range dimensionCount {
+		slices.SortStableFunc(bins, func(a, b *cellBin) int { return cmp.Compare(f.getExcess(&b.bin, d), f.getExcess(&a.bin, d)) })
+		sourceCount := slices.IndexFunc(bins, func(b *cellBin) bool { return f.getExcess(&b.bin, d) <= 0 })
+		if sourceCount <= 0 {
+			continue
+		}
+		// The extremes meet first, and the shorter side wraps around.
+		targetCount := len(bins) - sourceCount
+		for index := range max(sourceCount, targetCount) {
+			from, to := bins[index%sourceCount], bins[len(bins)-1-index%targetCount]
+			list := targets[from.summary.Cell]
+			if len(list) < maxExportTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &exportTolerance) {
+				targets[from.summary.Cell] = append(list, to.summary)
+			}
+		}
+	}
+	return total, targets
+}
+
+// planExports offers ranges to the export targets in turn, until none gains or the copy budgets
+// are used up. If no whole range suits a target, it splits one.
+func (p *planner) planExports() {
+	if len(p.ExportTargets) == 0 {
+		return
+	}
+	f := newFleet(p.Total, p.policy)
+	source, targets := f.newBin(&p.usage), make([]bin, len(p.ExportTargets))
+	for index, target := range p.ExportTargets {
+		usage := decodeUsage(target)
+		targets[index] = f.newBin(&usage)
+	}
+	isExportable := func(r *Range) bool {
+		return p.Now >= r.ExportableAt && p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
+	}
+	for isImproving := true; isImproving; {
+		isImproving = false
+		for index := range targets {
+			if r := p.findExport(f, &source, &targets[index], 1, &exportTolerance, isExportable); r != nil {
+				action := p.addAction(Export, ForBalance, r, Placement{})
+				action.Cell, action.Source = p.ExportTargets[index].Cell, p.usage.encode(p.Cell)
+				p.usage.addRange(r.Load, -1)
+				source.shiftUsage(&targets[index], getCellDelta(r.Load, 1))
+				isImproving = true
+			}
+		}
+	}
+	tolerance := p.getSplitTolerance()
+	isSplittable := func(r *Range) bool {
+		return p.isSplittable(r, &f.scale, float64(p.usage.storeCount)/nominalReplicationFactor)
+	}
+	isSettled := func(r *Range) bool { return r.Target == nil && !p.reserved[r.ID] && !r.IsSystem }
+	for index := range targets {
+		// A range that only has to wait for its turn makes the split unnecessary.
+		if p.findExport(f, &source, &targets[index], 1, &exportTolerance, isSettled) != nil {
+			continue
+		}
+		if r := p.findExport(f, &source, &targets[index], splitFraction, &tolerance, isSplittable); r != nil && !p.hasPendingChanges {
+			p.addAction(Split, ForBalance, r, r.Placement)
+		}
+	}
+}
+
+func (p *planner) findExport(f *fleet, source, target *bin, fraction float64, tolerance *vector, isEligible func(*Range) bool) (best *Range) {
+	var bestScore float64
+	for _, r := range p.Ranges {
+		delta := getCellDelta(r.Load, fraction)
+		score := f.getGain(source, target, &delta, tolerance) / float64(r.SizeBytes+moveOverheadBytes)
+		if score > bestScore && isEligible(r) {
+			best, bestScore = r, score
+		}
+	}
+	return best
+}
+
+func (p *planner) planImports() {
+	for _, request := range p.Imports {
+		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
+		f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
+		source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(r.Load, 1)
+		if p.reserved[r.ID] || f.getGain(&source, &target, &delta, &exportTolerance) <= 0 {
+			continue
+		}
+		if placement, ok := p.placeNewRange(r); ok {
+			p.addAction(Import, ForBalance, r, placement)
+			p.usage.addRange(r.Load, 1)
+		}
+	}
+}
+
+func (p *planner) placeNewRange(r *Range) (placement Placement, ok bool) {
+	for range p.ReplicationFactor {
+		store := p.pickStore(r, placement.Stores, copyBudget)
+		if store == nil {
+			return Placement{}, false
+		}
+		placement.Stores = append(placement.Stores, store.ID)
+	}
+	placement.Leader, placement.Witnesses = p.pickLeader(r, placement.Stores), p.pickWitnesses(nil)
+	return placement, len(placement.Witnesses) == routing.WitnessCount
+}
+
+// DecodeLoad converts the figures that a store reports.
+func DecodeLoad(load *wire.RangeLoad) Load {
+	return Load{Reads: load.GetReadsPerSecond(), Writes: load.GetWritesPerSecond(), SizeBytes: load.GetSizeBytes()}
+}

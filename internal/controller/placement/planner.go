@@ -1,0 +1,269 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// A store takes part in copies that cost at most copyBudget, or repairCopyBudget for repairs.
+	// A copy costs 1, and 1 more for each copyCostBytes, up to maxCopyCost: two large ranges at a
+	// time, or many small ones.
+	copyBudget       = 32
+	repairCopyBudget = 48
+	copyCostBytes    = 4 << 20
+	maxCopyCost      = 16
+
+	// A store receives a replica only if 1/diskReserveDivisor of its disk stays free, or
+	// maxDiskReserveBytes if that is less.
+	diskReserveDivisor  = 20
+	maxDiskReserveBytes = 16 << 30
+
+	// Two nodes on one machine are worse than any number of nodes in one zone.
+	machineConflict = 100
+	zoneConflict    = 1
+)
+
+// node is a store or witness with the effects of the actions planned so far.
+type node struct {
+	Node
+	bin
+	machineIndex, zoneIndex int
+	// ranges holds the user ranges that the node has, or will have, at the start of the plan.
+	ranges []*Range
+	// copyCost is the cost of the copies that the store sends or receives.
+	copyCost int
+	// incomingBytes is the size of the replicas that it is receiving.
+	incomingBytes uint64
+	// witnessLoad is the weight of a witness's ranges.
+	witnessLoad float64
+}
+
+// planner holds the state of one call to Plan.
+type planner struct {
+	*Summary
+	policy Policy
+	nodes  map[uint32]*node
+	// stores and witnesses hold the live nodes, in the order of the summary.
+	stores, witnesses []*node
+	scale             scale
+	// usage is the cell's total, after the imports and exports planned so far.
+	usage cellUsage
+	// hasPendingChanges means that earlier actions are about to change the figures.
+	hasPendingChanges bool
+
+	actions []Action
+	// reserved holds the ranges that no further action may involve.
+	reserved map[uint64]bool
+}
+
+func newPlanner(summary *Summary) *planner {
+	p := &planner{Summary: summary, policy: summary.Policy.applyDefaults(), nodes: map[uint32]*node{}, reserved: map[uint64]bool{}}
+	p.stores, p.witnesses = p.addNodes(summary.Stores), p.addNodes(summary.Witnesses)
+	for _, r := range summary.Ranges {
+		p.addRange(r)
+	}
+	for _, store := range p.stores {
+		p.usage.storeCount++
+		p.usage.capacityBytes += store.getUsableBytes()
+	}
+	var total bin
+	for _, store := range p.stores {
+		store.share = newShare(1, float64(store.getUsableBytes())*float64(p.usage.storeCount)/float64(p.usage.capacityBytes))
+		total.usage.add(store.usage, 1)
+		total.share.add(store.share, 1)
+	}
+	p.scale = newScale(total, p.policy)
+	return p
+}
+
+func (p *planner) addNodes(nodes []Node) (live []*node) {
+	machines, zones := map[string]int{}, map[string]int{}
+	intern := func(indexes map[string]int, name string) int {
+		if indexes[name] == 0 {
+			indexes[name] = len(indexes) + 1
+		}
+		return indexes[name]
+	}
+	for _, summary := range nodes {
+		n := &node{Node: summary, machineIndex: intern(machines, summary.Machine), zoneIndex: intern(zones, summary.Zone)}
+		p.nodes[n.ID] = n
+		if n.State == Live {
+			live = append(live, n)
+		}
+	}
+	return live
+}
+
+func (p *planner) addRange(r *Range) {
+	placement := cmp.Or(r.Target, &r.Placement)
+	p.hasPendingChanges = p.hasPendingChanges || r.IsBusy && !r.IsSystem
+	if r.IsCopying {
+		p.chargeCopy(r, placement.Stores)
+	}
+	if r.IsSystem || len(placement.Stores) == 0 {
+		return
+	}
+	p.usage.addRange(r.Load, 1)
+	for _, id := range placement.Stores {
+		store := p.getNode(id)
+		store.ranges = append(store.ranges, r)
+	}
+	p.addUsage(r, *placement, 1)
+}
+
+// getNode returns the node with the given ID. An unknown one is dead.
+func (p *planner) getNode(id uint32) *node {
+	n := p.nodes[id]
+	if n == nil {
+		n = &node{Node: Node{ID: id}}
+		p.nodes[id] = n
+	}
+	return n
+}
+
+func (p *planner) addUsage(r *Range, placement Placement, factor float64) {
+	if r.IsSystem {
+		return
+	}
+	for _, id := range placement.Stores {
+		p.getNode(id).usage.add(r.getReplicaUsage(), factor)
+	}
+	p.getNode(placement.Leader).usage.add(r.getLeaderUsage(), factor)
+	for _, id := range placement.Witnesses {
+		p.getNode(id).witnessLoad += r.getWitnessLoad() * factor
+	}
+}
+
+// addAction adds an action for r, and its effects to the model.
+func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement) *Action {
+	if kind == Move || kind == Export || kind == Import {
+		p.chargeCopy(r, target.Stores)
+	}
+	p.addUsage(r, r.Placement, -1)
+	p.addUsage(r, target, 1)
+	p.reserved[r.ID] = true
+	p.actions = append(p.actions, Action{Kind: kind, Reason: reason, RangeID: r.ID, Target: target})
+	return &p.actions[len(p.actions)-1]
+}
+
+func (p *planner) isAvailable(r *Range) bool { return !r.IsBusy && !p.reserved[r.ID] }
+
+// isMovable reports whether r may be changed for a reason that can wait.
+func (p *planner) isMovable(r *Range) bool {
+	return p.isAvailable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.countNodes(r.Stores, Live) == len(r.Stores)
+}
+
+// countNodes returns how many of the nodes are in the given state or a better one.
+func (p *planner) countNodes(ids []uint32, state State) (count int) {
+	for _, id := range ids {
+		if p.getNode(id).State >= state {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *planner) hasQuorum(r *Range) bool { return p.countNodes(r.Stores, Draining) > len(r.Stores)/2 }
+
+func (l Load) getCopyCost() int { return int(min(maxCopyCost, 1+l.SizeBytes/copyCostBytes)) }
+
+// chargeCopy charges the leader of r, and those of stores that have no replica yet.
+func (p *planner) chargeCopy(r *Range, stores []uint32) {
+	if r.Leader != 0 {
+		p.getNode(r.Leader).copyCost += r.getCopyCost()
+	}
+	for _, id := range stores {
+		if !slices.Contains(r.Stores, id) {
+			store := p.getNode(id)
+			store.copyCost += r.getCopyCost()
+			store.incomingBytes += r.SizeBytes
+		}
+	}
+}
+
+func (n *node) canCopy(r *Range, budget int) bool { return n.copyCost+r.getCopyCost() <= budget }
+
+func (n *node) hasSpaceFor(r *Range) bool {
+	reserve := min(n.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes)
+	return n.CapacityBytes == 0 || n.AvailableBytes >= reserve+n.incomingBytes+r.SizeBytes
+}
+
+// getUsableBytes returns the part of the disk that ranges use or could use. It is positive.
+func (n *node) getUsableBytes() uint64 {
+	if n.CapacityBytes == 0 {
+		return 1
+	}
+	return max(1, uint64(n.usage[storedBytes])-min(n.incomingBytes, uint64(n.usage[storedBytes]))+n.AvailableBytes)
+}
+
+// getConflicts rates the failure domains that n shares with the nodes in ids, apart from except.
+func (p *planner) getConflicts(n *node, ids []uint32, except uint32) (conflicts int) {
+	for _, id := range ids {
+		if id == except {
+			continue
+		}
+		other := p.getNode(id)
+		if other.machineIndex == n.machineIndex {
+			conflicts += machineConflict
+		}
+		if other.zoneIndex == n.zoneIndex {
+			conflicts += zoneConflict
+		}
+	}
+	return conflicts
+}
+
+// pickNode returns the candidate that best joins members: the one with the fewest conflicts, and
+// then the lowest cost. Among those with the fewest conflicts it considers only the ones for which
+// getCost returns true, so a busy node delays a placement and does not make it worse.
+func (p *planner) pickNode(candidates []*node, members []uint32, getCost func(*node) (cost float64, isReady bool)) *node {
+	var best *node
+	bestConflicts, bestCost := int(^uint(0)>>1), 0.0
+	for _, candidate := range candidates {
+		if slices.Contains(members, candidate.ID) {
+			continue
+		}
+		conflicts := p.getConflicts(candidate, members, 0)
+		if conflicts > bestConflicts {
+			continue
+		}
+		if conflicts < bestConflicts {
+			best, bestConflicts = nil, conflicts
+		}
+		if cost, isReady := getCost(candidate); isReady && (best == nil || cost < bestCost) {
+			best, bestCost = candidate, cost
+		}
+	}
+	return best
+}
+
+// pickStore returns the best store for a new replica of r beside members, or nil.
+func (p *planner) pickStore(r *Range, members []uint32, budget int) *node {
+	candidates := slices.DeleteFunc(slices.Clone(p.stores), func(store *node) bool { return !store.hasSpaceFor(r) })
+	return p.pickNode(candidates, members, func(store *node) (float64, bool) {
+		return p.scale.getAdditionCost(&store.bin, r.getReplicaUsage()), store.canCopy(r, budget)
+	})
+}
+
+// pickLeader returns the live one of stores that should lead r, or 0.
+func (p *planner) pickLeader(r *Range, stores []uint32) (leader uint32) {
+	var bestCost float64
+	for _, id := range stores {
+		if store := p.getNode(id); store.State == Live {
+			if cost := p.scale.getAdditionCost(&store.bin, r.getLeaderUsage()); leader == 0 || cost < bestCost {
+				leader, bestCost = id, cost
+			}
+		}
+	}
+	return leader
+}
+
+// replaceID returns a copy of ids with replacement instead of old.
+func replaceID(ids []uint32, old, replacement uint32) []uint32 {
+	return append(removeID(ids, old), replacement)
+}
+
+func removeID(ids []uint32, removed uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return id == removed })
+}

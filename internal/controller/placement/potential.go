@@ -1,0 +1,140 @@
+package placement
+
+// Balancing minimizes one number, the potential: the weighted sum, over all dimensions and all
+// stores, of the squared usage. An action is taken only if it lowers the potential, so a cell with
+// steady load cannot cycle, however the dimensions conflict. Two margins keep noise from causing
+// work. An action must help a store that is outside the tolerance around the mean, and it pays
+// friction in proportion to what it shifts. Cells are balanced by the same rule, as large stores.
+
+type dimension int
+
+const (
+	// leaderLoad is the CPU time that follows the leader, and writeLoad what every replica spends.
+	leaderLoad dimension = iota
+	writeLoad
+	storedBytes
+	replicaCount
+	leaderCount
+	dimensionCount
+)
+
+type vector [dimensionCount]float64
+
+const (
+	// Estimated CPU microseconds on a store.
+	readCost         = 10
+	leaderWriteCost  = 4
+	replicaWriteCost = 6
+
+	// minMeanCount is the lowest mean against which an imbalance of counts is measured.
+	minMeanCount = 4
+	// friction is the difference between two levels that an action must leave behind.
+	friction = 0.025
+)
+
+var (
+	// Counts matter little. They spread idle ranges, whose future load is unknown.
+	weights = vector{leaderLoad: 1, writeLoad: 1, storedBytes: 1, replicaCount: 0.05, leaderCount: 0.02}
+
+	// A tolerance is a fraction of the mean. The one of a dimension that may not cause the kind
+	// of action is out of reach.
+	transferTolerance = vector{leaderLoad: 0.08, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
+	moveTolerance     = vector{leaderLoad: 0.1, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
+	exportTolerance   = vector{leaderLoad: 0.15, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.2, leaderCount: never}
+	splitTolerance    = vector{leaderLoad: 0.15, writeLoad: 0.12, storedBytes: 0.08, replicaCount: never, leaderCount: never}
+)
+
+const never = 1e18
+
+func (v *vector) add(other vector, factor float64) {
+	for d := range v {
+		v[d] += other[d] * factor
+	}
+}
+
+func (l Load) getReplicaUsage() vector {
+	return vector{writeLoad: l.Writes * replicaWriteCost, storedBytes: float64(l.SizeBytes), replicaCount: 1}
+}
+
+func (l Load) getLeaderUsage() vector {
+	return vector{leaderLoad: l.Reads*readCost + l.Writes*leaderWriteCost, leaderCount: 1}
+}
+
+// bin is a store or a cell.
+type bin struct {
+	usage vector
+	// share is the bin's size in average stores. It is positive.
+	share vector
+}
+
+func newShare(storeCount, diskShare float64) vector {
+	return vector{leaderLoad: storeCount, writeLoad: storeCount, storedBytes: diskShare, replicaCount: storeCount, leaderCount: storeCount}
+}
+
+func (b *bin) shiftUsage(to *bin, delta vector) {
+	b.usage.add(delta, -1)
+	to.usage.add(delta, 1)
+}
+
+// scale turns usage into levels, which are comparable across bins and dimensions.
+type scale struct {
+	// perUnit is the level that one unit of usage adds to an average store.
+	perUnit vector
+	// meanLevel is 1, or less in a dimension whose mean is below the policy's minimum.
+	meanLevel vector
+}
+
+func newScale(total bin, policy Policy) scale {
+	minimum := vector{
+		leaderLoad: policy.MinStoreLoad, writeLoad: policy.MinStoreLoad, storedBytes: float64(policy.MinStoreBytes),
+		replicaCount: minMeanCount, leaderCount: minMeanCount,
+	}
+	var s scale
+	for d := range dimensionCount {
+		mean := total.usage[d] / max(1, total.share[d])
+		s.perUnit[d] = 1 / max(mean, minimum[d])
+		s.meanLevel[d] = mean * s.perUnit[d]
+	}
+	return s
+}
+
+// getExcess returns how far the level of b is above the mean.
+func (s *scale) getExcess(b *bin, d dimension) float64 {
+	return b.usage[d]*s.perUnit[d]/b.share[d] - s.meanLevel[d]
+}
+
+// isImbalanced reports whether from is above to, and either is outside the tolerance.
+func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool {
+	high, low := s.getExcess(from, d), s.getExcess(to, d)
+	return high > low && max(high, -low) > tolerance[d]
+}
+
+// getGain returns by how much shifting delta lowers the potential, less friction. It returns 0 if
+// the shift corrects no imbalance.
+func (s *scale) getGain(from, to *bin, delta, tolerance *vector) float64 {
+	gain, isNeeded := 0.0, false
+	for d := range dimensionCount {
+		if delta[d] == 0 {
+			continue
+		}
+		size := delta[d] * s.perUnit[d]
+		high, low := s.getExcess(from, d), s.getExcess(to, d)
+		margin := high - low - size*(1/from.share[d]+1/to.share[d])/2 - friction
+		gain += weights[d] * size * margin
+		isNeeded = isNeeded || margin > 0 && max(high, -low) > tolerance[d]
+	}
+	if !isNeeded {
+		return 0
+	}
+	return gain
+}
+
+// getAdditionCost returns by how much adding delta to b raises the potential, up to a constant
+// that is the same for all bins.
+func (s *scale) getAdditionCost(b *bin, delta vector) (cost float64) {
+	for d := range dimensionCount {
+		size := delta[d] * s.perUnit[d]
+		cost += weights[d] * size * (s.getExcess(b, d) + size/b.share[d]/2)
+	}
+	return cost
+}

@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// repairReplicas replaces the replicas on dead and draining stores, the ranges closest to losing
+// their quorum first, and then separates replicas that share a machine or zone.
+func (p *planner) repairReplicas() {
+	var damaged, crowded []*Range
+	achievableConflicts := p.getAchievableConflicts()
+	for _, r := range p.Ranges {
+		switch {
+		case !p.isAvailable(r) || !p.hasQuorum(r):
+		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
+			damaged = append(damaged, r)
+		case p.sumConflicts(r.Stores) > achievableConflicts:
+			crowded = append(crowded, r)
+		}
+	}
+	getUrgency := func(r *Range) int {
+		urgency := -2 * p.countNodes(r.Stores, Draining)
+		if r.IsSystem {
+			urgency++
+		}
+		return urgency
+	}
+	slices.SortStableFunc(damaged, func(a, b *Range) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
+	for _, r := range damaged {
+		p.repairRange(r)
+	}
+	for _, r := range crowded {
+		p.diversifyRange(r)
+	}
+}
+
+func (p *planner) needsReplacement(id uint32) bool {
+	state := p.getNode(id).State
+	return state == Dead || state == Draining
+}
+
+func (p *planner) repairRange(r *Range) {
+	target := r.Placement
+	if p.getNode(r.Leader).State == Draining {
+		// The reads leave a draining store at once, and it does not have to send the snapshot.
+		if target.Leader = p.pickLeader(r, r.Stores); target.Leader != 0 {
+			p.addAction(Transfer, ForDrain, r, target)
+			return
+		}
+	}
+	if !p.getNode(r.Leader).canCopy(r, repairCopyBudget) {
+		return
+	}
+	reason := ForRepair
+	if len(r.Stores) >= p.ReplicationFactor {
+		replaced := p.findWorstNode(r.Stores)
+		if replaced.State == Draining {
+			reason = ForDrain
+		}
+		target.Stores = removeID(r.Stores, replaced.ID)
+	}
+	if store := p.pickStore(r, target.Stores, repairCopyBudget); store != nil {
+		target.Stores = append(slices.Clone(target.Stores), store.ID)
+		p.addMove(reason, r, target)
+	}
+}
+
+// findWorstNode returns a dead one of ids if there is one, and otherwise a draining one or nil.
+func (p *planner) findWorstNode(ids []uint32) (worst *node) {
+	for _, id := range ids {
+		if n := p.getNode(id); p.needsReplacement(id) && (worst == nil || n.State < worst.State) {
+			worst = n
+		}
+	}
+	return worst
+}
+
+// addMove adds a move to the stores of target, with a new leader if the old one is not among them.
+func (p *planner) addMove(reason Reason, r *Range, target Placement) {
+	if !slices.Contains(target.Stores, target.Leader) {
+		target.Leader = p.pickLeader(r, target.Stores)
+	}
+	p.addAction(Move, reason, r, target)
+}
+
+func (p *planner) diversifyRange(r *Range) {
+	if p.countNodes(r.Stores, Live) < len(r.Stores) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
+		return
+	}
+	for _, id := range r.Stores {
+		others := removeID(r.Stores, id)
+		store := p.pickStore(r, others, copyBudget)
+		if store != nil && p.getConflicts(store, others, 0) < p.getConflicts(p.getNode(id), others, 0) {
+			p.addMove(ForDiversity, r, Placement{Stores: append(others, store.ID), Leader: r.Leader, Witnesses: r.Witnesses})
+			return
+		}
+	}
+}
+
+func (p *planner) sumConflicts(ids []uint32) (conflicts int) {
+	for index, id := range ids {
+		conflicts += p.getConflicts(p.getNode(id), ids[:index], 0)
+	}
+	return conflicts
+}
+
+// getAchievableConflicts returns the conflicts of a well-spread set of live stores. On a single
+// machine every set has that many.
+func (p *planner) getAchievableConflicts() int {
+	var ids []uint32
+	for range p.ReplicationFactor {
+		if store := p.pickNode(p.stores, ids, func(*node) (float64, bool) { return 0, true }); store != nil {
+			ids = append(ids, store.ID)
+		}
+	}
+	return p.sumConflicts(ids)
+}

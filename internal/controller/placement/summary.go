@@ -1,0 +1,184 @@
+// Package placement decides where ranges belong. Its functions are pure: equal summaries give
+// equal plans, and nothing is remembered between calls. docs/placement.md describes the policy.
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// State is what placement may do with a store or witness.
+type State uint8
+
+// The states of a node. A node that a summary does not list is Dead.
+const (
+	// Dead nodes are replaced.
+	Dead State = iota
+	// Suspect nodes keep what they have and receive nothing.
+	Suspect
+	// Draining nodes work and are replaced.
+	Draining
+	// Live nodes receive work.
+	Live
+)
+
+// Node is a store or a witness.
+type Node struct {
+	ID            uint32
+	Machine, Zone string
+	State         State
+	// CapacityBytes and AvailableBytes describe a store's disk. Both are 0 if unknown.
+	CapacityBytes, AvailableBytes uint64
+}
+
+// Load is what one range costs. Rates are per second, and the size is that of one replica.
+type Load struct {
+	Reads, Writes float64
+	SizeBytes     uint64
+}
+
+// Placement names the nodes of a range.
+type Placement struct {
+	// Stores holds the voters, without those that a joint configuration is removing.
+	Stores []uint32
+	// Leader is 0 if unknown.
+	Leader    uint32
+	Witnesses []uint32
+}
+
+// Range is one range of the cell, or one that is moving into it. It is never modified once it is
+// in a summary.
+type Range struct {
+	ID uint64
+	// NextID is the range that starts where this one ends, or 0.
+	NextID uint64
+	Placement
+	Load
+	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.
+	IsSystem bool
+
+	// IsBusy ranges are left alone: an operation is in progress or has just ended.
+	IsBusy bool
+	// Target is where that operation puts the range, if it changes the placement. The load counts
+	// there. It has no stores if the range is leaving the cell.
+	Target *Placement
+	// IsCopying means that the operation is still creating replicas.
+	IsCopying bool
+
+	// IsCold means that the load has been negligible from ColdSince on.
+	IsCold    bool
+	ColdSince time.Duration
+	// IsPinned forbids a merge into the left neighbour.
+	IsPinned bool
+	// ExportableAt is the earliest time for a move to another cell.
+	ExportableAt time.Duration
+}
+
+// Policy holds the thresholds that depend on the size of a deployment. Zero means the default.
+type Policy struct {
+	// MinStoreBytes and MinStoreLoad are the lowest means against which an imbalance is measured,
+	// so that a nearly empty or idle cell stays still. The load is CPU microseconds per second.
+	MinStoreBytes uint64
+	MinStoreLoad  float64
+	// MinSplitBytes is the smallest range that is split to make balancing finer.
+	MinSplitBytes uint64
+	// DisableLoadSplits allows such splits only for an imbalance of bytes.
+	DisableLoadSplits bool
+	// MaxRangeBytes is the size at which stores split a range. Merges stay far below it.
+	MaxRangeBytes uint64
+	// MergeDelay is how long two nearly empty neighbours must be cold before they merge.
+	MergeDelay time.Duration
+}
+
+func (p Policy) applyDefaults() Policy {
+	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 32<<20)
+	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 10_000)
+	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
+	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 512<<20)
+	p.MergeDelay = cmp.Or(p.MergeDelay, 30*time.Second)
+	return p
+}
+
+// Summary is the state of one cell.
+type Summary struct {
+	Cell              uint32
+	Now               time.Duration
+	Policy            Policy
+	ReplicationFactor int
+	Stores, Witnesses []Node
+	Ranges            []*Range
+
+	// Total and ExportTargets come from the root controller, and are empty without it.
+	Total         *wire.CellUsage
+	ExportTargets []*wire.CellUsage
+	// Imports are requests of other cells. Each gets an Import action or is refused by omission.
+	Imports []*wire.ImportRange
+}
+
+// Kind is the operation of an action.
+type Kind uint8
+
+// The kinds of actions.
+const (
+	// Transfer changes the leader to that of Target.
+	Transfer Kind = iota
+	// Move changes the stores to those of Target.
+	Move
+	// ChangeWitnesses changes the witnesses to those of Target.
+	ChangeWitnesses
+	// Split cuts the range in the middle by size.
+	Split
+	// Merge makes the range absorb its right neighbour, which has the same stores.
+	Merge
+	// Export offers the range to Cell.
+	Export
+	// Import grants Target to a range of another cell.
+	Import
+)
+
+// Reason is why an action is needed.
+type Reason string
+
+// The reasons for actions.
+const (
+	ForRepair    Reason = "repair"
+	ForDrain     Reason = "drain"
+	ForDiversity Reason = "diversity"
+	ForBalance   Reason = "balance"
+	ForMerge     Reason = "merge"
+)
+
+// Action is one step of a plan. No two actions of a plan involve the same range.
+type Action struct {
+	Kind    Kind
+	Reason  Reason
+	RangeID uint64
+	// Target is the whole placement after the action, unchanged parts included.
+	Target Placement
+	// Cell is the destination of an Export.
+	Cell uint32
+	// Source is this cell's usage just before an Export.
+	Source *wire.CellUsage
+}
+
+// Plan returns the actions to start now, most urgent first. It returns none once the cell is
+// repaired and balanced.
+func Plan(summary *Summary) []Action {
+	p := newPlanner(summary)
+	p.repairReplicas()
+	p.repairWitnesses()
+	p.planImports()
+	p.planExports()
+	p.planMerges()
+	// A transfer is nearly free, so no data moves until transfers have done what they can.
+	if isComplete := p.balanceLeaders(); isComplete {
+		p.balanceReplicas()
+	}
+	if len(p.actions) == 0 && !p.hasPendingChanges {
+		p.splitCoarseRanges()
+		p.balanceWitnesses()
+	}
+	return p.actions
+}
