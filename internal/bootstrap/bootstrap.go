@@ -1,0 +1,125 @@
+// Package bootstrap founds a cell on empty stores. It is the logic of `zephyr init`.
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/transport"
+)
+
+const (
+	attemptTimeout = 3 * time.Second
+	retryInterval  = 100 * time.Millisecond
+)
+
+// Config names the stores of a new cell.
+type Config struct {
+	// Credentials is nil for plaintext.
+	Credentials *certs.Credentials
+	// StoreAddresses are the native addresses of the 3 or 5 founding stores.
+	StoreAddresses []string
+	// JoinAddresses are stores of the cluster that the cell extends. Empty for the first cell.
+	JoinAddresses []string
+}
+
+// Result describes the cell.
+type Result struct {
+	ClusterID uint64
+	Cell      uint32
+	// IsNew is false if the cell had been founded before.
+	IsNew bool
+}
+
+// FoundCell bootstraps the stores in config, and waits for those that are still starting. It is
+// idempotent: it completes an interrupted attempt, and changes nothing in a running cell.
+func FoundCell(ctx context.Context, config Config) (Result, error) {
+	if count := len(config.StoreAddresses); count != 3 && count != 5 {
+		return Result{}, fmt.Errorf("a cell is founded by 3 or 5 stores, not %d", count)
+	}
+	loop, err := transport.NewLoop(transport.LoopConfig{Credentials: config.Credentials, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		return Result{}, err
+	}
+	defer loop.Close()
+
+	probes, err := probeStores(ctx, loop, config.StoreAddresses)
+	if err != nil {
+		return Result{}, err
+	}
+	var joined *wire.ProbeResponse
+	if len(config.JoinAddresses) > 0 {
+		if joined, err = probeAny(ctx, loop, config.JoinAddresses); err != nil {
+			return Result{}, err
+		}
+	}
+	record, err := chooseRecord(probes, joined, config.JoinAddresses)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{ClusterID: record.ClusterId, Cell: record.Cell}
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, probe := range probes {
+		if needsRecord(probe, record) {
+			result.IsNew = true
+			group.Go(func() error {
+				request := &wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}
+				_, err := callAny(groupContext, loop, config.StoreAddresses[index:index+1], request)
+				return err
+			})
+		}
+	}
+	return result, group.Wait()
+}
+
+func probeStores(ctx context.Context, loop *transport.Loop, addresses []string) ([]*wire.ProbeResponse, error) {
+	probes := make([]*wire.ProbeResponse, len(addresses))
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range addresses {
+		group.Go(func() (err error) {
+			probes[index], err = probeAny(ctx, loop, addresses[index:index+1])
+			return err
+		})
+	}
+	return probes, group.Wait()
+}
+
+func probeAny(ctx context.Context, loop *transport.Loop, addresses []string) (*wire.ProbeResponse, error) {
+	reply, err := callAny(ctx, loop, addresses, &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}})
+	if err == nil && reply.GetProbeResponse() == nil {
+		err = fmt.Errorf("%v is not the native address of a store", addresses)
+	}
+	return reply.GetProbeResponse(), err
+}
+
+// callAny tries addresses in turn until a store answers or refuses request, or ctx ends.
+func callAny(ctx context.Context, loop *transport.Loop, addresses []string, request *wire.StoreRequest) (*wire.Message, error) {
+	var lastError error
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		address := addresses[attempt%len(addresses)]
+		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+		reply, err := transport.Call(attemptContext, loop, address, &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}})
+		cancel()
+		if failure := reply.GetError(); failure != nil {
+			err = errors.New(failure.Message)
+			if failure.Code != wire.Code_CODE_UNAVAILABLE && failure.Code != wire.Code_CODE_DEADLINE_EXCEEDED {
+				return nil, fmt.Errorf("%s refused the request: %w", address, err)
+			}
+		}
+		if err == nil {
+			return reply, nil
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = fmt.Errorf("no answer from the store at %s: %w", address, err)
+		}
+		time.Sleep(retryInterval)
+	}
+	return nil, errors.Join(lastError, ctx.Err())
+}

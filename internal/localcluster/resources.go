@@ -1,0 +1,60 @@
+package localcluster
+
+import (
+	"cmp"
+	"runtime"
+
+	"github.com/zephyrline/zephyr/internal/cgroup"
+)
+
+const (
+	maxBytesPerWeight = 1 << 30
+	minNodeBytes      = 32 << 20
+	maxCacheThreads   = 8
+)
+
+// memoryWeights are the relative memory sizes of the roles.
+var memoryWeights = map[string]int64{RoleStore: 8, RoleCache: 4, RoleWitness: 1}
+
+// resources is the division of one machine among the nodes. Left to its defaults, each node would
+// size itself for the whole machine.
+type resources struct {
+	bytesPerWeight  int64
+	threadsPerCache int
+	entriesPerCache int64
+	// isOversubscribed is set if there are many more nodes than CPUs.
+	isOversubscribed bool
+}
+
+func divideResources(options *Options, layout *layout) (resources, error) {
+	usableBytes, err := cgroup.GetUsableMemory()
+	if err != nil {
+		return resources{}, err
+	}
+	// The rest is left to the page cache and to other programs.
+	budgetBytes := usableBytes / 2
+	if options.ServerMemoryBytes > 0 {
+		budgetBytes = min(options.ServerMemoryBytes, usableBytes) / 4 * 3
+	}
+	var totalWeight int64
+	for _, node := range layout.Nodes {
+		totalWeight += memoryWeights[node.Role]
+	}
+	cpuCount := cmp.Or(len(options.ServerCPUs), runtime.GOMAXPROCS(0))
+	cacheCount := layout.countNodes(RoleCache)
+	divided := resources{
+		bytesPerWeight: min(budgetBytes/totalWeight, maxBytesPerWeight),
+		// The client edge is about half of the work.
+		threadsPerCache:  min(max(cpuCount/2/cacheCount, 1), maxCacheThreads),
+		entriesPerCache:  options.CacheEntries,
+		isOversubscribed: len(layout.Nodes) > 2*cpuCount,
+	}
+	if options.CacheEntries > 0 {
+		divided.entriesPerCache = max(options.CacheEntries/int64(cacheCount), 1)
+	}
+	return divided, nil
+}
+
+func (r resources) getMemoryMiB(role string) int64 {
+	return max(r.bytesPerWeight*memoryWeights[role], minNodeBytes) >> 20
+}
