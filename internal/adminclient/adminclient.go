@@ -37,19 +37,21 @@ func New(endpoint, certificateDirectory string) (zephyrv1connect.AdminServiceCli
 // NewHTTPClient returns a client that presents the admin certificate in certificateDirectory,
 // or a plaintext client if certificateDirectory is empty.
 func NewHTTPClient(certificateDirectory string) (*http.Client, error) {
-	credentials, err := LoadCredentials(certificateDirectory, certs.RoleAdmin)
+	return NewHTTPClientForRole(certificateDirectory, certs.RoleAdmin)
+}
+
+// NewHTTPClientForRole is like NewHTTPClient, with the certificate of role.
+func NewHTTPClientForRole(certificateDirectory, role string) (*http.Client, error) {
+	credentials, err := LoadCredentials(certificateDirectory, role)
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     credentials.ClientConfig(),
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSHandshakeTimeout: connectTimeout,
 		IdleConnTimeout:     time.Minute,
-	}
-	if credentials != nil {
-		transport.TLSClientConfig = credentials.ClientConfig()
-	}
-	return &http.Client{Transport: transport}, nil
+	}}, nil
 }
 
 // LoadCredentials returns the credentials of role, or nil if certificateDirectory is empty.

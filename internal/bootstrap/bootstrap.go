@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,6 +32,19 @@ type Config struct {
 	JoinAddresses []string
 }
 
+// Validate returns an error if the number or the form of the addresses is wrong.
+func (c Config) Validate() error {
+	if count := len(c.StoreAddresses); count != 3 && count != 5 {
+		return fmt.Errorf("a cell is founded by 3 or 5 stores, not %d", count)
+	}
+	for _, address := range slices.Concat(c.StoreAddresses, c.JoinAddresses) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("store address is %q, expected HOST:PORT", address)
+		}
+	}
+	return nil
+}
+
 // Result describes the cell.
 type Result struct {
 	ClusterID uint64
@@ -41,8 +56,8 @@ type Result struct {
 // FoundCell bootstraps the stores in config, and waits for those that are still starting. It is
 // idempotent: it completes an interrupted attempt, and changes nothing in a running cell.
 func FoundCell(ctx context.Context, config Config) (Result, error) {
-	if count := len(config.StoreAddresses); count != 3 && count != 5 {
-		return Result{}, fmt.Errorf("a cell is founded by 3 or 5 stores, not %d", count)
+	if err := config.Validate(); err != nil {
+		return Result{}, err
 	}
 	loop, err := transport.NewLoop(transport.LoopConfig{Credentials: config.Credentials, Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {

@@ -51,10 +51,9 @@ type Options struct {
 	OnExit func(node Node, err error)
 }
 
-// normalize fills in the defaults, makes the paths absolute and validates the result.
-func (o *Options) normalize() (err error) {
-	o.Cells, o.Caches = cmp.Or(o.Cells, 1), cmp.Or(o.Caches, 2)
-	o.Stores, o.Witnesses = cmp.Or(o.Stores, founderCount), cmp.Or(o.Witnesses, routing.WitnessCount)
+// Validate returns an error that names the first invalid option.
+func (o Options) Validate() error {
+	o.applyDefaultCounts()
 	switch {
 	case o.Directory == "":
 		return errors.New("the cluster directory is required")
@@ -69,6 +68,20 @@ func (o *Options) normalize() (err error) {
 	case o.Caches < 1:
 		return fmt.Errorf("caches is %d, expected at least 1", o.Caches)
 	}
+	return nil
+}
+
+func (o *Options) applyDefaultCounts() {
+	o.Cells, o.Caches = cmp.Or(o.Cells, 1), cmp.Or(o.Caches, 2)
+	o.Stores, o.Witnesses = cmp.Or(o.Stores, founderCount), cmp.Or(o.Witnesses, routing.WitnessCount)
+}
+
+// normalize validates the options, fills in the defaults and makes the paths absolute.
+func (o *Options) normalize() (err error) {
+	if err := o.Validate(); err != nil {
+		return err
+	}
+	o.applyDefaultCounts()
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
 	} else {
