@@ -53,10 +53,12 @@ func TestGateNeedsTwoWitnessesAndRetransmits(t *testing.T) {
 	f.announce(gate, 12, 100)
 	f.RunFor(time.Minute)
 	require.EqualValues(t, 11, gate.Witnessed())
+	require.True(t, gate.IsBlocked())
 	require.Equal(t, []uint32{3}, f.announcer.GetReachableIDs())
 
 	f.restartWitness(1)
 	require.EqualValues(t, 12, gate.Witnessed())
+	require.False(t, gate.IsBlocked())
 	require.Equal(t, 2, f.advanceCount)
 	require.Empty(t, f.announcer.streams[0].queue, "entries with a quorum are not kept for a dead witness")
 }

@@ -70,8 +70,8 @@ func (g *Gate) Witnessed() uint64 { return g.witnessed }
 // Close ends the term. Later acknowledgements are ignored.
 func (g *Gate) Close() { g.isClosed, g.entries = true, nil }
 
-// IsClosed reports whether Close has been called.
-func (g *Gate) IsClosed() bool { return g.isClosed }
+// IsBlocked reports whether an entry is waiting for a witness quorum.
+func (g *Gate) IsBlocked() bool { return len(g.entries) > 0 }
 
 func (g *Gate) findReplica(replicaID uint64) *replicaIndex {
 	for i := range g.realIndexes {
