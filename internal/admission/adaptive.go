@@ -1,0 +1,58 @@
+package admission
+
+import "time"
+
+const (
+	// maxQueueDelay is how far above the baseline a latency may be before it counts as overload.
+	maxQueueDelay = 20 * time.Millisecond
+	// The baseline rises by 1/baselineDriftDivisor of the elapsed time, so that it follows a path
+	// that has become slower.
+	baselineDriftDivisor = 1000
+	decreaseFactor       = 0.8
+	// increasePerCost raises the limit by 5% per round trip at full utilization.
+	increasePerCost = 0.05
+)
+
+// AdaptiveLimit estimates how much work a server can have in flight without a standing queue.
+// Like TCP's congestion window, it rises while replies are fast, and falls at most once per round
+// trip when they are slow or refused. Times are monotonic.
+type AdaptiveLimit struct {
+	limit, minLimit, maxLimit float64
+
+	baseline     time.Duration // the lowest recent latency; valid once lastSampleAt is set
+	lastSampleAt time.Duration
+	decreasedAt  time.Duration // work sent before this time says nothing about the current limit
+}
+
+// NewAdaptiveLimit returns a limit that starts at maxLimit.
+func NewAdaptiveLimit(minLimit, maxLimit int) *AdaptiveLimit {
+	return &AdaptiveLimit{limit: float64(maxLimit), minLimit: float64(minLimit), maxLimit: float64(maxLimit)}
+}
+
+// Get returns the current limit.
+func (l *AdaptiveLimit) Get() int { return int(l.limit) }
+
+// RecordSuccess records that work of the given cost, sent at sentAt, was served at now.
+func (l *AdaptiveLimit) RecordSuccess(sentAt, now time.Duration, cost int) {
+	latency := now - sentAt
+	if l.lastSampleAt == 0 {
+		l.baseline = min(latency, maxQueueDelay)
+	} else {
+		l.baseline = min(latency, l.baseline+(now-l.lastSampleAt)/baselineDriftDivisor)
+	}
+	l.lastSampleAt = now
+
+	if latency > l.baseline+maxQueueDelay {
+		l.RecordOverload(sentAt, now)
+	} else {
+		l.limit = min(l.maxLimit, l.limit+increasePerCost*float64(cost))
+	}
+}
+
+// RecordOverload records that work sent at sentAt was shed or had timed out at now.
+func (l *AdaptiveLimit) RecordOverload(sentAt, now time.Duration) {
+	if sentAt >= l.decreasedAt {
+		l.limit = max(l.minLimit, l.limit*decreaseFactor)
+		l.decreasedAt = now
+	}
+}

@@ -1,0 +1,136 @@
+// Package cache implements the cache node, the only role that clients talk to.
+//
+// A cache serves a value only if it was read at or after the barrier that a quorum of witnesses
+// reported after the request arrived; see [read]. It also forwards writes to range leaders, joins
+// the pages of a LIST across ranges, and passes keys of other cells on to their caches.
+//
+// Each event loop has its own [worker], with its own routing tables, connections and limits. Only
+// the entry table is shared. A request is an [operation], a pooled state machine that stays on the
+// loop where it arrived. What the operations of one iteration ask of a witness or a range leaves
+// as one message.
+package cache
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/member"
+)
+
+const (
+	defaultMemoryBytes     = 1 << 30
+	defaultMaxInFlightCost = 32 << 10
+)
+
+// Config configures a Cache. A zero value means the default.
+type Config struct {
+	Node *wire.Node
+	// JoinAddresses are native addresses of any stores of the cluster.
+	JoinAddresses []string
+	// MemoryBytes bounds the entry table. The default is 1 GiB.
+	MemoryBytes int64
+	// MaxEntries bounds the number of entries. 0 means no bound other than MemoryBytes. A negative
+	// value turns caching off, which is useful only to measure what caching gains.
+	MaxEntries int64
+	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
+	MaxInFlightCost int
+	Logger          *slog.Logger
+	Metrics         prometheus.Registerer
+}
+
+// Cache is a cache node. Its methods are safe for concurrent use.
+type Cache struct {
+	workers    []*worker
+	entries    *entrytable.Table // nil if caching is off
+	membership *membership
+	// submitCount spreads submitted requests over the workers.
+	submitCount atomic.Uint64
+}
+
+// New starts a cache on loops. It may be called from any goroutine.
+func New(loops []event.Loop, config Config) (*Cache, error) {
+	if len(loops) == 0 || config.Node == nil {
+		return nil, errors.New("a cache needs a node description and at least one loop")
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MaxInFlightCost = cmp.Or(config.MaxInFlightCost, defaultMaxInFlightCost)
+
+	c := &Cache{}
+	if config.MaxEntries >= 0 {
+		var err error
+		if c.entries, err = entrytable.New(cmp.Or(config.MemoryBytes, defaultMemoryBytes), config.MaxEntries); err != nil {
+			return nil, err
+		}
+	}
+	for _, loop := range loops {
+		c.workers = append(c.workers, newWorker(loop, &config, c.entries))
+	}
+	if config.Metrics != nil {
+		if err := config.Metrics.Register(collector{c}); err != nil {
+			c.closeEntries()
+			return nil, fmt.Errorf("register cache metrics: %w", err)
+		}
+	}
+	c.membership = newMembership(c.workers, &config)
+	return c, nil
+}
+
+// Handlers returns the handler of inbound connections for each loop.
+func (c *Cache) Handlers() []event.Handler {
+	handlers := make([]event.Handler, len(c.workers))
+	for i, w := range c.workers {
+		handlers[i] = w
+	}
+	return handlers
+}
+
+// Address returns the native address of the node.
+func (c *Cache) Address() string { return c.membership.node.Address }
+
+// Link returns the link to the cell's controller. It belongs to the first loop.
+func (c *Cache) Link() *member.Link { return c.membership.link }
+
+// IsReady reports whether the cache has its routing tables and is not stopping.
+func (c *Cache) IsReady() bool { return c.membership.isServing() }
+
+// Submit handles a Get, Put, Delete or List that did not arrive on a connection. It takes ownership
+// of request, and calls done exactly once, on a loop, with a reply that done may keep.
+func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
+	w := c.workers[c.submitCount.Add(1)%uint64(len(c.workers))]
+	w.loop.Post(func() { w.handleRequest(replyFunc(done), request) })
+}
+
+// replyFunc copies the reply, because a worker reuses its messages.
+type replyFunc func(reply *wire.Message)
+
+func (f replyFunc) Send(reply *wire.Message) { f(reply.CloneVT()) }
+
+// Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
+// done on the first loop once the requests in flight have been answered. It takes at most about 3 s.
+func (c *Cache) Drain(done func()) {
+	c.membership.loop.Post(func() { c.membership.drain(done) })
+}
+
+// Close fails the requests in flight, closes the outbound connections and releases the entry
+// table. It does not wait for the loops, which may already have stopped.
+func (c *Cache) Close() {
+	c.membership.close()
+	for _, w := range c.workers {
+		w.loop.Post(w.close)
+	}
+	c.closeEntries()
+}
+
+func (c *Cache) closeEntries() {
+	if c.entries != nil {
+		c.entries.Close()
+	}
+}

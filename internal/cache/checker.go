@@ -1,0 +1,132 @@
+package cache
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	checkTimeout = 250 * time.Millisecond
+	// rotationInterval is how long the same two witnesses of a set take all checks. Rotation keeps
+	// all three initialized.
+	rotationInterval = 50 * time.Millisecond
+	// A witness that refused a call, for example for lack of a lease, is avoided for refusalPenalty.
+	refusalPenalty = 250 * time.Millisecond
+)
+
+// witnessClient is one loop's view of a witness.
+type witnessClient struct {
+	remote
+	avoidUntil time.Duration
+	openBatch  *checkBatch // the batch that this iteration is filling, or nil
+}
+
+func (c *witnessClient) isPreferred(now time.Duration) bool {
+	return now >= c.avoidUntil && c.isHealthy(now)
+}
+
+// checker sends each witness one CheckRequest per iteration. A batch is sent at the end of the
+// iteration that filled it and takes no read afterwards, so every check is sent after its request
+// arrived.
+type checker struct {
+	loop    event.Loop
+	flusher *event.Trigger
+	open    []*checkBatch
+	pool    pool[checkBatch]
+}
+
+type checkBatch struct {
+	witness *witnessClient
+	request wire.CheckRequest
+	message wire.Message
+	waiters []checkWaiter // one per key hash
+	sentAt  time.Duration
+	onReply func(reply *wire.Message)
+}
+
+type checkWaiter struct {
+	readHandle
+	witnessIndex int
+}
+
+func newChecker(loop event.Loop) *checker {
+	c := &checker{loop: loop}
+	c.flusher = event.NewTrigger(loop, c.flushBatches)
+	return c
+}
+
+// pickSpareWitness returns the index of the witness that a check does not ask at first.
+func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
+	now := c.loop.Now()
+	for index, witness := range witnesses {
+		if !witness.isPreferred(now) {
+			return index
+		}
+	}
+	return int(now / rotationInterval % routing.WitnessCount)
+}
+
+// enqueueCheck asks one witness of r's range for a bound, and later calls r.handleBound.
+func (c *checker) enqueueCheck(r *read, witnessIndex int) {
+	witness := r.target.witnesses[witnessIndex]
+	batch := witness.openBatch
+	if batch == nil {
+		batch = c.openBatch(witness)
+	}
+	request := &batch.request
+	request.RangeIds = append(request.RangeIds, r.target.tag.RangeID)
+	request.WitnessEpochs = append(request.WitnessEpochs, r.target.tag.WitnessEpoch)
+	request.KeyHashes = append(request.KeyHashes, r.keyHash)
+	batch.waiters = append(batch.waiters, checkWaiter{r.getHandle(), witnessIndex})
+}
+
+func (c *checker) openBatch(witness *witnessClient) *checkBatch {
+	batch := c.pool.take()
+	if batch.onReply == nil {
+		batch.message.Body = &wire.Message_CheckRequest{CheckRequest: &batch.request}
+		batch.onReply = func(reply *wire.Message) { c.handleReply(batch, reply) }
+	}
+	batch.witness, batch.request.WitnessId = witness, witness.id
+	witness.openBatch = batch
+	c.open = append(c.open, batch)
+	c.flusher.Schedule()
+	return batch
+}
+
+func (c *checker) flushBatches() {
+	now := c.loop.Now()
+	for _, batch := range c.open {
+		batch.witness.openBatch, batch.sentAt = nil, now
+		batch.witness.recordCall(now)
+		batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
+	}
+	c.open = resetSlice(c.open)
+}
+
+func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
+	now := c.loop.Now()
+	batch.witness.recordReply(batch.sentAt, now)
+	bounds := reply.GetCheckResponse().GetBounds()
+	isFailed := len(bounds) != len(batch.waiters)
+	if isFailed {
+		batch.witness.avoidUntil = now + refusalPenalty
+	}
+	for i, waiter := range batch.waiters {
+		switch {
+		case !waiter.isCurrent():
+		case isFailed:
+			waiter.read.handleBound(waiter.witnessIndex, witnessFailed, 0)
+		case bounds[i] == 0:
+			waiter.read.handleBound(waiter.witnessIndex, witnessUninitialized, 0)
+		default:
+			waiter.read.handleBound(waiter.witnessIndex, witnessAnswered, routing.Position(bounds[i]))
+		}
+	}
+	request := &batch.request
+	request.RangeIds, request.WitnessEpochs, request.KeyHashes = request.RangeIds[:0], request.WitnessEpochs[:0], request.KeyHashes[:0]
+	batch.waiters = resetSlice(batch.waiters)
+	c.pool.put(batch)
+}

@@ -1,0 +1,203 @@
+package cache
+
+import (
+	"bytes"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	// The bounds of one loop's adaptive limit on the cost of its fetches at one store.
+	minStoreLimit = 128
+	maxStoreLimit = 4096
+	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
+	fallbackLimit = 1024
+
+	// Each fetch earns its cost in hedge credit, and a hedge spends hedgePrice times its cost. So
+	// hedges add at most 5% to the load on stores that are slow because they are busy.
+	hedgePrice     = 20
+	maxHedgeCredit = 256 * hedgePrice
+)
+
+// storeClient is one loop's view of a store.
+type storeClient struct {
+	remote
+	limit   *admission.AdaptiveLimit
+	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
+}
+
+func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
+	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
+	return &storeClient{remote: remote{id: id, peer: peer}, limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
+}
+
+// fetch reads one key or scan from a replica, for one or more reads.
+type fetch struct {
+	target      *rangeState
+	key         []byte
+	keyHash     uint64
+	scan        *wire.Scan
+	account     uint32
+	cost        int
+	minPosition routing.Position
+	isFallback  bool
+
+	waiters []readHandle // emptied when the outcome is delivered
+	store   *storeClient // of the first call
+	sentAt  time.Duration
+	// callCount counts the batches that hold the fetch. It is recycled when the last one ends.
+	callCount int
+	isHedged  bool
+}
+
+// fetcher sends reads to stores: it merges fetches of one key, picks replicas within their limits,
+// hedges, and fills the entry table with the results.
+type fetcher struct {
+	worker *worker
+	// fills holds the point fetches that other reads may join, by key hash. Joining is safe because
+	// each read tests the result against its own barrier. A fallback is never joined: it is fresh
+	// only for requests that arrived before it was sent.
+	fills           map[uint64]*fetch
+	fallbackLimiter *admission.FairLimiter
+	hedgeCredit     int
+
+	flusher   *event.Trigger
+	open      []*readBatch
+	fetchPool pool[fetch]
+	batchPool pool[readBatch]
+}
+
+func newFetcher(w *worker) *fetcher {
+	f := &fetcher{worker: w, fills: map[uint64]*fetch{}, fallbackLimiter: admission.NewFairLimiter(fallbackLimit)}
+	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
+	return f
+}
+
+// startFetch makes r wait for a result at minPosition or later, or for the fill of its key that is
+// already in flight, whatever its position.
+func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
+	if fill := f.fills[r.keyHash]; fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
+		f.worker.stats.joinedFills.Add(1)
+		fill.addWaiter(r)
+		return
+	}
+	store := f.acquireHealthyReplica(r.target, r.account, r.cost, nil)
+	if store == nil {
+		// A replica that is only slow is still better than a refusal.
+		if store = r.target.pickLeader(); store == nil {
+			r.retryLater("no replica of the range is responsive")
+			return
+		}
+		if !store.limiter.TryAcquire(r.account, r.cost) {
+			r.shed(shedByStoreLimit)
+			return
+		}
+	}
+	started := f.newFetch(r, store, minPosition)
+	if r.scan == nil {
+		f.fills[r.keyHash] = started
+	}
+	f.hedgeCredit = min(f.hedgeCredit+r.cost, maxHedgeCredit)
+	f.enqueueFetch(started, store)
+}
+
+// startFallback makes r wait for a ReadIndex read at the leader.
+func (f *fetcher) startFallback(r *read) {
+	switch leader := r.target.pickLeader(); {
+	case leader == nil:
+		r.retryLater("no replica of the range is responsive")
+	case !f.fallbackLimiter.TryAcquire(r.account, r.cost):
+		r.shed(shedByFallbackLimit)
+	default:
+		f.enqueueFetch(f.newFetch(r, leader, 0), leader)
+	}
+}
+
+// acquireHealthyReplica prefers the leader, which is freshest and so partitions the block caches.
+func (f *fetcher) acquireHealthyReplica(target *rangeState, account uint32, cost int, excluded *storeClient) *storeClient {
+	now := f.worker.loop.Now()
+	return target.pickReplica(func(store *storeClient) bool {
+		return store != excluded && store.isHealthy(now) && store.limiter.TryAcquire(account, cost)
+	})
+}
+
+func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
+	started := f.fetchPool.take()
+	*started = fetch{
+		target: r.target, key: append(started.key[:0], r.key...), keyHash: r.keyHash, scan: r.scan,
+		account: r.account, cost: r.cost, minPosition: minPosition, isFallback: r.isFallback,
+		waiters: started.waiters, store: store, sentAt: f.worker.loop.Now(),
+	}
+	started.addWaiter(r)
+	return started
+}
+
+func (p *fetch) addWaiter(r *read) {
+	r.fetch = p
+	p.waiters = append(p.waiters, r.getHandle())
+}
+
+// hedgeIfSlow sends pending to a second replica. A hedge away from a silent store is free, because
+// it replaces load and new fetches avoid that store. A fetch with a minimum position is hedged
+// late: it is probably waiting for a commit, which no other replica would see sooner.
+func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
+	if pending.isHedged || now-pending.sentAt < pending.store.getHedgeDelay() {
+		return
+	}
+	price := 0
+	if pending.store.isHealthy(now) {
+		price = hedgePrice * pending.cost
+		if price > f.hedgeCredit || pending.minPosition != 0 && now-pending.sentAt < maxHedgeDelay {
+			return
+		}
+	}
+	if store := f.acquireHealthyReplica(pending.target, pending.account, pending.cost, pending.store); store != nil {
+		pending.isHedged = true
+		f.hedgeCredit -= price
+		f.worker.stats.hedgedFetches.Add(1)
+		f.enqueueFetch(pending, store)
+	}
+}
+
+// finishCall ends one call of pending, with a result or a failure. The first result, or else the
+// last failure, goes to the waiters.
+func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidate, failure *wire.Error) {
+	if pending.isFallback {
+		f.fallbackLimiter.Release(pending.account, pending.cost)
+	} else {
+		store.limiter.Release(pending.account, pending.cost)
+	}
+	pending.callCount--
+	if len(pending.waiters) > 0 && (failure == nil || pending.callCount == 0) {
+		f.deliverOutcome(pending, result, failure)
+	}
+	if pending.callCount == 0 {
+		f.fetchPool.put(pending)
+	}
+}
+
+func (f *fetcher) deliverOutcome(pending *fetch, result candidate, failure *wire.Error) {
+	if f.fills[pending.keyHash] == pending {
+		delete(f.fills, pending.keyHash)
+	}
+	if failure == nil && pending.scan == nil && f.worker.entries != nil && len(pending.target.witnesses) > 0 {
+		f.worker.entries.Store(pending.keyHash, pending.key,
+			entrytable.Entry{Tag: pending.target.tag, Position: result.position, Value: result.value})
+	}
+	for _, waiter := range pending.waiters {
+		switch {
+		case !waiter.isCurrent():
+		case failure != nil:
+			waiter.read.handleFetchFailure(pending, failure)
+		default:
+			waiter.read.handleFetchResult(result)
+		}
+	}
+	pending.waiters = resetSlice(pending.waiters)
+}

@@ -1,0 +1,116 @@
+package cache
+
+import (
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const getCost = 1
+
+// get reads one key, from the entry table if its entry is fresh.
+type get struct {
+	read
+	valueBuffer []byte // holds the value of a candidate from the entry table
+
+	// advanceTo is the target's knownPosition from before the check was sent. If the candidate
+	// passes the barrier, no write to the key lies between the two.
+	advanceTo routing.Position
+	// lookup says what the entry table had. It becomes a miss cause if a store is asked.
+	lookup        lookupOutcome
+	cachedVersion uint64
+	hasAskedStore bool
+}
+
+func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
+	if err := keys.ValidateGet(body); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	account := keys.HashAccount(body.Account, body.Bucket)
+	if !w.admitRequest(r, account, getCost) {
+		return
+	}
+	g := w.getPool.take()
+	g.initialize(w, g, r, account, getCost)
+	g.reader, g.hasAskedStore = g, false
+	g.key = keys.Append(g.key, body.Bucket, body.Key)
+	g.keyHash = keys.Hash(g.key)
+	g.startAttempt()
+}
+
+// startAttempt implements task. On a miss, the check and the fetch run in parallel.
+func (g *get) startAttempt() {
+	g.readAttempt = readAttempt{}
+	if g.routeKey(g.key, g.keyHash) == nil {
+		return
+	}
+	g.advanceTo = g.target.knownPosition
+	if outcome := g.loadEntry(); !g.hasAskedStore {
+		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
+	}
+	handle := g.getHandle()
+	g.startCheck()
+	if handle.isCurrent() && g.candidate.position == 0 {
+		g.hasAskedStore = true
+		g.worker.fetcher.startFetch(&g.read, 0)
+	}
+}
+
+// loadEntry makes the key's entry the candidate, if it has the target's tag.
+func (g *get) loadEntry() lookupOutcome {
+	if g.worker.entries == nil {
+		return missAbsent
+	}
+	entry, isFound := g.worker.entries.Lookup(g.keyHash, g.key, g.valueBuffer[:0])
+	// The old candidate may have used valueBuffer.
+	g.valueBuffer, g.candidate = entry.Value, candidate{}
+	switch {
+	case !isFound:
+		return missAbsent
+	case entry.Tag != g.target.tag:
+		return missOtherTag
+	default:
+		g.candidate = candidate{position: entry.Position, value: entry.Value}
+		return missBelowBarrier
+	}
+}
+
+// handleStaleCandidate implements reader. A write or a fetch may have renewed the entry meanwhile.
+func (g *get) handleStaleCandidate() {
+	g.loadEntry()
+	g.hasAskedStore = g.hasAskedStore || g.candidate.position < g.check.getBarrier()
+}
+
+// serveCandidate implements reader.
+func (g *get) serveCandidate(barrier routing.Position) {
+	w := g.worker
+	if !g.isFallback && g.advanceTo > g.candidate.position && w.entries != nil {
+		w.entries.Advance(g.keyHash, g.key, g.target.tag, barrier, g.advanceTo)
+	}
+	outcome := g.classifyOutcome()
+	w.stats.lookups[outcome].Add(1)
+	g.finish(w.replies.buildGetReply(g.candidate.value, outcome == cacheHit))
+}
+
+func (g *get) classifyOutcome() lookupOutcome {
+	isUnchanged := keys.GetVersion(g.candidate.value) == g.cachedVersion
+	switch {
+	case !g.hasAskedStore && !g.isFallback:
+		return cacheHit
+	case g.lookup == missOtherTag && isUnchanged:
+		return missOtherTagUnchanged
+	case g.lookup == missBelowBarrier && !g.hasAskedStore:
+		return missUnchecked
+	case g.lookup == missBelowBarrier && isUnchanged:
+		return missBelowBarrierUnchanged
+	default:
+		return g.lookup
+	}
+}
+
+// recycle implements task.
+func (g *get) recycle() {
+	g.key, g.valueBuffer, g.candidate = g.key[:0], resetBuffer(g.valueBuffer), candidate{}
+	g.worker.getPool.put(g)
+}

@@ -1,0 +1,130 @@
+package cache
+
+import (
+	"bytes"
+	"cmp"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	// A page ends early once it has crossed maxRangesPerPage ranges or holds maxPageBytes.
+	maxRangesPerPage = 16
+	maxPageBytes     = 1 << 20
+
+	// A scan costs a seek and its items, in units of one Get.
+	listBaseCost     = 4
+	listItemsPerCost = 16
+)
+
+// list builds one page of a LIST from consecutive ranges, with one read for each. Unlike a Get, it
+// scans only after the check: in a range that takes writes, a parallel scan would usually be older
+// than max_position, and a scan costs far more than the round trip that it would save.
+type list struct {
+	read
+	body *zephyrv1.ListRequest
+	// items is an encoded zephyr.v1.ListResponse with everything before scan.StartKey.
+	items      []byte
+	rangeCount int
+}
+
+func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
+	if err := keys.ValidateList(body); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	startKey, err := pagetoken.GetStartKey(body)
+	if err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	maxItems := min(cmp.Or(int(body.GetMaxKeys()), keys.MaxListKeys), keys.MaxListKeys)
+	account, cost := keys.HashAccount(body.Account, body.Bucket), listBaseCost+maxItems/listItemsPerCost
+	if !w.admitRequest(r, account, cost) {
+		return
+	}
+	l := &list{body: body}
+	l.initialize(w, l, r, account, cost)
+	l.reader, l.key = l, startKey
+	l.scan = &wire.Scan{
+		StartKey:  startKey,
+		Prefix:    keys.Encode(body.Bucket, body.Prefix),
+		Delimiter: []byte(body.Delimiter),
+		MaxItems:  uint32(maxItems),
+	}
+	if startKey == nil {
+		l.finishPage("")
+	} else {
+		l.startAttempt()
+	}
+}
+
+// startAttempt implements task.
+func (l *list) startAttempt() {
+	l.readAttempt = readAttempt{}
+	if l.rangeCount > 0 && l.message.HopCount >= maxHopCount && l.worker.router.findRange(l.key) == nil {
+		// The page crosses more cells than it may be forwarded to.
+		l.finishPage(pagetoken.Encode(l.body, l.key))
+	} else if l.routeKey(l.key, keys.Hash(l.scan.Prefix)) != nil {
+		l.startCheck()
+	}
+}
+
+// handleStaleCandidate implements reader. Pages are not cached.
+func (l *list) handleStaleCandidate() {}
+
+// serveCandidate implements reader.
+func (l *list) serveCandidate(routing.Position) {
+	page := l.candidate.page
+	l.appendItems(page.Items)
+	l.rangeCount++
+	// A resume key inside the range means that the store has reached its limit on work per page.
+	isRangeFinished := bytes.Compare(page.ResumeKey, l.target.route.Range.EndKey) >= 0
+	switch {
+	case !bytes.HasPrefix(page.ResumeKey, l.scan.Prefix):
+		l.finishPage("")
+	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.rangeCount == maxRangesPerPage || len(l.items) >= maxPageBytes:
+		l.finishPage(pagetoken.Encode(l.body, page.ResumeKey))
+	default:
+		// A hedged fetch may still refer to the old scan, so it is replaced and not modified.
+		l.key = page.ResumeKey
+		l.scan = &wire.Scan{StartKey: l.key, Prefix: l.scan.Prefix, Delimiter: l.scan.Delimiter, MaxItems: l.scan.MaxItems - page.ItemCount}
+		l.attempt++
+		l.startAttempt()
+	}
+}
+
+// forwardTo implements task. The other cell completes the page.
+func (l *list) forwardTo(peer *rpc.Peer) {
+	remainder := l.body.CloneVT()
+	remainder.PageToken, remainder.MaxKeys = pagetoken.Encode(l.body, l.key), int32(l.scan.MaxItems)
+	l.forwardMessage(peer, &wire.Message{Body: &wire.Message_List{List: remainder}}, func(reply *wire.Message) {
+		if page := reply.GetListReply(); page != nil {
+			l.appendItems(page.Items)
+			l.finishPage(page.NextPageToken)
+		} else {
+			l.finish(reply)
+		}
+	})
+}
+
+// appendItems does not copy the first part, which is usually the only one.
+func (l *list) appendItems(items []byte) {
+	if len(l.items) == 0 {
+		l.items = items[:len(items):len(items)]
+	} else {
+		l.items = append(l.items, items...)
+	}
+}
+
+func (l *list) finishPage(nextPageToken string) {
+	l.finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{Items: l.items, NextPageToken: nextPageToken}}})
+}
+
+// recycle implements task. A list is rare enough to be left to the garbage collector.
+func (l *list) recycle() {}

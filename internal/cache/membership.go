@@ -1,0 +1,114 @@
+package cache
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/member"
+)
+
+const (
+	// A draining cache keeps serving until the controller has unlisted it, or for unlistTimeout,
+	// and then for drainGracePeriod, in which the change reaches the clients.
+	unlistTimeout     = 1500 * time.Millisecond
+	drainGracePeriod  = 250 * time.Millisecond
+	drainPollInterval = 20 * time.Millisecond
+	// rateInterval is the shortest period over which a heartbeat reports rates.
+	rateInterval = time.Second
+)
+
+// membership connects the workers to the cell's controller. It runs on the first worker's loop.
+type membership struct {
+	loop    event.Loop
+	node    *wire.Node
+	logger  *slog.Logger
+	link    *member.Link
+	workers []*worker
+
+	// routedWorkerCount counts the workers that have complete routing tables.
+	routedWorkerCount atomic.Int32
+	isStopping        atomic.Bool
+
+	// report holds the rates of the period that ended at measuredAt with the totals in measured.
+	report     wire.CacheReport
+	measured   totals
+	measuredAt time.Duration
+}
+
+func newMembership(workers []*worker, config *Config) *membership {
+	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, workers: workers}
+	m.link = member.NewLink(m.loop, member.LinkConfig{
+		Node:            config.Node,
+		JoinAddresses:   config.JoinAddresses,
+		Logger:          config.Logger,
+		FillHeartbeat:   m.fillHeartbeat,
+		OnRoutingUpdate: m.distributeUpdate,
+	})
+	return m
+}
+
+func (m *membership) isServing() bool {
+	return int(m.routedWorkerCount.Load()) == len(m.workers) && !m.isStopping.Load()
+}
+
+func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
+	if elapsed := m.loop.Now() - m.measuredAt; elapsed >= rateInterval {
+		current := sumTotals(m.workers)
+		m.report.ReadsPerSecond = float64(current.reads-m.measured.reads) / elapsed.Seconds()
+		m.report.WritesPerSecond = float64(current.writes-m.measured.writes) / elapsed.Seconds()
+		m.report.ShedPerSecond = float64(current.shed-m.measured.shed) / elapsed.Seconds()
+		m.report.HitRate = float64(current.hits-m.measured.hits) / float64(max(1, current.lookups-m.measured.lookups))
+		m.measured, m.measuredAt = current, m.loop.Now()
+	}
+	m.report.IsServing = m.isServing()
+	heartbeat.Cache = m.report.CloneVT()
+}
+
+func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
+	for _, w := range m.workers {
+		w.loop.Post(func() {
+			wasComplete := w.router.isComplete
+			w.router.applyUpdate(update)
+			if !wasComplete && update.IsComplete && int(m.routedWorkerCount.Add(1)) == len(m.workers) {
+				m.logger.Info("cache has its routing tables", "range_count", w.router.routes.Len())
+				m.loop.Post(m.link.Expedite)
+			}
+		})
+	}
+}
+
+func (m *membership) drain(done func()) {
+	m.isStopping.Store(true)
+	m.link.Expedite()
+	deadline := m.loop.Now() + unlistTimeout
+	event.Every(m.loop, drainPollInterval, func() bool {
+		addresses := m.workers[0].router.spans.GetCell(m.node.Cell).GetCacheAddresses()
+		if slices.Contains(addresses, m.node.Address) && m.loop.Now() < deadline {
+			return true
+		}
+		m.loop.After(drainGracePeriod, func() { m.drainWorkers(done) })
+		return false
+	})
+}
+
+func (m *membership) drainWorkers(done func()) {
+	remainingCount := len(m.workers)
+	countWorker := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for _, w := range m.workers {
+		w.loop.Post(func() { w.drain(func() { m.loop.Post(countWorker) }) })
+	}
+}
+
+// close may be called from any goroutine.
+func (m *membership) close() {
+	m.isStopping.Store(true)
+	m.loop.Post(m.link.Close)
+}

@@ -1,0 +1,99 @@
+package cache
+
+import (
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+var (
+	requestsMetric  = describeMetric("requests_total", "Answered requests. A Get of a missing key counts as ok.", "operation", "code")
+	durationMetric  = describeMetric("request_duration_seconds", "Time from admission to reply.", "operation")
+	hitsMetric      = describeMetric("hits_total", "Gets answered without asking a store.")
+	missesMetric    = describeMetric("misses_total", "Gets answered after asking a store.", "cause")
+	fallbacksMetric = describeMetric("fallbacks_total", "Read attempts that needed ReadIndex at the leader.", "reason")
+	shedMetric      = describeMetric("shed_total", "Requests refused because of overload.", "reason")
+	retriesMetric   = describeMetric("retries_total", "Attempts that the cache abandoned in order to retry.")
+	forwardsMetric  = describeMetric("forwards_total", "Attempts forwarded to another cell.")
+	joinedMetric    = describeMetric("joined_fills_total", "Reads that waited for a fill that was already in flight.")
+	hedgesMetric    = describeMetric("hedged_fetches_total", "Fetches that were sent to a second replica.")
+	entriesMetric   = describeMetric("entries", "Entries in the table.")
+	bytesMetric     = describeMetric("bytes", "Resident memory of the entry table.")
+	evictionsMetric = describeMetric("evictions_total", "Entries evicted from the table.")
+)
+
+func describeMetric(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("zephyr_cache_"+name, help, labels, nil)
+}
+
+// collector sums the workers' counters at each scrape.
+type collector struct{ cache *Cache }
+
+func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	emitCounter := func(description *prometheus.Desc, selectCounter func(*stats) *atomic.Uint64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(c.sumCounter(selectCounter)), labels...)
+	}
+	for kind, kindName := range requestKindNames {
+		for code := range codeCount {
+			emitCounter(requestsMetric, func(s *stats) *atomic.Uint64 { return &s.replies[kind][code] }, kindName, formatCode(code))
+		}
+		metrics <- c.buildHistogram(requestKind(kind))
+	}
+	emitCounter(hitsMetric, func(s *stats) *atomic.Uint64 { return &s.lookups[cacheHit] })
+	for cause := missAbsent; int(cause) < len(missCauseNames); cause++ {
+		emitCounter(missesMetric, func(s *stats) *atomic.Uint64 { return &s.lookups[cause] }, missCauseNames[cause])
+	}
+	for reason, name := range fallbackReasonNames {
+		emitCounter(fallbacksMetric, func(s *stats) *atomic.Uint64 { return &s.fallbacks[reason] }, name)
+	}
+	for reason, labels := range shedReasons {
+		emitCounter(shedMetric, func(s *stats) *atomic.Uint64 { return &s.shed[reason] }, labels.name)
+	}
+	emitCounter(retriesMetric, func(s *stats) *atomic.Uint64 { return &s.retries })
+	emitCounter(forwardsMetric, func(s *stats) *atomic.Uint64 { return &s.forwards })
+	emitCounter(joinedMetric, func(s *stats) *atomic.Uint64 { return &s.joinedFills })
+	emitCounter(hedgesMetric, func(s *stats) *atomic.Uint64 { return &s.hedgedFetches })
+
+	if c.cache.entries != nil {
+		usage := c.cache.entries.GetUsage()
+		metrics <- prometheus.MustNewConstMetric(entriesMetric, prometheus.GaugeValue, float64(usage.EntryCount))
+		metrics <- prometheus.MustNewConstMetric(bytesMetric, prometheus.GaugeValue, float64(usage.ResidentBytes))
+		metrics <- prometheus.MustNewConstMetric(evictionsMetric, prometheus.CounterValue, float64(usage.EvictionCount))
+	}
+}
+
+func (c collector) sumCounter(selectCounter func(*stats) *atomic.Uint64) uint64 {
+	var sum uint64
+	for _, w := range c.cache.workers {
+		sum += selectCounter(&w.stats).Load()
+	}
+	return sum
+}
+
+func (c collector) buildHistogram(kind requestKind) prometheus.Metric {
+	var count uint64
+	buckets := map[float64]uint64{}
+	for i := range latencyBucketCount {
+		count += c.sumCounter(func(s *stats) *atomic.Uint64 { return &s.latencies[kind].buckets[i] })
+		if i < latencyBucketCount-1 {
+			buckets[(firstLatencyBound << i).Seconds()] = count
+		}
+	}
+	sum := time.Duration(c.sumCounter(func(s *stats) *atomic.Uint64 { return &s.latencies[kind].sumNanoseconds }))
+	return prometheus.MustNewConstHistogram(durationMetric, count, sum.Seconds(), buckets, requestKindNames[kind])
+}
+
+func formatCode(code wire.Code) string {
+	if code == wire.Code_CODE_UNSPECIFIED {
+		return "ok"
+	}
+	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
+}

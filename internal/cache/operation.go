@@ -1,0 +1,170 @@
+package cache
+
+import (
+	"fmt"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	// An operation older than stallAge needs a share of the worker's stallLimiter.
+	stallAge = 100 * time.Millisecond
+	// An operation fails at maxAge, unless it waits for a leader. Then only its deadline ends it.
+	maxAge = time.Second
+	// maxImmediateRetries attempts may follow a redirect without any backoff.
+	maxImmediateRetries = 2
+)
+
+// task is the part of an operation that depends on the type of its request.
+type task interface {
+	// startAttempt routes the request and sends it on its way.
+	startAttempt()
+	// pollAttempt hedges or abandons an attempt that is taking long.
+	pollAttempt(now time.Duration)
+	// forwardTo sends the request, or what remains of it, to a cache of another cell.
+	forwardTo(peer *rpc.Peer)
+	// recycle returns the task to its pool.
+	recycle()
+}
+
+// operation is the life cycle that all requests share: admission, attempts, timeouts and one reply.
+// After a call that may finish it (finish, fail, shed, retryNow and whatever calls them), the
+// caller must not use it again.
+type operation struct {
+	// attempt rises whenever an attempt or the operation ends, and is never reset. A batch holds
+	// the value at which it was joined, and so recognizes a reply that is no longer expected.
+	attempt uint64
+	operationState
+}
+
+type operationState struct {
+	request
+	worker *worker
+	task   task
+
+	account             uint32
+	cost                int // held in worker.requestLimiter
+	arrivedAt, deadline time.Duration
+	pollIndex           int
+
+	// target is the range of the latest attempt, or nil.
+	target *rangeState
+	// forwardPeer is set while the current attempt is at another cell.
+	forwardPeer *rpc.Peer
+	// lastFailure says why the latest attempt ended. It explains a timeout.
+	lastFailure string
+	retryCount  int
+	// stallKey is the key under which cost is held in worker.stallLimiter, if isStalled.
+	stallKey  uint32
+	isStalled bool
+
+	isRetryDue          bool // no attempt is in flight, and the next poll starts one
+	isWaitingForLeader  bool
+	hasUncertainAttempt bool // an attempt of a write may have been applied, or may still be
+}
+
+// initialize registers a request that has been admitted with the given account and cost.
+func (o *operation) initialize(w *worker, t task, r request, account uint32, cost int) {
+	now := w.loop.Now()
+	o.operationState = operationState{
+		request: r, worker: w, task: t, account: account, cost: cost,
+		arrivedAt: now, deadline: now + rpc.GetTimeout(r.message),
+	}
+	w.poller.add(o)
+}
+
+func (o *operation) poll(now time.Duration) {
+	age := now - o.arrivedAt
+	switch {
+	case now >= o.deadline:
+		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
+	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
+		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
+	case age >= stallAge && !o.acquireStallShare():
+		o.shedAfterStall()
+	case o.isRetryDue:
+		o.isRetryDue = false
+		o.task.startAttempt()
+	case o.forwardPeer != nil:
+		o.pollForward()
+	default:
+		o.task.pollAttempt(now)
+	}
+}
+
+func (o *operation) acquireStallShare() bool {
+	if !o.isStalled {
+		if o.target != nil {
+			o.stallKey = o.target.getFairnessKey()
+		}
+		o.isStalled = o.worker.stallLimiter.TryAcquire(o.stallKey, o.cost)
+	}
+	return o.isStalled
+}
+
+func (o *operation) shedAfterStall() {
+	if !o.isRetryDue {
+		o.noteUncertainAttempt()
+	}
+	o.shed(shedByStall)
+}
+
+// noteUncertainAttempt records that the current attempt is given up without a definite answer.
+func (o *operation) noteUncertainAttempt() {
+	o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind
+}
+
+// retryLater abandons the current attempt. The next poll starts another.
+func (o *operation) retryLater(cause string) {
+	o.attempt++
+	o.retryCount++
+	o.lastFailure, o.forwardPeer, o.isRetryDue = cause, nil, true
+	o.worker.stats.retries.Add(1)
+}
+
+// retryNow is like retryLater, but skips the backoff the first few times.
+func (o *operation) retryNow(cause string) {
+	o.retryLater(cause)
+	if o.retryCount <= maxImmediateRetries {
+		o.isRetryDue = false
+		o.task.startAttempt()
+	}
+}
+
+// shed ends the operation because of overload. RESOURCE_EXHAUSTED promises that nothing changed,
+// so a write with an uncertain attempt gets UNAVAILABLE.
+func (o *operation) shed(reason shedReason) {
+	reply := o.worker.refuse(reason)
+	if o.hasUncertainAttempt {
+		reply = o.worker.replies.buildError(wire.Code_CODE_UNAVAILABLE, shedReasons[reason].message)
+	}
+	o.finish(reply)
+}
+
+func (o *operation) failWithCause(code wire.Code, text string) {
+	if o.lastFailure != "" {
+		text = fmt.Sprintf("%s; last failure: %s", text, o.lastFailure)
+	}
+	o.fail(code, text)
+}
+
+func (o *operation) fail(code wire.Code, text string) {
+	o.finish(o.worker.replies.buildError(code, text))
+}
+
+// finish sends the reply and releases everything that the operation holds.
+func (o *operation) finish(reply *wire.Message) {
+	w := o.worker
+	w.sendReply(o.request, reply)
+	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
+	w.requestLimiter.Release(o.account, o.cost)
+	if o.isStalled {
+		w.stallLimiter.Release(o.stallKey, o.cost)
+	}
+	w.poller.remove(o)
+	o.attempt++
+	o.request = request{}
+	o.task.recycle()
+}

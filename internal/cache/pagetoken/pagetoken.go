@@ -1,0 +1,83 @@
+// Package pagetoken turns a LIST request into the storage key at which its scan starts, and such a
+// key into a page token.
+//
+// A token is base64url(version, suffix, checksum). The scan resumes at the request's own bucket
+// and prefix followed by the suffix, so no token, not even a forged one, can reach outside them.
+// The checksum detects damage, and use with another bucket, prefix or delimiter. It needs no
+// secret, so any cache accepts any cache's tokens, also after a restart.
+package pagetoken
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+)
+
+const (
+	formatVersion = 1
+	checksumBytes = 8
+)
+
+var (
+	encoding = base64.RawURLEncoding.Strict()
+
+	errMalformed = errors.New("page_token is malformed")
+	errMismatch  = errors.New("page_token is corrupt, or was issued for another bucket, prefix or delimiter")
+)
+
+// Encode returns the token that continues request at resumeKey, a storage key that starts with
+// the request's bucket and prefix.
+func Encode(request *zephyrv1.ListRequest, resumeKey []byte) string {
+	_, key := keys.Decode(resumeKey)
+	payload := append([]byte{formatVersion}, key[len(request.Prefix):]...)
+	return encoding.EncodeToString(binary.BigEndian.AppendUint64(payload, computeChecksum(request, payload)))
+}
+
+// GetStartKey returns the inclusive lower bound of the page that request asks for. The key starts
+// with the request's bucket and prefix, or is nil if nothing can match. As in S3, a page token
+// overrides start_after.
+func GetStartKey(request *zephyrv1.ListRequest) ([]byte, error) {
+	if request.PageToken == "" {
+		return getFirstStartKey(request), nil
+	}
+	token, err := encoding.DecodeString(request.PageToken)
+	if err != nil || len(token) <= checksumBytes || token[0] != formatVersion {
+		return nil, errMalformed
+	}
+	payload := token[:len(token)-checksumBytes]
+	if binary.BigEndian.Uint64(token[len(payload):]) != computeChecksum(request, payload) {
+		return nil, errMismatch
+	}
+	return append(keys.Encode(request.Bucket, request.Prefix), payload[1:]...), nil
+}
+
+func getFirstStartKey(request *zephyrv1.ListRequest) []byte {
+	if request.StartAfter == "" || request.StartAfter < request.Prefix {
+		return keys.Encode(request.Bucket, request.Prefix)
+	}
+	suffix, hasPrefix := strings.CutPrefix(request.StartAfter, request.Prefix)
+	if !hasPrefix {
+		return nil
+	}
+	// S3 omits a common prefix that is not greater than start_after, so a start_after inside a
+	// common prefix skips all of it.
+	if index := strings.Index(suffix, request.Delimiter); request.Delimiter != "" && index >= 0 {
+		commonPrefix := request.StartAfter[:len(request.Prefix)+index+len(request.Delimiter)]
+		return keys.GetPrefixEnd(keys.Encode(request.Bucket, commonPrefix))
+	}
+	return append(keys.Encode(request.Bucket, request.StartAfter), 0)
+}
+
+func computeChecksum(request *zephyrv1.ListRequest, payload []byte) uint64 {
+	checksum := xxh3.Hash(payload)
+	for _, field := range [...]string{request.Bucket, request.Prefix, request.Delimiter} {
+		checksum = xxh3.HashStringSeed(field, checksum)
+	}
+	return checksum
+}

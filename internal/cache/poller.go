@@ -1,0 +1,68 @@
+package cache
+
+import (
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/event"
+)
+
+const (
+	// tickInterval is the resolution of all hedges, backoffs and deadlines.
+	tickInterval = 2 * time.Millisecond
+	// maxPollInterval bounds how long an operation takes to notice a new leader.
+	maxPollInterval = 24 * time.Millisecond
+)
+
+// poller stands in for the timers of all operations of a loop. It polls each operation at an
+// interval that grows with its age, which also makes it the backoff of retries. Most operations
+// end before their first poll and cost one append and one swap.
+type poller struct {
+	loop    event.Loop
+	ticker  *event.Trigger
+	entries []pollEntry // every operation in flight, at its pollIndex
+	due     []*operation
+}
+
+type pollEntry struct {
+	dueAt     time.Duration
+	operation *operation
+}
+
+func newPoller(loop event.Loop) *poller {
+	p := &poller{loop: loop}
+	p.ticker = event.NewTrigger(loop, p.pollOperations)
+	return p
+}
+
+func (p *poller) add(o *operation) {
+	o.pollIndex = len(p.entries)
+	p.entries = append(p.entries, pollEntry{o.arrivedAt + tickInterval, o})
+	p.ticker.ScheduleAfter(tickInterval)
+}
+
+func (p *poller) remove(o *operation) {
+	last := len(p.entries) - 1
+	moved := p.entries[last]
+	p.entries[o.pollIndex], moved.operation.pollIndex = moved, o.pollIndex
+	p.entries[last] = pollEntry{}
+	p.entries = p.entries[:last]
+}
+
+func (p *poller) pollOperations() {
+	now := p.loop.Now()
+	for i := range p.entries {
+		if entry := &p.entries[i]; entry.dueAt <= now {
+			o := entry.operation
+			entry.dueAt = min(o.deadline, now+min((now-o.arrivedAt)/4, maxPollInterval))
+			p.due = append(p.due, o)
+		}
+	}
+	// A poll can end only its own operation, so the others in due stay in flight.
+	for _, o := range p.due {
+		o.poll(now)
+	}
+	p.due = resetSlice(p.due)
+	if len(p.entries) > 0 {
+		p.ticker.ScheduleAfter(tickInterval)
+	}
+}

@@ -1,0 +1,40 @@
+package cache
+
+const (
+	// maxPooledCount and maxPooledBufferBytes bound the memory that a burst leaves behind.
+	maxPooledCount       = 4096
+	maxPooledBufferBytes = 2 << 10
+)
+
+// pool is a free list that belongs to one loop. It does not reset its items.
+type pool[T any] struct{ items []*T }
+
+func (p *pool[T]) take() *T {
+	last := len(p.items) - 1
+	if last < 0 {
+		return new(T)
+	}
+	item := p.items[last]
+	p.items = p.items[:last]
+	return item
+}
+
+func (p *pool[T]) put(item *T) {
+	if len(p.items) < maxPooledCount {
+		p.items = append(p.items, item)
+	}
+}
+
+// resetBuffer empties a buffer of a pooled item, and drops it if it has grown too large to keep.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxPooledBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// resetSlice empties items and releases what they point to.
+func resetSlice[T any](items []T) []T {
+	clear(items)
+	return items[:0]
+}

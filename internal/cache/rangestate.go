@@ -1,0 +1,90 @@
+package cache
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// rangeState is what one loop knows about a range under one tag. The tag fixes the range's bounds
+// and witnesses; its replicas and leader may change.
+type rangeState struct {
+	tag   routing.Tag
+	route *wire.Route
+	// witnesses is sorted by ID, so that ranges with the same set ask the same two. It is empty
+	// for a range that is read through ReadIndex.
+	witnesses []*witnessClient
+	replicas  []*storeClient // learners excluded
+	// leaderIndex is the replica to try first: the hinted leader, or the successor of one that failed.
+	leaderIndex int
+
+	// knownPosition is the highest applied position that a replica has reported under tag. It never
+	// comes from a witness, whose positions may belong to entries that will not commit.
+	knownPosition routing.Position
+	// quorumLostAt is when a check first found no quorum, or 0 if the last one found a quorum.
+	quorumLostAt time.Duration
+	// mismatchCount counts RANGE_MISMATCH errors since the last success.
+	mismatchCount int
+	isUsed        bool // since the last sweep
+
+	// The batches that this iteration is filling.
+	openReads []*readBatch
+	openWrite *writeBatch
+}
+
+func (s *rangeState) setRoute(route *wire.Route, r *router) {
+	s.route, s.replicas, s.witnesses, s.leaderIndex = route, nil, nil, 0
+	for _, replica := range route.Range.Replicas {
+		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
+			continue
+		}
+		if replica.Store.GetId() == route.LeaderStoreId {
+			s.leaderIndex = len(s.replicas)
+		}
+		s.replicas = append(s.replicas, r.getStore(replica.Store))
+	}
+	if len(route.Range.Witnesses) == routing.WitnessCount {
+		for _, witness := range route.Range.Witnesses {
+			s.witnesses = append(s.witnesses, r.getWitness(witness))
+		}
+		slices.SortFunc(s.witnesses, func(a, b *witnessClient) int { return cmp.Compare(a.id, b.id) })
+	}
+}
+
+func (s *rangeState) getFairnessKey() uint32 {
+	return uint32(s.tag.RangeID ^ s.tag.RangeID>>32*0x9e3779b1)
+}
+
+// isDenied reports whether the replicas keep saying that this route is wrong.
+func (s *rangeState) isDenied() bool { return s.mismatchCount >= len(s.replicas) }
+
+// recordPosition notes a position that a replica has applied under the tag.
+func (s *rangeState) recordPosition(position routing.Position) {
+	s.knownPosition = max(s.knownPosition, position)
+}
+
+// pickReplica returns the first acceptable replica, starting at the presumed leader, or nil.
+func (s *rangeState) pickReplica(isAcceptable func(*storeClient) bool) *storeClient {
+	for offset := range s.replicas {
+		if store := s.replicas[(s.leaderIndex+offset)%len(s.replicas)]; isAcceptable(store) {
+			return store
+		}
+	}
+	return nil
+}
+
+// pickLeader returns the presumed leader, or, if that is unresponsive, a replica that can name its
+// successor. It returns nil if no replica is responsive.
+func (s *rangeState) pickLeader() *storeClient {
+	return s.pickReplica(func(store *storeClient) bool { return store.peer.IsResponsive() })
+}
+
+// skipReplica makes pickLeader move on from store. A late error from another store changes nothing.
+func (s *rangeState) skipReplica(store *storeClient) {
+	if s.pickLeader() == store {
+		s.leaderIndex = (slices.Index(s.replicas, store) + 1) % len(s.replicas)
+	}
+}

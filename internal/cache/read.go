@@ -1,0 +1,235 @@
+package cache
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// initializationTimeout is how long after a range lost its quorum reads keep asking uninitialized
+// witnesses, which normally need one round trip to the leader, before they fall back to ReadIndex.
+const initializationTimeout = 50 * time.Millisecond
+
+// reader is the part of a read that differs between a Get and one range of a LIST.
+type reader interface {
+	// handleStaleCandidate is called before a fetch at the barrier. It may offer a newer candidate.
+	handleStaleCandidate()
+	// serveCandidate consumes the candidate, which is fresh. barrier is 0 after ReadIndex.
+	serveCandidate(barrier routing.Position)
+}
+
+// candidate is a result that a replica produced under the tag of the read's target.
+type candidate struct {
+	position routing.Position // applied; 0 if there is no candidate
+	value    []byte
+	page     *wire.ScanPage
+}
+
+// read applies the freshness rule to one key or scan:
+//
+//	A result that a replica produced at applied position p may be served if and only if p is at
+//	least the barrier, which is the larger of the bounds of two initialized witnesses that were
+//	asked, under the same tag, after the request arrived.
+//
+// A write commits only after two of the three witnesses have recorded it, so every quorum contains
+// a bound at or above each committed write of the key. It does not matter where the candidate comes
+// from: the entry table, a fetch that was already in flight, or a follower. Without a quorum, or
+// if no replica reaches the barrier, the read falls back to ReadIndex at the leader.
+//
+// Events only record what they learn and call evaluate, which alone decides to serve.
+type read struct {
+	operation
+	reader  reader
+	key     []byte     // the key, or the start of the scan
+	keyHash uint64     // 0 for a scan, which asks the witnesses for max_position
+	scan    *wire.Scan // nil for a key
+	readAttempt
+}
+
+type readAttempt struct {
+	check     check
+	checkedAt time.Duration // when a witness was last asked
+	candidate candidate
+	// fetch is the fetch that the read waits for, or nil.
+	fetch *fetch
+	// isFallback means that fetch uses ReadIndex, and that the check is abandoned.
+	isFallback bool
+}
+
+// readHandle refers to one attempt of a read.
+type readHandle struct {
+	read    *read
+	attempt uint64
+}
+
+func (r *read) getHandle() readHandle { return readHandle{r, r.attempt} }
+
+func (h readHandle) isCurrent() bool { return h.read.attempt == h.attempt }
+
+// startCheck asks two witnesses of the target. If it cannot, the read falls back.
+func (r *read) startCheck() {
+	if len(r.target.witnesses) == 0 {
+		r.fallBack(fallbackNoWitnesses)
+		return
+	}
+	spareIndex := r.worker.checker.pickSpareWitness(r.target.witnesses)
+	for index := range routing.WitnessCount {
+		if index != spareIndex {
+			r.askWitness(index)
+		}
+	}
+	if r.check.countStatus(witnessPending) < routing.WitnessQuorum {
+		r.seekQuorum()
+	}
+}
+
+func (r *read) askWitness(index int) {
+	if !r.target.witnesses[index].peer.IsResponsive() {
+		r.check.statuses[index] = witnessFailed
+		return
+	}
+	r.check.statuses[index], r.checkedAt = witnessPending, r.worker.loop.Now()
+	r.worker.checker.enqueueCheck(r, index)
+}
+
+func (r *read) askWitnesses(status witnessStatus) {
+	for index := range routing.WitnessCount {
+		if r.check.statuses[index] == status {
+			r.askWitness(index)
+		}
+	}
+}
+
+func (r *read) handleBound(index int, status witnessStatus, bound routing.Position) {
+	r.check.statuses[index], r.check.bounds[index] = status, bound
+	r.evaluate()
+}
+
+func (r *read) handleFetchResult(result candidate) {
+	r.fetch = nil
+	if r.isFallback {
+		r.candidate = result
+		r.reader.serveCandidate(0)
+		return
+	}
+	r.offerCandidate(result)
+	r.evaluate()
+}
+
+func (r *read) offerCandidate(offer candidate) {
+	if offer.position > r.candidate.position {
+		r.candidate = offer
+	}
+}
+
+func (r *read) handleFetchFailure(failed *fetch, failure *wire.Error) {
+	r.fetch = nil
+	switch {
+	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED:
+		r.shed(shedByStore)
+	case failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && failed.minPosition != 0 && failed.minPosition <= r.check.getBarrier():
+		r.fallBack(fallbackBarrierNotReached)
+	default:
+		r.isWaitingForLeader = r.isWaitingForLeader || r.isFallback && failure.Code != wire.Code_CODE_RANGE_MISMATCH
+		r.retryNow(failure.Message)
+	}
+}
+
+func (r *read) evaluate() {
+	barrier := r.check.getBarrier()
+	if barrier == 0 {
+		r.seekQuorum()
+		return
+	}
+	r.target.quorumLostAt = 0
+	if r.candidate.position < barrier {
+		if r.fetch != nil || r.awaitTieBreaker() {
+			return
+		}
+		r.reader.handleStaleCandidate()
+	}
+	if r.candidate.position >= barrier {
+		r.reader.serveCandidate(barrier)
+	} else {
+		r.worker.fetcher.startFetch(r, barrier)
+	}
+}
+
+// awaitTieBreaker reports whether the third witness may yet clear the candidate, and asks it. After
+// a restart one witness has a high floor, which would otherwise invalidate whole ranges.
+func (r *read) awaitTieBreaker() bool {
+	index := r.check.findTieBreaker(r.candidate.position)
+	if index < 0 {
+		return false
+	}
+	now := r.worker.loop.Now()
+	if r.check.statuses[index] == witnessUnasked && r.target.witnesses[index].isPreferred(now) {
+		r.askWitness(index)
+	}
+	return r.check.statuses[index] == witnessPending && !r.isOverdue(index, now)
+}
+
+func (r *read) isOverdue(witnessIndex int, now time.Duration) bool {
+	return now-r.checkedAt >= r.target.witnesses[witnessIndex].getHedgeDelay()
+}
+
+// seekQuorum makes sure that a read without a barrier is waiting for something.
+func (r *read) seekQuorum() {
+	countLive := func() int { return r.check.countStatus(witnessAnswered) + r.check.countStatus(witnessPending) }
+	if countLive() >= routing.WitnessQuorum {
+		return
+	}
+	r.askWitnesses(witnessUnasked)
+	if countLive() >= routing.WitnessQuorum {
+		return
+	}
+	now := r.worker.loop.Now()
+	if r.target.quorumLostAt == 0 {
+		r.target.quorumLostAt = now
+	}
+	canInitialize := countLive()+r.check.countStatus(witnessUninitialized) >= routing.WitnessQuorum
+	if !canInitialize || now-r.target.quorumLostAt >= initializationTimeout {
+		r.fallBack(fallbackNoQuorum)
+	}
+}
+
+// fallBack starts a new attempt, so that the replies to earlier checks and fetches are ignored.
+func (r *read) fallBack(reason fallbackReason) {
+	r.attempt++
+	r.isFallback = true
+	r.worker.stats.fallbacks[reason].Add(1)
+	r.worker.fetcher.startFallback(r)
+}
+
+// pollAttempt implements task.
+func (r *read) pollAttempt(now time.Duration) {
+	if r.isFallback {
+		if r.worker.router.hasLeaderChanged(r.key, r.fetch.store) {
+			r.isWaitingForLeader = true
+			r.retryNow("the leader has changed or is unresponsive")
+		}
+		return
+	}
+	if r.fetch != nil {
+		r.worker.fetcher.hedgeIfSlow(r.fetch, now)
+	}
+	if r.check.getBarrier() == 0 {
+		if r.check.countStatus(witnessUninitialized) > 0 && r.worker.router.findRange(r.key) != r.target {
+			r.retryNow("the range's tag has changed")
+			return
+		}
+		r.hedgeCheck(now)
+	}
+	r.evaluate()
+}
+
+// hedgeCheck asks the spare witness if another is slow, and asks uninitialized witnesses again.
+func (r *read) hedgeCheck(now time.Duration) {
+	for index, status := range r.check.statuses {
+		if status == witnessPending && r.isOverdue(index, now) {
+			r.askWitnesses(witnessUnasked)
+		}
+	}
+	r.askWitnesses(witnessUninitialized)
+}

@@ -1,0 +1,147 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// maxKeysPerRead keeps a response of the largest values within a frame.
+	maxKeysPerRead = 64
+	readTimeout    = 500 * time.Millisecond
+	// barrierTimeout is how long a replica may take to reach a barrier. It never does if the entry
+	// was announced by a leader that could not commit it, and no other leader follows.
+	barrierTimeout = 250 * time.Millisecond
+)
+
+var (
+	errShedKey           = &wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+	errMalformedResponse = &wire.Error{Code: wire.Code_CODE_UNAVAILABLE, Message: "a store's response does not match the request"}
+)
+
+// readBatch is one ReadRequest: a scan, or the keys that one iteration fetches in the same way from
+// one replica.
+type readBatch struct {
+	target  *rangeState
+	store   *storeClient
+	fetches []*fetch // one per key, or one for the scan
+	cost    int
+	sentAt  time.Duration
+
+	request wire.ReadRequest
+	message wire.Message
+	onReply func(reply *wire.Message)
+}
+
+func (b *readBatch) canJoin(pending *fetch, store *storeClient) bool {
+	return b.store == store && b.request.MinPosition == uint64(pending.minPosition) && b.request.UseReadIndex == pending.isFallback &&
+		b.request.Scan == nil && pending.scan == nil && len(b.fetches) < maxKeysPerRead
+}
+
+// isImmediate reports whether the store needs no other node to answer, so that the latency is a
+// measure of its load.
+func (b *readBatch) isImmediate() bool { return b.request.MinPosition == 0 && !b.request.UseReadIndex }
+
+// enqueueFetch requires that the cost of pending has been acquired.
+func (f *fetcher) enqueueFetch(pending *fetch, store *storeClient) {
+	batch := f.findBatch(pending, store)
+	batch.fetches = append(batch.fetches, pending)
+	batch.cost += pending.cost
+	batch.request.Accounts = append(batch.request.Accounts, pending.account)
+	if pending.scan == nil {
+		batch.request.Keys = append(batch.request.Keys, pending.key)
+	}
+	pending.callCount++
+}
+
+func (f *fetcher) findBatch(pending *fetch, store *storeClient) *readBatch {
+	target := pending.target
+	for _, batch := range slices.Backward(target.openReads) {
+		if batch.canJoin(pending, store) {
+			return batch
+		}
+	}
+	batch := f.batchPool.take()
+	if batch.onReply == nil {
+		batch.message.Body = &wire.Message_ReadRequest{ReadRequest: &batch.request}
+		batch.onReply = func(reply *wire.Message) { f.handleReply(batch, reply) }
+	}
+	batch.target, batch.store, batch.cost = target, store, 0
+	request := &batch.request
+	request.RangeId, request.WitnessEpoch = target.tag.RangeID, target.tag.WitnessEpoch
+	request.MinPosition, request.UseReadIndex, request.Scan = uint64(pending.minPosition), pending.isFallback, pending.scan
+	target.openReads = append(target.openReads, batch)
+	f.open = append(f.open, batch)
+	f.flusher.Schedule()
+	return batch
+}
+
+func (f *fetcher) flushBatches() {
+	now := f.worker.loop.Now()
+	for _, batch := range f.open {
+		batch.target.openReads, batch.sentAt = batch.target.openReads[:0], now
+		timeout := readTimeout
+		if batch.request.MinPosition != 0 {
+			timeout = barrierTimeout
+		}
+		if batch.isImmediate() {
+			batch.store.recordCall(now)
+		}
+		batch.store.peer.Call(&batch.message, timeout, batch.onReply)
+	}
+	f.open = resetSlice(f.open)
+}
+
+func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
+	response, failure := reply.GetReadResponse(), reply.GetError()
+	if failure == nil && !isValidResponse(&batch.request, response) {
+		failure = errMalformedResponse
+	}
+	f.recordLoad(batch, response, failure)
+	position := routing.Position(response.GetPosition())
+	if failure != nil {
+		f.worker.router.recordFailure(batch.target, batch.store, failure)
+	} else {
+		batch.target.mismatchCount = 0
+		batch.target.recordPosition(position)
+	}
+	for i, pending := range batch.fetches {
+		switch {
+		case failure != nil:
+			f.finishCall(pending, batch.store, candidate{}, failure)
+		case pending.scan != nil:
+			f.finishCall(pending, batch.store, candidate{position: position, page: response.Page}, nil)
+		case slices.Contains(response.ShedIndexes, uint32(i)):
+			f.finishCall(pending, batch.store, candidate{}, errShedKey)
+		default:
+			f.finishCall(pending, batch.store, candidate{position: position, value: response.Values[i]}, nil)
+		}
+	}
+	batch.fetches, batch.request.Keys = resetSlice(batch.fetches), resetSlice(batch.request.Keys)
+	batch.request.Accounts = batch.request.Accounts[:0]
+	f.batchPool.put(batch)
+}
+
+func isValidResponse(request *wire.ReadRequest, response *wire.ReadResponse) bool {
+	return response != nil && response.Position >= max(1, request.MinPosition) &&
+		len(response.Values) == len(request.Keys) && (request.Scan == nil || response.Page != nil)
+}
+
+// recordLoad feeds the store's latency estimate and concurrency limit.
+func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, failure *wire.Error) {
+	now, store := f.worker.loop.Now(), batch.store
+	if batch.isImmediate() {
+		store.recordReply(batch.sentAt, now)
+	}
+	switch code := failure.GetCode(); {
+	case code == wire.Code_CODE_RESOURCE_EXHAUSTED || len(response.GetShedIndexes()) > 0,
+		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
+		store.limit.RecordOverload(batch.sentAt, now)
+	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
+		store.limit.RecordSuccess(batch.sentAt, now, batch.cost)
+	}
+	store.limiter.SetCapacity(store.limit.Get())
+}

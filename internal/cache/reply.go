@@ -1,0 +1,48 @@
+package cache
+
+import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+
+// retryAfterMilliseconds is the delay that a refusal suggests. Clients add jitter and backoff.
+const retryAfterMilliseconds = 20
+
+// replier is where a reply goes. Send must not keep the message.
+type replier interface{ Send(reply *wire.Message) }
+
+// request is a client's message and the way back to the client.
+type request struct {
+	client  replier
+	message *wire.Message
+	kind    requestKind
+}
+
+// replyMessages builds replies without allocating. Each is valid until the next of its type.
+type replyMessages struct {
+	get, write, failure wire.Message
+}
+
+func (m *replyMessages) initialize() {
+	m.get.Body = &wire.Message_GetReply{GetReply: &wire.GetReply{}}
+	m.write.Body = &wire.Message_WriteReply{WriteReply: &wire.WriteReply{}}
+	m.failure.Body = &wire.Message_Error{Error: &wire.Error{}}
+}
+
+func (m *replyMessages) buildGetReply(value []byte, isCacheHit bool) *wire.Message {
+	reply := m.get.GetGetReply()
+	reply.Value, reply.IsCacheHit = value, isCacheHit
+	return &m.get
+}
+
+func (m *replyMessages) buildWriteReply(result *wire.WriteResult) *wire.Message {
+	reply := m.write.GetWriteReply()
+	reply.Version, reply.ModifiedUnixNanoseconds, reply.Previous = result.Version, result.ModifiedUnixNanoseconds, result.Previous
+	return &m.write
+}
+
+func (m *replyMessages) buildError(code wire.Code, text string) *wire.Message {
+	failure := m.failure.GetError()
+	failure.Code, failure.Message, failure.RetryAfterMilliseconds = code, text, 0
+	if code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		failure.RetryAfterMilliseconds = retryAfterMilliseconds
+	}
+	return &m.failure
+}

@@ -1,0 +1,178 @@
+package cache
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+// rangeSweepInterval is how often the router forgets the state of tags that are no longer in use.
+const rangeSweepInterval = time.Minute
+
+// router holds one loop's routing tables and outbound connections, and passes changes of the span
+// map on to the clients that watch it. Routes are hints: a wrong one costs a retry.
+type router struct {
+	loop event.Loop
+	cell uint32
+
+	routes *routing.Table
+	spans  *routing.SpanMap
+	// isComplete is set once the controller has sent everything that it knew.
+	isComplete bool
+	watchers   []event.Conn
+
+	ranges  map[routing.Tag]*rangeState
+	sweeper *event.Trigger
+
+	peers     *rpc.Pool
+	stores    map[uint32]*storeClient
+	witnesses map[uint32]*witnessClient
+}
+
+func newRouter(loop event.Loop, node *wire.Node) *router {
+	r := &router{
+		loop:      loop,
+		cell:      node.Cell,
+		routes:    routing.NewTable(),
+		spans:     routing.NewSpanMap(),
+		ranges:    map[routing.Tag]*rangeState{},
+		peers:     rpc.NewPool(loop),
+		stores:    map[uint32]*storeClient{},
+		witnesses: map[uint32]*witnessClient{},
+	}
+	r.sweeper = event.NewTrigger(loop, r.sweepRanges)
+	return r
+}
+
+// findRange returns the state of the range that holds key, or nil if no route is known.
+func (r *router) findRange(key []byte) *rangeState {
+	route := r.routes.Find(key)
+	if route == nil {
+		return nil
+	}
+	tag := routing.GetTag(route.Range)
+	state := r.ranges[tag]
+	if state == nil {
+		state = &rangeState{tag: tag}
+		r.ranges[tag] = state
+		r.sweeper.ScheduleAfter(rangeSweepInterval)
+	}
+	if state.route != route {
+		state.setRoute(route, r)
+	}
+	state.isUsed = true
+	return state
+}
+
+// hasLeaderChanged reports whether a call for key's leader would no longer go to store.
+func (r *router) hasLeaderChanged(key []byte, store *storeClient) bool {
+	return r.findRange(key).pickLeader() != store // a key that had a route always has one
+}
+
+// findForeignCell returns the other cell that probably holds key, or nil. state is the result of
+// findRange. A local route overrules the span map until its replicas have denied it.
+func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {
+	if state != nil && state.route.Range.Cell == r.cell && !state.isDenied() {
+		return nil
+	}
+	if cell := r.spans.FindCell(key); cell != nil && cell.Id != r.cell {
+		return cell
+	}
+	if state != nil && state.route.Range.Cell != r.cell {
+		return r.spans.GetCell(state.route.Range.Cell)
+	}
+	return nil
+}
+
+// pickCache returns the responsive cache of cell that ranks highest for keyHash, or nil.
+func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *rpc.Peer {
+	for rank := range cell.CacheAddresses {
+		if peer := r.peers.Get(cell.CacheAddresses[routing.PickCache(keyHash, cell.CacheAddresses, rank)]); peer.IsResponsive() {
+			return peer
+		}
+	}
+	return nil
+}
+
+// recordFailure learns from the error that store returned for a call to the range of state.
+func (r *router) recordFailure(state *rangeState, store *storeClient, failure *wire.Error) {
+	switch failure.Code {
+	case wire.Code_CODE_RANGE_MISMATCH:
+		state.mismatchCount++
+	case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE:
+	default:
+		return
+	}
+	state.skipReplica(store)
+	for _, route := range failure.Routes {
+		r.routes.Update(route)
+	}
+}
+
+func (r *router) applyUpdate(update *wire.RoutingUpdate) {
+	for _, route := range update.Routes {
+		r.routes.Update(route)
+	}
+	isChanged := r.spans.Apply(update) || update.IsComplete && !r.isComplete
+	r.isComplete = r.isComplete || update.IsComplete
+	if isChanged {
+		delta := wrapRoutingUpdate(&wire.RoutingUpdate{Spans: update.Spans, Cells: update.Cells, IsComplete: r.isComplete})
+		for _, conn := range r.watchers {
+			conn.Send(delta)
+		}
+	}
+}
+
+func (r *router) addWatcher(conn event.Conn) {
+	if !slices.Contains(r.watchers, conn) {
+		r.watchers = append(r.watchers, conn)
+	}
+	for _, update := range r.spans.Export() {
+		update.IsComplete = update.IsComplete && r.isComplete
+		conn.Send(wrapRoutingUpdate(update))
+	}
+}
+
+func (r *router) removeWatcher(conn event.Conn) {
+	r.watchers = slices.DeleteFunc(r.watchers, func(watcher event.Conn) bool { return watcher == conn })
+}
+
+func wrapRoutingUpdate(update *wire.RoutingUpdate) *wire.Message {
+	return &wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: update}}
+}
+
+func (r *router) getStore(store *wire.Member) *storeClient {
+	client := r.stores[store.GetId()]
+	if client == nil {
+		client = newStoreClient(store.GetId(), r.peers.Get(store.GetAddress()))
+		r.stores[client.id] = client
+	}
+	return client
+}
+
+func (r *router) getWitness(witness *wire.Member) *witnessClient {
+	client := r.witnesses[witness.GetId()]
+	if client == nil {
+		client = &witnessClient{remote: remote{id: witness.GetId(), peer: r.peers.Get(witness.GetAddress())}}
+		r.witnesses[client.id] = client
+	}
+	return client
+}
+
+func (r *router) sweepRanges() {
+	maps.DeleteFunc(r.ranges, func(_ routing.Tag, state *rangeState) bool {
+		wasUsed := state.isUsed
+		state.isUsed = false
+		return !wasUsed
+	})
+	if len(r.ranges) > 0 {
+		r.sweeper.ScheduleAfter(rangeSweepInterval)
+	}
+}
+
+func (r *router) close() { r.peers.Close() }

@@ -1,0 +1,136 @@
+package cache
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+type requestKind uint8
+
+const (
+	getKind requestKind = iota
+	listKind
+	putKind
+	deleteKind
+)
+
+var requestKindNames = [...]string{getKind: "get", listKind: "list", putKind: "put", deleteKind: "delete"}
+
+// lookupOutcome says why a Get did or did not need a store. A cache with perfect invalidation would
+// have had hits for the misses that are unchanged or unchecked.
+type lookupOutcome uint8
+
+const (
+	cacheHit lookupOutcome = iota
+	missAbsent
+	missOtherTag
+	missOtherTagUnchanged
+	missBelowBarrier
+	missBelowBarrierUnchanged // a false invalidation
+	missUnchecked             // the entry had the right tag, but there was no barrier to test it against
+)
+
+var missCauseNames = [...]string{
+	missAbsent:                "absent",
+	missOtherTag:              "other_tag",
+	missOtherTagUnchanged:     "other_tag_unchanged",
+	missBelowBarrier:          "below_barrier",
+	missBelowBarrierUnchanged: "below_barrier_unchanged",
+	missUnchecked:             "unchecked",
+}
+
+type fallbackReason uint8
+
+const (
+	fallbackNoWitnesses fallbackReason = iota
+	fallbackNoQuorum
+	fallbackBarrierNotReached
+)
+
+var fallbackReasonNames = [...]string{
+	fallbackNoWitnesses:       "no_witnesses",
+	fallbackNoQuorum:          "no_quorum",
+	fallbackBarrierNotReached: "barrier_not_reached",
+}
+
+type shedReason uint8
+
+const (
+	shedByCache shedReason = iota
+	shedByStall
+	shedByStoreLimit
+	shedByFallbackLimit
+	shedByStore
+)
+
+var shedReasons = [...]struct{ name, message string }{
+	shedByCache:         {"cache_limit", "the account has its share of the cache's requests in flight"},
+	shedByStall:         {"stalled_range", "too many requests are waiting for the range"},
+	shedByStoreLimit:    {"store_limit", "the range's stores are at their concurrency limits"},
+	shedByFallbackLimit: {"fallback_limit", "the range has no witness quorum, and too many ReadIndex reads are in flight"},
+	shedByStore:         {"store", "the store is overloaded"},
+}
+
+// codeCount is the number of codes that a client can receive, success included.
+const codeCount = wire.Code_CODE_PERMISSION_DENIED + 1
+
+// stats holds one worker's counters. Only that worker writes them, so they are never contended.
+type stats struct {
+	replies   [len(requestKindNames)][codeCount]atomic.Uint64
+	latencies [len(requestKindNames)]latencyHistogram
+	lookups   [len(missCauseNames)]atomic.Uint64
+	fallbacks [len(fallbackReasonNames)]atomic.Uint64
+	shed      [len(shedReasons)]atomic.Uint64
+
+	retries, forwards, joinedFills, hedgedFetches atomic.Uint64
+}
+
+func (s *stats) countReply(kind requestKind, code wire.Code) {
+	if code < 0 || code >= codeCount {
+		code = wire.Code_CODE_UNAVAILABLE
+	}
+	s.replies[kind][code].Add(1)
+}
+
+const (
+	firstLatencyBound  = 125 * time.Microsecond
+	latencyBucketCount = 17
+)
+
+// latencyHistogram counts latencies under firstLatencyBound<<i in bucket i. The last is unbounded.
+type latencyHistogram struct {
+	buckets        [latencyBucketCount]atomic.Uint64
+	sumNanoseconds atomic.Uint64
+}
+
+func (h *latencyHistogram) observe(latency time.Duration) {
+	h.buckets[min(bits.Len64(uint64(latency/firstLatencyBound)), latencyBucketCount-1)].Add(1)
+	h.sumNanoseconds.Add(uint64(latency))
+}
+
+// totals are the sums that a heartbeat reports as rates.
+type totals struct{ reads, writes, hits, lookups, shed uint64 }
+
+func sumTotals(workers []*worker) totals {
+	var t totals
+	for _, w := range workers {
+		s := &w.stats
+		t.reads += sumCounters(s.replies[getKind][:]) + sumCounters(s.replies[listKind][:])
+		t.writes += sumCounters(s.replies[putKind][:]) + sumCounters(s.replies[deleteKind][:])
+		t.hits += s.lookups[cacheHit].Load()
+		t.lookups += sumCounters(s.lookups[:])
+		t.shed += sumCounters(s.shed[:])
+	}
+	return t
+}
+
+func sumCounters(counters []atomic.Uint64) uint64 {
+	var sum uint64
+	for i := range counters {
+		sum += counters[i].Load()
+	}
+	return sum
+}

@@ -1,0 +1,131 @@
+package cache
+
+import (
+	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/rpc"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// worker is the part of a cache that belongs to one loop. It handles inbound connections, and
+// holds the components that the loop's operations share.
+type worker struct {
+	loop    event.Loop
+	entries *entrytable.Table // nil if caching is off
+
+	router  *router
+	poller  *poller
+	checker *checker
+	fetcher *fetcher
+	writer  *writer
+	stats   stats
+
+	// requestLimiter admits requests, fairly per account.
+	requestLimiter *admission.FairLimiter
+	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
+	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
+	stallLimiter *admission.FairLimiter
+	isStopping   bool
+
+	getPool   pool[get]
+	writePool pool[write]
+	replies   replyMessages
+}
+
+func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *worker {
+	w := &worker{
+		loop:           loop,
+		entries:        entries,
+		router:         newRouter(loop, config.Node),
+		poller:         newPoller(loop),
+		checker:        newChecker(loop),
+		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
+		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
+	}
+	w.fetcher = newFetcher(w)
+	w.writer = newWriter(loop, w.router)
+	w.replies.initialize()
+	return w
+}
+
+// HandleMessage implements event.Handler.
+func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
+	switch {
+	case message.GetWatchRouting() != nil:
+		w.router.addWatcher(conn)
+	case message.CallId != 0:
+		w.handleRequest(conn, message)
+	}
+}
+
+// HandleClose implements event.Handler. The connection's operations run to their end.
+func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.removeWatcher(conn) }
+
+func (w *worker) handleRequest(client replier, message *wire.Message) {
+	switch body := message.Body.(type) {
+	case *wire.Message_Get:
+		w.startGet(request{client, message, getKind}, body.Get)
+	case *wire.Message_Put:
+		w.startPut(request{client, message, putKind}, body.Put)
+	case *wire.Message_Delete:
+		w.startDelete(request{client, message, deleteKind}, body.Delete)
+	case *wire.Message_List:
+		w.startList(request{client, message, listKind}, body.List)
+	default:
+		reply := rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a cache does not handle %T", message.Body)
+		reply.CallId = message.CallId
+		client.Send(reply)
+	}
+}
+
+// admitRequest acquires cost for account, or answers the request with a refusal.
+func (w *worker) admitRequest(r request, account uint32, cost int) bool {
+	switch {
+	case w.isStopping:
+		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"))
+	case !w.requestLimiter.TryAcquire(account, cost):
+		w.sendReply(r, w.refuse(shedByCache))
+	default:
+		return true
+	}
+	return false
+}
+
+func (w *worker) rejectInvalid(r request, err error) {
+	w.sendReply(r, w.replies.buildError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+}
+
+// refuse counts a shed request and returns its reply.
+func (w *worker) refuse(reason shedReason) *wire.Message {
+	w.stats.shed[reason].Add(1)
+	return w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
+}
+
+func (w *worker) sendReply(r request, reply *wire.Message) {
+	w.stats.countReply(r.kind, reply.GetError().GetCode())
+	reply.CallId = r.message.CallId
+	r.client.Send(reply)
+}
+
+// drain refuses new requests, and calls done once none is in flight.
+func (w *worker) drain(done func()) {
+	w.isStopping = true
+	event.Every(w.loop, drainPollInterval, func() bool {
+		if len(w.poller.entries) > 0 {
+			return true
+		}
+		done()
+		return false
+	})
+}
+
+func (w *worker) close() {
+	w.isStopping = true
+	for len(w.poller.entries) > 0 {
+		w.poller.entries[0].operation.fail(wire.Code_CODE_UNAVAILABLE, "the cache has stopped")
+	}
+	// Batches of this iteration are flushed first; they would dial again.
+	w.loop.Defer(w.router.close)
+}

@@ -1,0 +1,182 @@
+package cache
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// A write costs writeBaseCost, and one more per writeBytesPerCost, in units of one Get.
+	writeBaseCost     = 1
+	writeBytesPerCost = 1 << 10
+)
+
+// write carries a Put or Delete to its range's leader. Every attempt has the same request hash, so
+// the leader applies at most one of them, and resending is always safe.
+type write struct {
+	operation
+	encoded wire.Write
+	keyHash uint64
+	store   *storeClient // of the current attempt
+	scratch []byte
+}
+
+func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
+	if err := keys.ValidatePut(body); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, getBodySize(body)); put != nil {
+		e := &put.encoded
+		e.Body = appendBody(e.Body, body)
+		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
+		put.identify(&body.RequestId, &body.FirstSentAt)
+		put.startAttempt()
+	}
+}
+
+func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
+	if err := keys.ValidateDelete(body); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0); deletion != nil {
+		e := &deletion.encoded
+		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
+		deletion.identify(&body.RequestId, &body.FirstSentAt)
+		deletion.startAttempt()
+	}
+}
+
+// admitWrite returns a write with its key and account set, or nil if the request was refused.
+func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int) *write {
+	account, cost := keys.HashAccount(accountName, bucket), writeBaseCost+(len(key)+bodyBytes)/writeBytesPerCost
+	if !w.admitRequest(r, account, cost) {
+		return nil
+	}
+	admitted := w.writePool.take()
+	admitted.initialize(w, admitted, r, account, cost)
+	admitted.encoded.Key, admitted.encoded.Account = keys.Append(admitted.encoded.Key, bucket, key), account
+	admitted.keyHash = keys.Hash(admitted.encoded.Key)
+	return admitted
+}
+
+// identify sets the fields that deduplicate the write. It completes the client's request, so that
+// an attempt through another cell has the same identity.
+func (w *write) identify(requestID *string, firstSentAt **timestamppb.Timestamp) {
+	loop := w.worker.loop
+	if *requestID == "" {
+		*requestID = generateRequestID(loop.Rand())
+	}
+	if *firstSentAt == nil {
+		*firstSentAt = timestamppb.New(loop.WallTime())
+	}
+	w.encoded.FirstSentUnixMilliseconds = (*firstSentAt).AsTime().UnixMilli()
+	w.encoded.RequestHashHigh, w.encoded.RequestHashLow = hashRequest(w.encoded.Key, *requestID)
+	w.encoded.PayloadHash = hashPayload(&w.encoded)
+}
+
+// startAttempt implements task.
+func (w *write) startAttempt() {
+	if w.routeKey(w.encoded.Key, w.keyHash) == nil {
+		return
+	}
+	if w.store = w.target.pickLeader(); w.store == nil {
+		w.isWaitingForLeader = true
+		w.retryLater("no replica of the range is responsive")
+		return
+	}
+	w.worker.writer.enqueueWrite(w)
+}
+
+// pollAttempt implements task. A paused or isolated leader sends no error.
+func (w *write) pollAttempt(now time.Duration) {
+	if now-w.arrivedAt >= maxPollInterval && w.worker.router.hasLeaderChanged(w.encoded.Key, w.store) {
+		w.noteUncertainAttempt()
+		w.isWaitingForLeader = true
+		w.retryNow("the leader has changed or is unresponsive")
+	}
+}
+
+// handleFailure handles an error that concerns the whole batch.
+func (w *write) handleFailure(failure *wire.Error) {
+	switch failure.Code {
+	case wire.Code_CODE_RESOURCE_EXHAUSTED:
+		w.handleShed()
+		return
+	case wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_PERMISSION_DENIED:
+		w.fail(wire.Code_CODE_UNAVAILABLE, "the store refused the cache's request: "+failure.Message)
+		return
+	case wire.Code_CODE_RANGE_MISMATCH:
+	case wire.Code_CODE_NOT_LEADER:
+		w.isWaitingForLeader = true
+	default:
+		w.noteUncertainAttempt()
+		w.isWaitingForLeader = true
+	}
+	w.retryNow(failure.Message)
+}
+
+// handleShed passes a refusal on to the client, unless only another attempt can tell the outcome.
+func (w *write) handleShed() {
+	if w.hasUncertainAttempt {
+		w.isWaitingForLeader = false
+		w.retryLater(shedReasons[shedByStore].message)
+	} else {
+		w.shed(shedByStore)
+	}
+}
+
+// handleResult handles the write's own result. tag and position are those of the response.
+func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position routing.Position) {
+	switch result.Code {
+	case wire.Code_CODE_UNSPECIFIED:
+		if result.IsFinal {
+			w.fillEntry(result, tag, position)
+		}
+		w.finish(w.worker.replies.buildWriteReply(result))
+	case wire.Code_CODE_FAILED_PRECONDITION:
+		if w.encoded.IfAbsent {
+			w.fail(result.Code, "if_absent is set and the key exists")
+		} else {
+			w.fail(result.Code, "if_version does not match the key's version, or the key does not exist")
+		}
+	case wire.Code_CODE_INVALID_ARGUMENT:
+		w.fail(result.Code, "request_id was already used on this key with another payload")
+	case wire.Code_CODE_DEADLINE_EXCEEDED:
+		w.fail(result.Code, "first_sent_at is outside the deduplication window; this attempt was not applied")
+	case wire.Code_CODE_RESOURCE_EXHAUSTED:
+		w.handleShed()
+	default:
+		w.noteUncertainAttempt()
+		w.retryLater("an earlier attempt is still in flight")
+	}
+}
+
+// fillEntry writes through: a final result is the key's state at position.
+func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position routing.Position) {
+	if tag == w.target.tag {
+		w.target.recordPosition(position)
+	}
+	if w.worker.entries == nil {
+		return
+	}
+	w.scratch = w.scratch[:0]
+	if !w.encoded.IsDelete {
+		w.scratch = keys.AppendValue(w.scratch, result.Version, result.ModifiedUnixNanoseconds, w.encoded.Body)
+	}
+	w.worker.entries.Store(w.keyHash, w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: w.scratch})
+}
+
+// recycle implements task.
+func (w *write) recycle() {
+	w.encoded.Key, w.encoded.Body, w.scratch = w.encoded.Key[:0], resetBuffer(w.encoded.Body), resetBuffer(w.scratch)
+	w.worker.writePool.put(w)
+}
