@@ -17,7 +17,6 @@ const (
 	recordAppend
 	recordReset
 	recordRebase
-	recordDrop
 	recordPeerMark
 	recordRangeIDEpoch
 	recordBootEpoch
@@ -79,9 +78,6 @@ func (b *Batch) Reset(id GroupID, base routing.Position) {
 func (b *Batch) Rebase(id GroupID, base routing.Position) {
 	b.addGroupRecord(recordRebase, id, uint64(base))
 }
-
-// Drop deletes the entries and the hard state of the group.
-func (b *Batch) Drop(id GroupID) { b.addGroupRecord(recordDrop, id) }
 
 // SetPeerMark records the newest mark that the given store has advertised.
 func (b *Batch) SetPeerMark(storeID uint32, mark *wire.Mark) {

@@ -40,7 +40,8 @@ type Log struct {
 
 // Write makes batch durable, atomically and with one fdatasync, and returns the mark that covers
 // it. If startsSegment is set, batch must be a checkpoint: it holds the hard state, a Rebase and
-// the entries after the base for every group. After an error, every later Write fails.
+// the entries after the base for every group. A group that it omits disappears with the older
+// segments. After an error, every later Write fails.
 func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 	if l.writeError != nil {
 		return nil, l.writeError

@@ -77,7 +77,7 @@ func replayRecords(records []byte, store *storeState, groups map[GroupID]*Recove
 			store.rangeIDEpoch = uint32(d.readField())
 		case recordBootEpoch:
 			store.addEpoch(bootEpoch{number: d.readField(), firstSequence: d.readField()})
-		case recordHardState, recordAppend, recordReset, recordRebase, recordDrop:
+		case recordHardState, recordAppend, recordReset, recordRebase:
 			replayGroupRecord(d, recordType, groups)
 		default:
 			d.setError(fmt.Errorf("unknown record type %d", recordType))
@@ -101,10 +101,8 @@ func replayGroupRecord(d *decoder, recordType recordType, groups map[GroupID]*Re
 			group.Base, group.Entries = base, nil
 		}
 		groups[id] = group
-	case recordAppend:
-		replayAppend(d, id, group)
 	default:
-		delete(groups, id)
+		replayAppend(d, id, group)
 	}
 }
 
