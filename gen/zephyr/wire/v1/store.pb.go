@@ -174,7 +174,9 @@ type StoreHeartbeat struct {
 	// The newest roster of the sender's cell.
 	Roster *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// The sender is about to stop and accepts no leadership.
-	IsStopping    bool `protobuf:"varint,7,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	IsStopping bool `protobuf:"varint,7,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// A descriptor on the sender names the receiver.
+	SharesRange   bool `protobuf:"varint,8,opt,name=shares_range,json=sharesRange,proto3" json:"shares_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *StoreHeartbeat) GetIsStopping() bool {
 	return false
 }
 
+func (x *StoreHeartbeat) GetSharesRange() bool {
+	if x != nil {
+		return x.SharesRange
+	}
+	return false
+}
+
 // RaftMessage is a raftpb.Message of one range, or a notice about its addressee.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -278,9 +287,14 @@ type RaftMessage struct {
 	// Notice: the sending store has no replica "from", which needs a snapshot.
 	IsMissing bool `protobuf:"varint,14,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
 	// Notice: this descriptor no longer lists the replica "to".
-	RemovedBy     *Descriptor `protobuf:"bytes,15,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedBy *Descriptor `protobuf:"bytes,15,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	// Notice: the sending store has destroyed the replica "from". The other fields hold the
+	// positive response to the message that was addressed to it.
+	IsDestroyed bool `protobuf:"varint,16,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	// From a leader: every replica has the log up to this index.
+	ReplicatedIndex uint64 `protobuf:"varint,17,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -416,6 +430,20 @@ func (x *RaftMessage) GetRemovedBy() *Descriptor {
 		return x.RemovedBy
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetIsDestroyed() bool {
+	if x != nil {
+		return x.IsDestroyed
+	}
+	return false
+}
+
+func (x *RaftMessage) GetReplicatedIndex() uint64 {
+	if x != nil {
+		return x.ReplicatedIndex
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -1540,7 +1568,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\theartbeat\x18\x04 \x01(\v2\x1e.zephyr.wire.v1.StoreHeartbeatR\theartbeat\x127\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xb5\x02\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xd8\x02\n" +
 	"\x0eStoreHeartbeat\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x129\n" +
@@ -1551,7 +1579,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x15reachable_witness_ids\x18\x05 \x03(\rR\x13reachableWitnessIds\x12.\n" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vis_stopping\x18\a \x01(\bR\n" +
-	"isStopping\"\xb9\x03\n" +
+	"isStopping\x12!\n" +
+	"\fshares_range\x18\b \x01(\bR\vsharesRange\"\x87\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1571,7 +1600,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"is_missing\x18\x0e \x01(\bR\tisMissing\x129\n" +
 	"\n" +
-	"removed_by\x18\x0f \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\"]\n" +
+	"removed_by\x18\x0f \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12!\n" +
+	"\fis_destroyed\x18\x10 \x01(\bR\visDestroyed\x12)\n" +
+	"\x10replicated_index\x18\x11 \x01(\x04R\x0freplicatedIndex\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

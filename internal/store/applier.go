@@ -1,0 +1,262 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/state"
+)
+
+const (
+	// maxApplyJobBytes keeps a flooded range from delaying the others that share its job.
+	maxApplyJobBytes = 256 << 10
+	// applyStallTicks without a finished job make the store report itself unhealthy.
+	applyStallTicks = 100
+	// maxHeldMessages bounds the messages that wait for a split to create their replica.
+	maxHeldMessages = 256
+)
+
+// applyQueue holds the committed entries of a replica that are not applied yet.
+type applyQueue struct {
+	entries []*raftpb.Entry
+	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
+	isRunning, isQueued bool
+	// deleteCount counts the deletes since the range's keys were last compacted.
+	deleteCount int
+}
+
+// applier applies committed entries on workers. A job is one atomic batch for several replicas.
+type applier struct {
+	store   *Store
+	trigger *event.Trigger
+	queue   []*replica
+	// blocked holds the replicas whose next entry is a merge that waits for its right range.
+	blocked    []*replica
+	jobCount   int
+	stallTicks int
+	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
+	retainedBytes int
+	held          []heldMessage
+}
+
+// heldMessage arrived for an unknown range, which may come from a split that is being applied.
+type heldMessage struct {
+	fromStoreID uint32
+	message     *wire.RaftMessage
+	tick        int
+}
+
+// applyTask is one replica's part of a job: a run of write entries, or one admin entry.
+type applyTask struct {
+	replica *replica
+	entries []*raftpb.Entry
+	// commands has one element per entry. The worker decodes those that are nil.
+	commands []*wire.Command
+	// leader is the leadership that proposed some of the entries, if it still exists.
+	leader   *leadership
+	initial  *wire.RangeState
+	absorbed *replica
+
+	outcomes    []state.Outcome
+	deleteCount int
+}
+
+func newApplier(s *Store) *applier {
+	a := &applier{store: s}
+	a.trigger = event.NewTrigger(s.loop, a.startJobs)
+	return a
+}
+
+func (a *applier) enqueue(r *replica, storageApply *raftpb.Message) {
+	r.apply.entries = append(r.apply.entries, storageApply.Entries...)
+	a.retainedBytes += countEntryBytes(storageApply.Entries)
+	a.schedule(r)
+}
+
+func (a *applier) schedule(r *replica) {
+	if len(r.apply.entries) > 0 && !r.apply.isQueued && !r.apply.isRunning {
+		r.apply.isQueued = true
+		a.queue = append(a.queue, r)
+		a.trigger.Schedule()
+	}
+}
+
+func (a *applier) tick() {
+	if a.jobCount > 0 {
+		a.stallTicks++
+	}
+	a.unblock()
+	a.held = slices.DeleteFunc(a.held, func(held heldMessage) bool { return held.tick+2 <= a.store.tickCount })
+}
+
+func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
+
+func (a *applier) unblock() {
+	for _, r := range a.blocked {
+		a.schedule(r)
+	}
+	a.blocked = nil
+}
+
+func (a *applier) startJobs() {
+	for len(a.queue) > 0 && a.jobCount < a.store.config.WorkerCount {
+		var tasks []*applyTask
+		for byteCount := 0; len(a.queue) > 0 && byteCount < maxApplyJobBytes; {
+			r := a.queue[0]
+			a.queue, r.apply.isQueued = a.queue[1:], false
+			if task := a.takeTask(r); task != nil {
+				tasks = append(tasks, task)
+				byteCount += countEntryBytes(task.entries)
+			}
+		}
+		if len(tasks) > 0 {
+			a.startJob(tasks)
+		}
+	}
+}
+
+func (a *applier) takeTask(r *replica) *applyTask {
+	if r.isStopped {
+		return nil
+	}
+	task := &applyTask{replica: r, leader: r.leader, initial: r.state}
+	entries := r.apply.entries
+	if isAdminEntry(entries[0]) {
+		command, err := decodeCommand(entries[0])
+		if err != nil {
+			a.store.fail(fmt.Errorf("decode entry %s of range %d: %w", getEntryPosition(entries[0]), r.getRangeID(), err))
+			return nil
+		}
+		var isReady bool
+		if task.absorbed, isReady = r.claimAbsorbed(command.Change); !isReady {
+			a.blocked = append(a.blocked, r)
+			return nil
+		}
+		task.commands = []*wire.Command{command}
+	} else {
+		for index, byteCount := 0, 0; index < len(entries) && !isAdminEntry(entries[index]) && byteCount < maxApplyJobBytes; index++ {
+			var command *wire.Command
+			if r.leader != nil {
+				command = r.leader.writes.findCommand(entries[index].GetIndex())
+			}
+			task.commands = append(task.commands, command)
+			byteCount += len(entries[index].Data)
+		}
+	}
+	task.entries, r.apply.isRunning = entries[:len(task.commands)], true
+	if r.apply.entries = entries[len(task.commands):]; len(r.apply.entries) == 0 {
+		r.apply.entries = nil
+	}
+	return task
+}
+
+func (a *applier) startJob(tasks []*applyTask) {
+	a.jobCount++
+	a.store.mustRunOnWorker("apply committed entries", func() error {
+		batch := a.store.engine.NewBatch()
+		for _, task := range tasks {
+			if err := task.run(batch); err != nil {
+				return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
+			}
+		}
+		return batch.Commit()
+	}, func() {
+		a.jobCount--
+		a.stallTicks = 0
+		for _, task := range tasks {
+			task.finish()
+			a.schedule(task.replica)
+		}
+		a.unblock()
+		if len(a.queue) > 0 {
+			a.trigger.Schedule()
+		}
+	})
+}
+
+// run is the part of a task that runs on a worker.
+func (t *applyTask) run(batch *state.Batch) (err error) {
+	var absorbed *wire.RangeState
+	if t.absorbed != nil {
+		absorbed = t.absorbed.state // stopped, so the loop no longer changes it
+	}
+	current := t.initial
+	for index, entry := range t.entries {
+		command, isOwn := t.commands[index], t.commands[index] != nil
+		if !isOwn {
+			if command, err = decodeCommand(entry); err != nil {
+				return fmt.Errorf("decode entry %s: %w", getEntryPosition(entry), err)
+			}
+		}
+		outcome, err := batch.Apply(current, getEntryPosition(entry), command, absorbed, isOwn)
+		if err != nil {
+			return fmt.Errorf("entry %s: %w", getEntryPosition(entry), err)
+		}
+		t.outcomes, current = append(t.outcomes, outcome), outcome.State
+		for _, write := range command.GetWrites() {
+			if write.IsDelete {
+				t.deleteCount++
+			}
+		}
+	}
+	return nil
+}
+
+func (t *applyTask) finish() {
+	r := t.replica
+	previous := r.descriptor()
+	r.state, r.apply.isRunning = t.outcomes[len(t.outcomes)-1].State, false
+	r.store.upkeep.countDeletes(r, t.deleteCount)
+	if isAdminEntry(t.entries[0]) {
+		r.finishAdminEntry(t.entries[0], t.commands[0], previous, t.outcomes[0], t.absorbed)
+	} else {
+		t.answerWrites()
+	}
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.id)), Entries: t.entries,
+	})
+	r.truncateLog()
+	r.acceptTransfer()
+	r.store.reader.retryWaitingReads(r)
+	if l := r.leader; l != nil {
+		if !l.isEstablished && r.getApplied().Term() == l.term {
+			l.establish()
+		}
+		l.advanceReconfiguration()
+		r.store.proposer.schedule(l)
+	}
+}
+
+func (t *applyTask) answerWrites() {
+	for index, command := range t.commands {
+		if command == nil || t.leader.hasEnded {
+			continue
+		}
+		position := getEntryPosition(t.entries[index])
+		if t.outcomes[index].IsRejected {
+			panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", t.replica.getRangeID(), position))
+		}
+		t.leader.finishWrites(position, t.outcomes[index].Results)
+	}
+}
+
+// holdUntilSplit keeps a vote request for a moment. The leader of a range that has just split
+// campaigns for the new ranges before its followers have applied the split.
+func (a *applier) holdUntilSplit(fromStoreID uint32, message *wire.RaftMessage) {
+	if raftpb.MessageType(message.Type) == raftpb.MsgPreVote && len(a.held) < maxHeldMessages {
+		a.held = append(a.held, heldMessage{fromStoreID, message, a.store.tickCount})
+	}
+}
+
+func (a *applier) deliverHeldMessages(r *replica) {
+	for _, held := range a.held {
+		if held.message.RangeId == r.getRangeID() && held.message.To == r.id {
+			a.store.handleRaftMessage(held.fromStoreID, held.message)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// A system range has the ID of its cell plus 1. IDs from a split are at least 2^32.
+const firstUserRangeID = routing.MaxCell + 2
+
+// minReplicaCount is the smallest number of voters that tolerates a failure.
+const minReplicaCount = 3
+
+func (s *Store) handleProbe(c call) {
+	identity := s.config.Identity.Get()
+	c.reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
+		Address: s.self.Address, Cell: identity.Cell, Incarnation: identity.Incarnation,
+		ClusterId: identity.ClusterId, Bootstrap: identity.Bootstrap,
+	}}})
+}
+
+func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
+	identity := s.config.Identity.Get().CloneVT()
+	index := slices.Index(bootstrap.GetIncarnations(), identity.Incarnation)
+	switch {
+	case identity.Bootstrap != nil && identity.Bootstrap.EqualVT(bootstrap):
+		c.reply(&wire.Message{})
+		return
+	case identity.NodeId != 0:
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s already belongs to cluster %016x", s.self.Address, identity.ClusterId)
+		return
+	case index < 0:
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the data directory of store %s is not the one that was probed", s.self.Address)
+		return
+	case len(bootstrap.Stores) < minReplicaCount || len(bootstrap.Stores) != len(bootstrap.Incarnations):
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell needs at least %d founding stores, got %d", minReplicaCount, len(bootstrap.Stores))
+		return
+	case bootstrap.Cell != identity.Cell:
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "store %s is in cell %d, not %d", s.self.Address, identity.Cell, bootstrap.Cell)
+		return
+	}
+	identity.ClusterId, identity.NodeId, identity.Bootstrap = bootstrap.ClusterId, bootstrap.Stores[index].Id, bootstrap
+	for _, founder := range bootstrap.Stores {
+		identity.ControllerAddresses = append(identity.ControllerAddresses, founder.Address)
+	}
+	if err := s.config.Identity.Save(identity); err != nil {
+		c.fail(wire.Code_CODE_UNAVAILABLE, "save the identity of store %s: %v", s.self.Address, err)
+		return
+	}
+	s.adoptIdentity()
+	s.createFoundingRanges()
+	c.reply(&wire.Message{})
+}
+
+// openReplicas starts the replicas that were found on disk.
+func (s *Store) openReplicas(ranges []*wire.RangeState) {
+	for _, rangeState := range ranges {
+		s.addReplica(rangeState, nil).destroyIfRemoved()
+	}
+	s.createFoundingRanges()
+}
+
+// createFoundingRanges creates the ranges of the store's bootstrap record that have never been
+// flushed. It runs at every boot, so the identity file alone makes a bootstrap durable.
+func (s *Store) createFoundingRanges() {
+	bootstrap := s.config.Identity.Get().Bootstrap
+	if bootstrap == nil {
+		return
+	}
+	for _, d := range getFoundingDescriptors(bootstrap) {
+		if s.replicas.get(d.RangeId) != nil || s.replicas.tombstones[d.RangeId] != 0 {
+			continue
+		}
+		rangeState, err := s.writeFoundingState(d, bootstrap)
+		if err != nil {
+			s.fail(fmt.Errorf("create range %d: %w", d.RangeId, err))
+			return
+		}
+		s.addReplica(rangeState, nil)
+	}
+}
+
+// writeFoundingState stores the bootstrap record under the start key of a system range, where a
+// controller on any store finds it.
+func (s *Store) writeFoundingState(d *wire.Descriptor, bootstrap *wire.Bootstrap) (*wire.RangeState, error) {
+	command := &wire.Command{WitnessEpoch: d.WitnessEpoch}
+	if routing.IsSystem(d) {
+		record, err := bootstrap.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		command.Writes = []*wire.Write{{Key: d.StartKey, Body: record}}
+	}
+	batch := s.engine.NewBatch()
+	empty := &wire.RangeState{Range: d}
+	batch.CreateRange(empty)
+	outcome, err := batch.Apply(empty, routing.InitialPosition, command, nil, false)
+	if err != nil {
+		return nil, err
+	}
+	return outcome.State, batch.Commit()
+}
+
+func getFoundingDescriptors(bootstrap *wire.Bootstrap) []*wire.Descriptor {
+	var descriptors []*wire.Descriptor
+	add := func(rangeID uint64, start, end []byte) {
+		d := &wire.Descriptor{
+			RangeId: rangeID, StartKey: start, EndKey: end, Generation: 1, Cell: bootstrap.Cell, WitnessEpoch: 1,
+		}
+		assignVoters(d, bootstrap.Stores)
+		descriptors = append(descriptors, d)
+	}
+	addSystemRange := func(cell uint32) {
+		start, end := keys.GetSystemSpan(cell)
+		add(uint64(cell)+1, start, end)
+	}
+	addSystemRange(bootstrap.Cell)
+	if len(bootstrap.JoinAddresses) == 0 {
+		addSystemRange(0)
+		add(firstUserRangeID, []byte(keys.UserStart), []byte(keys.UserEnd))
+	}
+	return descriptors
+}
+
+// assignVoters gives the descriptor of a new range one voter on each of stores.
+func assignVoters(d *wire.Descriptor, stores []*wire.Member) {
+	d.Replicas = nil
+	for index, store := range stores {
+		d.Replicas = append(d.Replicas, &wire.Replica{Id: uint32(index + 1), Store: store, Role: roleVoter})
+	}
+	d.NextReplicaId = uint32(len(stores) + 1)
+}

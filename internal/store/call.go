@@ -1,0 +1,146 @@
+package store
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+// call is the return address of a request. The zero value discards its reply.
+type call struct {
+	conn     event.Conn
+	id       uint64
+	deadline time.Duration
+}
+
+func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
+	return call{conn: conn, id: request.CallId, deadline: s.loop.Now() + rpc.GetTimeout(request)}
+}
+
+func (c call) reply(message *wire.Message) {
+	if c.id != 0 {
+		message.CallId = c.id
+		c.conn.Send(message)
+	}
+}
+
+func (c call) fail(code wire.Code, format string, arguments ...any) {
+	c.reply(rpc.NewError(code, format, arguments...))
+}
+
+func (c call) replyWithRoute(r *replica) {
+	c.reply(&wire.Message{Body: &wire.Message_Route{Route: r.getRoute()}})
+}
+
+// shed refuses the call because of load.
+func (c call) shed(message string) {
+	const retryAfterMilliseconds = 20
+	c.reply(rpc.WrapError(&wire.Error{
+		Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: retryAfterMilliseconds,
+	}))
+}
+
+// redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.
+func (s *Store) redirect(c call, code wire.Code, rangeID uint64, storageKeys ...[]byte) {
+	const maxRoutes = 16
+	failure := &wire.Error{Code: code, Message: "the store has no replica that matches the request"}
+	if code == wire.Code_CODE_NOT_LEADER {
+		failure.Message = "the store does not lead the range"
+	}
+	addRoute := func(r *replica) {
+		for _, route := range failure.Routes {
+			if route.Range == r.descriptor() {
+				return
+			}
+		}
+		if len(failure.Routes) < maxRoutes {
+			failure.Routes = append(failure.Routes, r.getRoute())
+		}
+	}
+	if r := s.replicas.get(rangeID); r != nil {
+		addRoute(r)
+	}
+	for _, key := range storageKeys {
+		if r := s.replicas.findByKey(key); r != nil {
+			addRoute(r)
+		}
+	}
+	c.reply(rpc.WrapError(failure))
+}
+
+// handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".
+func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
+	switch operation := request.Operation.(type) {
+	case *wire.StoreRequest_Probe:
+		s.handleProbe(c)
+	case *wire.StoreRequest_Bootstrap:
+		s.handleBootstrap(c, operation.Bootstrap)
+	case *wire.StoreRequest_OfferSnapshot:
+		s.receiver.handleOffer(c, operation.OfferSnapshot)
+	case *wire.StoreRequest_SnapshotChunk:
+		s.receiver.handleChunk(c, operation.SnapshotChunk)
+	default:
+		if r := s.replicas.get(request.RangeId); r != nil && !r.isStopped {
+			r.handleRequest(c, request)
+		} else {
+			s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId)
+		}
+	}
+}
+
+func (r *replica) handleRequest(c call, request *wire.StoreRequest) {
+	switch operation := request.Operation.(type) {
+	case *wire.StoreRequest_InspectReplica:
+		c.reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.state}})
+	case *wire.StoreRequest_GetChecksum:
+		r.handleGetChecksum(c, routing.Position(operation.GetChecksum.GetPosition()))
+	case *wire.StoreRequest_RemoveReplica:
+		r.handleRemove(c, operation.RemoveReplica.GetEvidence())
+	case *wire.StoreRequest_Recover:
+		r.handleRecover(c, operation.Recover)
+	default:
+		l := r.leader
+		if l == nil {
+			r.store.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+			return
+		}
+		// A new leader applies its first entry, and a change applies, within a round trip or two.
+		r.store.pollUntil(min(c.deadline, r.store.loop.Now()+time.Second), func() bool {
+			switch {
+			case l.hasEnded:
+				r.store.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+			case l.canPropose():
+				l.handleRequest(c, request)
+			default:
+				return false
+			}
+			return true
+		}, func() { c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId) })
+	}
+}
+
+func (l *leadership) handleRequest(c call, request *wire.StoreRequest) {
+	switch operation := request.Operation.(type) {
+	case *wire.StoreRequest_Reconfigure:
+		l.handleReconfigure(c, operation.Reconfigure)
+	case *wire.StoreRequest_Split:
+		l.handleSplit(c, operation.Split.GetKeys())
+	case *wire.StoreRequest_Freeze:
+		l.handleFreeze(c, operation.Freeze)
+	case *wire.StoreRequest_CommitMerge:
+		l.handleCommitMerge(c, operation.CommitMerge.GetRight())
+	case *wire.StoreRequest_Unfreeze:
+		l.handleUnfreeze(c, operation.Unfreeze.GetEvidence())
+	case *wire.StoreRequest_Verify:
+		l.handleVerify(c)
+	default:
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "unknown store operation %T", request.Operation)
+	}
+}
+
+func wrapStoreRequest(request *wire.StoreRequest) *wire.Message {
+	return &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// maxCheckpointTicks bounds the age of unflushed state, so that deletes reach compaction.
+const maxCheckpointTicks = int(2 * time.Minute / tickInterval)
+
+// checkpointer bounds the Raft log on disk and in memory.
+//
+// A checkpoint starts a segment with everything above the applied positions, flushes the state
+// machine, and only then releases the older segments. A crash at any point leaves every entry
+// above the flushed state on disk.
+type checkpointer struct {
+	store      *Store
+	isRunning  bool
+	dirtyTicks int
+}
+
+func (c *checkpointer) tick() {
+	s := c.store
+	if s.tickCount%10 == 0 {
+		c.limitLogMemory()
+	}
+	if c.isRunning || s.log.bytesSinceCheckpoint == 0 {
+		return
+	}
+	c.dirtyTicks++
+	if s.log.bytesSinceCheckpoint < s.config.CheckpointBytes && c.dirtyTicks < maxCheckpointTicks || s.replicas.isReplaying() {
+		return
+	}
+	c.isRunning, c.dirtyTicks = true, 0
+	s.log.startSegment(func() {
+		s.runOnWorker(func() error {
+			if err := s.engine.Flush(); err != nil {
+				return err
+			}
+			return s.log.file.ReleaseOldSegments()
+		}, func(err error) {
+			c.isRunning = false
+			if err != nil {
+				s.logger.Error("a checkpoint failed, so the Raft log keeps growing", "error", err)
+			}
+		})
+	})
+}
+
+// limitLogMemory truncates the longest logs while the total is over its limit. The replicas that
+// needed those entries get snapshots, so neither a dead store nor a stuck transfer pins a log.
+func (c *checkpointer) limitLogMemory() {
+	s := c.store
+	if s.applier.retainedBytes <= s.config.MaxLogMemoryBytes {
+		return
+	}
+	replicas := s.replicas.list()
+	total := 0
+	for _, r := range replicas {
+		total += r.log.byteCount
+	}
+	slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(b.log.byteCount, a.log.byteCount) })
+	for _, r := range replicas {
+		if total <= s.config.MaxLogMemoryBytes*3/4 {
+			break
+		}
+		total -= r.log.byteCount
+		r.log.truncate(r.getApplied().Index())
+		total += r.log.byteCount
+	}
+	s.applier.retainedBytes = total
+}
+
+// truncateLog forgets the entries that this replica has applied and all replicas have.
+func (r *replica) truncateLog() {
+	r.log.truncate(min(r.replicatedIndex, r.getApplied().Index()))
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/systemrange"
+)
+
+// Timeouts count ticks and not clock time, so a store that was paused suspects nobody.
+const tickInterval = 50 * time.Millisecond
+
+// Config configures a store. A zero value means the default.
+type Config struct {
+	Node     *wire.Node
+	Identity *member.IdentityFile
+	FS       vfs.FS
+	// Directory holds one subdirectory per incarnation.
+	Directory     string
+	JoinAddresses []string
+
+	// MemoryBytes is divided among the block cache, the memtables and the Raft logs.
+	MemoryBytes int64
+	// WorkerCount bounds the concurrent reads, and separately the concurrent apply batches.
+	WorkerCount int
+	// MaxRangeBytes is the size on disk at which a range splits.
+	MaxRangeBytes     uint64
+	DisableLoadSplits bool
+	// CheckpointBytes is how much the log grows between two checkpoints.
+	CheckpointBytes int
+	// MaxLogMemoryBytes bounds the applied entries that are kept for lagging replicas.
+	MaxLogMemoryBytes int
+	// IsDeterministic turns off the database's background work, for a simulation.
+	IsDeterministic bool
+
+	StartController systemrange.StartFunc
+	// OnFatal is called at most once. The store then does nothing more, and must be closed.
+	OnFatal func(err error)
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+func (c Config) applyDefaults() Config {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
+	c.WorkerCount = cmp.Or(c.WorkerCount, 4)
+	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 512<<20)
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 4*int(c.getMemTableBytes()))
+	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	return c
+}
+
+func (c Config) getMemTableBytes() int64 {
+	if c.IsDeterministic {
+		return 1 << 20
+	}
+	return min(max(c.MemoryBytes/32, 4<<20), 128<<20)
+}

@@ -1,0 +1,165 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/systemrange"
+)
+
+// controllerHost runs a controller for each system range that this store leads.
+type controllerHost struct {
+	store  *Store
+	hosted []*hostedController
+}
+
+// hostedController implements systemrange.Range for one leadership.
+type hostedController struct {
+	leader     *leadership
+	cell       uint32
+	controller systemrange.Controller
+	// completions is in call order. A callback runs only once those before it have run.
+	completions []*completion
+}
+
+type completion struct {
+	callback   func()
+	isComplete bool
+}
+
+// start reads the range's records and starts its controller, if l leads a system range.
+func (h *controllerHost) start(l *leadership) {
+	s, d := h.store, l.replica.descriptor()
+	if !routing.IsSystem(d) || s.config.StartController == nil {
+		return
+	}
+	hosted := &hostedController{leader: l, cell: keys.GetSystemCell(d.StartKey)}
+	term := systemrange.Term{Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, Bootstrap: &wire.Bootstrap{}}
+	s.mustRunOnWorker("read a system range", func() error {
+		source, err := s.engine.NewReader()
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		var decodeErr error
+		err = source.ScanRaw(d.StartKey, d.EndKey, func(key, value []byte) {
+			if len(key) == len(d.StartKey) {
+				decodeErr = term.Bootstrap.UnmarshalVT(value)
+			} else {
+				term.Records = append(term.Records, systemrange.Record{Key: string(key[len(d.StartKey):]), Value: slices.Clone(value)})
+			}
+		})
+		return errors.Join(err, decodeErr)
+	}, func() {
+		if !l.hasEnded {
+			hosted.controller = s.config.StartController(term)
+			h.hosted = append(h.hosted, hosted)
+		}
+	})
+}
+
+func (h *controllerHost) stop(l *leadership) {
+	if index := slices.IndexFunc(h.hosted, func(hosted *hostedController) bool { return hosted.leader == l }); index >= 0 {
+		controller := h.hosted[index].controller
+		h.hosted = slices.Delete(h.hosted, index, index+1)
+		controller.Stop()
+	}
+}
+
+// handleMessage passes a Control message to its controller or else to the cell's own, which
+// knows where the other controllers are.
+func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
+	s := h.store
+	candidates := []uint32{message.GetControl().GetCell(), s.config.Node.Cell}
+	for _, cell := range candidates {
+		for _, hosted := range h.hosted {
+			if hosted.cell == cell {
+				hosted.controller.HandleMessage(conn, message)
+				return
+			}
+		}
+	}
+	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
+	for _, cell := range candidates {
+		start, _ := keys.GetSystemSpan(cell)
+		if r := s.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil {
+			failure.RedirectAddresses = r.getStoreAddresses()
+		}
+	}
+	if failure.RedirectAddresses == nil {
+		failure.RedirectAddresses = s.link.GetControllerAddresses()
+	}
+	rpc.Reply(conn, message, rpc.WrapError(failure))
+}
+
+func (h *controllerHost) handleClose(conn event.Conn, err error) {
+	for _, hosted := range h.hosted {
+		hosted.controller.HandleClose(conn, err)
+	}
+}
+
+// getStoreAddresses returns the stores of the range, the leader's first.
+func (r *replica) getStoreAddresses() (addresses []string) {
+	for _, member := range r.descriptor().Replicas {
+		if member.Id == r.leaderID {
+			addresses = slices.Insert(addresses, 0, member.Store.Address)
+		} else {
+			addresses = append(addresses, member.Store.Address)
+		}
+	}
+	return addresses
+}
+
+func (c *hostedController) GetDescriptor() *wire.Descriptor { return c.leader.replica.descriptor() }
+
+func (c *hostedController) Commit(records []systemrange.Record, done func()) {
+	if c.leader.hasEnded {
+		return
+	}
+	batch := &writeBatch{results: make([]*wire.WriteResult, len(records)), onApplied: c.expectCompletion(done)}
+	for _, record := range records {
+		batch.writes = append(batch.writes, &wire.Write{
+			Key: slices.Concat(c.GetDescriptor().StartKey, []byte(record.Key)), Body: record.Value, IsDelete: len(record.Value) == 0,
+		})
+	}
+	if len(records) == 0 {
+		batch.onApplied()
+		return
+	}
+	c.leader.enqueueWrites(batch)
+}
+
+func (c *hostedController) ConfirmLeadership(done func()) {
+	if c.leader.hasEnded {
+		return
+	}
+	complete := c.expectCompletion(done)
+	c.leader.confirm(func(result confirmation) {
+		if result.isConfirmed() {
+			complete()
+		}
+	})
+}
+
+// expectCompletion returns the function that lets callback run in its turn.
+func (c *hostedController) expectCompletion(callback func()) (complete func()) {
+	entry := &completion{callback: callback}
+	c.completions = append(c.completions, entry)
+	return func() {
+		entry.isComplete = true
+		c.leader.replica.store.loop.Defer(c.runCompletions)
+	}
+}
+
+func (c *hostedController) runCompletions() {
+	for len(c.completions) > 0 && c.completions[0].isComplete && !c.leader.hasEnded {
+		next := c.completions[0]
+		c.completions = c.completions[1:]
+		next.callback()
+	}
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// Followers never tick Raft, whose timeouts come from a random source that a simulation cannot
+// seed. The store starts every election itself: at once when the leader's store fails, and after
+// a timeout when a leader whose store is alive goes silent.
+const (
+	leaderTimeoutTicks = 30
+	// retryTicks doubles with each failed campaign, up to maxRetryDoublings times.
+	retryTicks        = 3
+	maxRetryDoublings = 4
+)
+
+type electionTimer struct {
+	ticksLeft    int
+	failureCount int
+	// isPlanned marks a campaign after a split or a transfer, which is no failover.
+	isPlanned bool
+	// transfer is a MsgTimeoutNow that waits for committed entries to be applied. Raft ignores
+	// one that arrives while a conf change is unapplied.
+	transfer      *raftpb.Message
+	transferIndex uint64
+}
+
+func (r *replica) setElectionTimeout(ticks int) {
+	r.election.ticksLeft = ticks + r.store.loop.Rand().IntN(ticks)
+}
+
+func (r *replica) resetLeaderTimeout() { r.setElectionTimeout(leaderTimeoutTicks) }
+
+// expectElection makes the replica campaign soon unless a leader appears.
+func (r *replica) expectElection() {
+	r.setElectionTimeout(retryTicks << min(r.election.failureCount, maxRetryDoublings))
+	r.wake()
+}
+
+func (r *replica) tickElection() {
+	if r.election.ticksLeft--; r.election.ticksLeft <= 0 {
+		r.election.isPlanned = false
+		r.campaign()
+	}
+}
+
+// campaign starts a pre-vote. A learner only forgets its leader, and is reported as leaderless.
+func (r *replica) campaign() {
+	s := r.store
+	r.forgetLeader()
+	if s.scheduler.campaignBudget == 0 || s.isStopping || !s.isHealthy() || !r.isActive() {
+		r.election.ticksLeft = 1
+		return
+	}
+	s.scheduler.campaignBudget--
+	_ = r.raft.Campaign() // a local message cannot be refused
+	r.election.failureCount++
+	r.expectElection()
+}
+
+// forgetLeader lets the replica grant votes, which it refuses while it has a leader.
+func (r *replica) forgetLeader() {
+	_ = r.raft.ForgetLeader() // a local message cannot be refused
+	r.drainReady()
+	r.store.scheduler.schedule(r)
+}
+
+// handlePeerDown reacts to the failure of a store that holds a replica of the range.
+func (r *replica) handlePeerDown(member *wire.Replica) {
+	switch {
+	case r.leader != nil:
+		r.raft.ReportUnreachable(uint64(member.Id))
+		if !r.hasLiveQuorum() {
+			r.wake() // to step down
+		}
+	case r.leaderID == member.Id:
+		r.forgetLeader()
+		if r.isFirstCandidate() {
+			r.campaign()
+		}
+	}
+}
+
+// handlePeerUp reacts to the return of a store that holds a replica of the range. That replica
+// may have missed entries, or the leader's quiescence.
+func (r *replica) handlePeerUp() {
+	if r.leader != nil {
+		r.wake()
+	} else if r.leaderID == 0 {
+		r.election.failureCount = 0
+		r.expectElection()
+	}
+}
+
+// isFirstCandidate picks one live voter to campaign without delay, so that votes do not split.
+// The choice depends on the range, which spreads a failed store's leaders over the survivors.
+func (r *replica) isFirstCandidate() bool {
+	var candidates []uint32
+	for _, member := range r.descriptor().Replicas {
+		if member.Role != roleLearner && r.store.peers.canLead(member.Store.Id) {
+			candidates = append(candidates, member.Id)
+		}
+	}
+	return len(candidates) > 0 && candidates[r.getRangeID()%uint64(len(candidates))] == r.id
+}
+
+func (r *replica) hasLiveQuorum() bool {
+	return hasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
+}
+
+// acceptTransfer steps a waiting MsgTimeoutNow once Raft would act on it.
+func (r *replica) acceptTransfer() {
+	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex {
+		r.election.transfer, r.election.isPlanned = nil, true
+		r.step(transfer)
+	}
+}

@@ -1,0 +1,73 @@
+package store
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// An entry's data is a kind byte and a wire.Command. The byte lets the loop find the commands
+// that it must look at without decoding writes. A conf change has the same data as its context.
+const (
+	writeEntryKind byte = 1
+	adminEntryKind byte = 2
+)
+
+func encodeCommand(command *wire.Command) []byte {
+	data := make([]byte, 1+command.SizeVT())
+	data[0] = writeEntryKind
+	if command.Change != nil || command.ComputesChecksum {
+		data[0] = adminEntryKind
+	}
+	if _, err := command.MarshalToSizedBufferVT(data[1:]); err != nil {
+		panic(fmt.Sprintf("encode a command: %v", err))
+	}
+	return data
+}
+
+func isAdminEntry(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
+}
+
+// decodeCommand returns the command of entry, or nil for an empty entry. Writes share the
+// entry's memory. A descriptor outlives the entry, so it is copied.
+func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
+	data := entry.Data
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change := &raftpb.ConfChangeV2{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return nil, err
+		}
+		data = change.Context
+	}
+	if len(data) == 0 {
+		return nil, nil
+	}
+	command := &wire.Command{}
+	if data[0] == adminEntryKind {
+		return command, command.UnmarshalVT(data[1:])
+	}
+	return command, command.UnmarshalVTUnsafe(data[1:])
+}
+
+// newAnnouncement returns what the witnesses must know about command, or nil if it changes
+// neither a key nor the tag.
+func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Command) *wire.Announcement {
+	raisesFloor := command.GetChange() != nil && command.Change.Range.WitnessEpoch != command.WitnessEpoch
+	if !raisesFloor && len(command.GetWrites()) == 0 {
+		return nil
+	}
+	announcement := &wire.Announcement{
+		RangeId: rangeID, WitnessEpoch: command.WitnessEpoch, Position: uint64(position),
+		KeyHashes: make([]uint64, len(command.Writes)), RaisesFloor: raisesFloor,
+	}
+	for index, write := range command.Writes {
+		announcement.KeyHashes[index] = keys.Hash(write.Key)
+	}
+	return announcement
+}

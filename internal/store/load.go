@@ -1,0 +1,182 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/splitpolicy"
+)
+
+const (
+	loadIntervalTicks = 10
+	// Each interval estimates the size of up to maxSizeEstimates ranges: those that were written
+	// or resized, and rotatingSizeEstimates others, whose size changes with compactions.
+	maxSizeEstimates      = 256
+	rotatingSizeEstimates = 8
+)
+
+// rangeLoad is what a leader measures about its range.
+type rangeLoad struct {
+	tracker                         splitpolicy.Tracker
+	readsPerSecond, writesPerSecond float64
+	sizeBytes                       uint64
+	// isActive and isSizeStale record membership in the monitor's lists.
+	isActive, isSizeStale bool
+}
+
+// loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
+type loadMonitor struct {
+	store  *Store
+	policy splitpolicy.Config
+
+	active          []*leadership
+	staleSizes      []*leadership
+	lastEvaluatedAt time.Duration
+	isEstimating    bool
+	rotationKey     []byte
+	// inherited holds, for one interval or two, a share of a split range's load per new range.
+	inherited, olderInherited map[uint64]rangeLoad
+}
+
+func newLoadMonitor(s *Store) *loadMonitor {
+	return &loadMonitor{store: s, policy: splitpolicy.DefaultConfig(), lastEvaluatedAt: s.loop.Now(), inherited: map[uint64]rangeLoad{}}
+}
+
+func (m *loadMonitor) startTracking(l *leadership) {
+	rangeID := l.replica.getRangeID()
+	for _, shares := range []map[uint64]rangeLoad{m.inherited, m.olderInherited} {
+		if share, ok := shares[rangeID]; ok {
+			l.load.readsPerSecond, l.load.writesPerSecond, l.load.sizeBytes = share.readsPerSecond, share.writesPerSecond, share.sizeBytes
+			m.markActive(l)
+			m.store.reporter.markLoadChanged(rangeID)
+		}
+	}
+	m.markResized(l)
+}
+
+// divide assumes equal shares for the parts of a split until they have been measured.
+func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
+	load, partCount := &parent.load, len(children)+1
+	load.tracker = splitpolicy.Tracker{}
+	load.readsPerSecond /= float64(partCount)
+	load.writesPerSecond /= float64(partCount)
+	load.sizeBytes /= uint64(partCount)
+	m.store.reporter.markLoadChanged(parent.replica.getRangeID())
+	for _, child := range children {
+		m.inherited[child.Range.RangeId] = *load
+	}
+}
+
+func (m *loadMonitor) recordWrite(l *leadership, key []byte) {
+	l.load.tracker.RecordWrite(key)
+	m.markActive(l)
+	m.markResized(l)
+}
+
+// recordRead ignores a follower's reads, for which l is nil.
+func (m *loadMonitor) recordRead(l *leadership, key []byte, cost int) {
+	if l != nil {
+		l.load.tracker.RecordRead(key, cost)
+		m.markActive(l)
+	}
+}
+
+func (m *loadMonitor) markActive(l *leadership) {
+	if !l.load.isActive {
+		l.load.isActive = true
+		m.active = append(m.active, l)
+	}
+}
+
+func (m *loadMonitor) markResized(l *leadership) {
+	if !l.load.isSizeStale {
+		l.load.isSizeStale = true
+		m.staleSizes = append(m.staleSizes, l)
+	}
+}
+
+func (m *loadMonitor) tick() {
+	if m.store.tickCount%loadIntervalTicks != 0 {
+		return
+	}
+	elapsed := m.store.loop.Now() - m.lastEvaluatedAt
+	m.lastEvaluatedAt += elapsed
+	m.olderInherited, m.inherited = m.inherited, map[uint64]rangeLoad{}
+	active := m.active
+	m.active = nil
+	for _, l := range active {
+		if l.load.isActive = false; !l.hasEnded {
+			m.evaluate(l, elapsed)
+		}
+	}
+	if !m.isEstimating {
+		m.estimateSizes()
+	}
+}
+
+func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
+	d := l.replica.descriptor()
+	decision := l.load.tracker.Evaluate(elapsed, d, m.policy)
+	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
+	m.store.reporter.markLoadChanged(d.RangeId)
+	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 {
+		m.markActive(l)
+	}
+	if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits && l.canPropose() {
+		l.handleSplit(call{}, decision.SplitKeys)
+	}
+}
+
+func (m *loadMonitor) estimateSizes() {
+	s := m.store
+	rotating := s.replicas.listFrom(m.rotationKey, rotatingSizeEstimates)
+	m.rotationKey = nil
+	for _, r := range rotating {
+		if r.leader != nil {
+			m.markResized(r.leader)
+		}
+		if len(rotating) == rotatingSizeEstimates {
+			m.rotationKey = r.descriptor().EndKey
+		}
+	}
+	count := min(len(m.staleSizes), maxSizeEstimates)
+	if count == 0 {
+		return
+	}
+	leaders := slices.Clone(m.staleSizes[:count])
+	m.staleSizes = slices.Delete(m.staleSizes, 0, count)
+	descriptors, sizes := make([]*wire.Descriptor, count), make([]uint64, count)
+	for index, l := range leaders {
+		descriptors[index], l.load.isSizeStale = l.replica.descriptor(), false
+	}
+	m.isEstimating = true
+	s.runOnWorker(func() (err error) {
+		for index := 0; index < count && err == nil; index++ {
+			sizes[index], err = s.engine.EstimateSize(descriptors[index].StartKey, descriptors[index].EndKey)
+		}
+		return err
+	}, func(err error) {
+		if m.isEstimating = false; err != nil {
+			s.logger.Warn("estimating range sizes failed", "error", err)
+			return
+		}
+		for index, l := range leaders {
+			if !l.hasEnded && l.replica.descriptor() == descriptors[index] {
+				m.setSize(l, sizes[index])
+			}
+		}
+	})
+}
+
+func (m *loadMonitor) setSize(l *leadership, sizeBytes uint64) {
+	d := l.replica.descriptor()
+	if sizeBytes != l.load.sizeBytes {
+		l.load.sizeBytes = sizeBytes
+		m.store.reporter.markLoadChanged(d.RangeId)
+	}
+	if sizeBytes > m.store.config.MaxRangeBytes && !routing.IsSystem(d) && l.canPropose() {
+		l.handleSplit(call{}, nil)
+	}
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+)
+
+const (
+	// logStallTicks is how long one fsync may take before the store reports itself unhealthy.
+	logStallTicks = 20
+	// lazyWriteTicks bounds how long commit indexes and peers' marks stay unwritten.
+	lazyWriteTicks = 5
+)
+
+// logWriter is the group commit of all replicas: while one batch is being synced, the next one
+// fills. Records reach the disk in the order of the calls.
+type logWriter struct {
+	store   *Store
+	file    *raftlog.Log
+	trigger *event.Trigger
+
+	// open is the batch that is filling, and other the one that is, or last was, being written.
+	open, other *logBatch
+	isWriting   bool
+	// syncedNumber is the number of the last batch that is durable.
+	syncedNumber uint64
+	writeTicks   int
+
+	// mark is what the store advertises. It moves only with entries and votes: otherwise two
+	// stores would keep syncing each other's marks for ever.
+	mark *wire.Mark
+	// bytesSinceCheckpoint counts what was written after the last checkpoint header.
+	bytesSinceCheckpoint int
+	onSegmentStarted     func()
+}
+
+type logBatch struct {
+	raftlog.Batch
+	number        uint64
+	advancesMark  bool
+	startsSegment bool
+	callbacks     []func()
+}
+
+func newLogWriter(s *Store, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
+	w := &logWriter{store: s, file: file, mark: bootMark, open: &logBatch{number: 1}, other: &logBatch{}}
+	w.trigger = event.NewTrigger(s.loop, w.write)
+	return w
+}
+
+// save records the entries and the hard state of a MsgStorageAppend, in memory and in the batch.
+func (w *logWriter) save(r *replica, message *raftpb.Message) {
+	if entries := message.GetEntries(); len(entries) > 0 {
+		r.log.append(entries)
+		w.open.Append(r.getGroupID(), entries)
+		w.markWritten(r)
+	}
+	if message.Term == nil {
+		return
+	}
+	if message.GetTerm() != r.log.term || message.GetVote() != r.log.vote {
+		w.markWritten(r)
+	}
+	r.log.term, r.log.vote, r.log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
+	w.saveHardState(r)
+}
+
+// reset records that the log of r starts anew at its base.
+func (w *logWriter) reset(r *replica) {
+	w.open.Reset(r.getGroupID(), r.log.base)
+	w.saveHardState(r)
+	w.markWritten(r)
+}
+
+// startSegment calls done once a new segment is durable that holds all that the replicas need
+// beyond their applied state.
+func (w *logWriter) startSegment(done func()) {
+	w.onSegmentStarted = done
+	w.runAfterSync(w.open.number, func() {})
+}
+
+// saveSegmentHeader must fill an empty batch: an earlier record could continue entries that only
+// an older segment has.
+func (w *logWriter) saveSegmentHeader() {
+	w.open.startsSegment = true
+	for _, r := range w.store.replicas.list() {
+		if r.raft == nil {
+			continue
+		}
+		w.open.Rebase(r.getGroupID(), r.getApplied())
+		if entries := r.log.getEntriesAfter(r.getApplied().Index()); len(entries) > 0 {
+			w.open.Append(r.getGroupID(), entries)
+		}
+		w.saveHardState(r)
+	}
+	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
+}
+
+func (w *logWriter) saveHardState(r *replica) {
+	w.open.SetHardState(r.getGroupID(), r.log.term, r.log.vote, r.log.commit)
+}
+
+func (w *logWriter) markWritten(r *replica) {
+	r.lastWrite, w.open.advancesMark = w.open.number, true
+}
+
+// runAfterSync calls callback once the batch with the given number is durable.
+func (w *logWriter) runAfterSync(number uint64, callback func()) {
+	switch {
+	case number <= w.syncedNumber:
+		callback()
+	case number == w.open.number:
+		w.open.callbacks = append(w.open.callbacks, callback)
+		w.trigger.Schedule()
+	default:
+		w.other.callbacks = append(w.other.callbacks, callback)
+	}
+}
+
+func (w *logWriter) tick() {
+	if w.isWriting {
+		w.writeTicks++
+	} else if w.store.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.store.peers.hasUnsavedMarks()) {
+		w.trigger.Schedule()
+	}
+}
+
+func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
+
+func (w *logWriter) write() {
+	if w.isWriting {
+		return
+	}
+	batch := w.open
+	w.store.peers.saveMarks(&batch.Batch)
+	w.open, w.other, w.isWriting = w.other, batch, true
+	w.open.number = batch.number + 1
+	if w.onSegmentStarted != nil {
+		w.saveSegmentHeader()
+	}
+	startedAt := w.store.loop.Now()
+	var mark *wire.Mark
+	w.store.mustRunOnWorker("write the Raft log", func() (err error) {
+		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
+		return err
+	}, func() {
+		w.store.metrics.logSyncSeconds.Observe((w.store.loop.Now() - startedAt).Seconds())
+		w.finishWrite(batch, mark)
+	})
+}
+
+func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
+	w.syncedNumber, w.isWriting, w.writeTicks = batch.number, false, 0
+	if batch.advancesMark {
+		w.mark = mark
+		w.bytesSinceCheckpoint += batch.Len()
+	}
+	if batch.startsSegment {
+		w.bytesSinceCheckpoint = 0
+	}
+	for _, callback := range batch.callbacks {
+		callback()
+	}
+	batch.Clear()
+	clear(batch.callbacks)
+	batch.callbacks, batch.advancesMark, batch.startsSegment = batch.callbacks[:0], false, false
+	if len(w.open.callbacks) > 0 {
+		w.trigger.Schedule()
+	}
+}

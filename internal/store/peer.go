@@ -1,0 +1,61 @@
+package store
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	// maxBatchBytes splits what one iteration sends into frames below the transport's limit.
+	maxBatchBytes = 4 << 20
+	// maxBufferedBytes is the backlog of a connection at which Raft messages are dropped.
+	maxBufferedBytes = 32 << 20
+)
+
+// peer is another store. Each of the two sends on a connection that it has dialed itself.
+type peer struct {
+	member   *wire.Member
+	outbound *rpc.Peer
+	inbound  event.Conn
+	// rangeCount is the number of local descriptors that name the peer.
+	rangeCount int
+	// unneededTicks counts the ticks since either side last had a range that names the other.
+	unneededTicks int
+
+	// heartbeat is the last one received. It is nil while the peer is not heard.
+	heartbeat   *wire.StoreHeartbeat
+	silentTicks int
+	// isLive means that messages pass both ways and that the peer's disk works.
+	isLive bool
+	// hasConfirmed means that the peer has seen no mark of this store that the disk lacks. Until
+	// then it gets no new mark, which would replace the evidence of a rollback.
+	hasConfirmed bool
+
+	outbox        []*wire.RaftMessage
+	owesHeartbeat bool
+}
+
+func (p *peer) reportsWitness(witnessID uint32) bool {
+	return slices.Contains(p.heartbeat.GetReachableWitnessIds(), witnessID)
+}
+
+// takeMessages removes up to about maxBatchBytes of messages from the outbox.
+func (p *peer) takeMessages() []*wire.RaftMessage {
+	const messageOverheadBytes = 64
+	count, byteCount := 0, 0
+	for count < len(p.outbox) && byteCount < maxBatchBytes {
+		byteCount += messageOverheadBytes
+		for _, entry := range p.outbox[count].Entries {
+			byteCount += messageOverheadBytes + len(entry.Data)
+		}
+		count++
+	}
+	messages := p.outbox[:count]
+	if p.outbox = p.outbox[count:]; len(p.outbox) == 0 {
+		p.outbox = nil
+	}
+	return messages
+}

@@ -1,0 +1,298 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+const (
+	peerHeartbeatTicks = 3
+	// peerTimeoutTicks of silence make a peer suspect. A reset connection does so at once.
+	peerTimeoutTicks = 14
+	// peerRedialTicks of silence replace the connection, which TCP's backoff may keep silent.
+	peerRedialTicks = 40
+	// peerLingerTicks is how long a peer is kept after the last shared range.
+	peerLingerTicks = 200
+	// confirmationGraceTicks is how long after boot a replica needs every voter's confirmation.
+	// Afterwards a quorum is enough, or one dead store would block a range for good.
+	confirmationGraceTicks = 20
+)
+
+// peerSet carries Raft messages to other stores, detects their failures, and exchanges the marks
+// that reveal an old disk.
+type peerSet struct {
+	store   *Store
+	byID    map[uint32]*peer
+	ordered []*peer
+	flusher *event.Trigger
+
+	// marks holds the newest fsynced mark of each store that this one has heard from.
+	marks        map[uint32]*wire.Mark
+	unsavedMarks map[uint32]bool
+	// rosters holds the newest roster of each cell that a peer belongs to.
+	rosters map[uint32]*wire.Roster
+}
+
+func newPeerSet(s *Store, marks map[uint32]*wire.Mark) *peerSet {
+	set := &peerSet{
+		store: s, byID: map[uint32]*peer{},
+		marks: map[uint32]*wire.Mark{}, unsavedMarks: map[uint32]bool{}, rosters: map[uint32]*wire.Roster{},
+	}
+	maps.Copy(set.marks, marks)
+	set.flusher = event.NewTrigger(s.loop, set.flush)
+	return set
+}
+
+func (s *peerSet) getOrAdd(member *wire.Member) *peer {
+	p := s.byID[member.Id]
+	if p == nil {
+		p = &peer{member: member.CloneVT(), outbound: rpc.NewPeer(s.store.loop, member.Address)}
+		p.outbound.OnDisconnect = func(error) { s.markSilent(p) }
+		s.byID[member.Id], s.ordered = p, append(s.ordered, p)
+		s.sendHeartbeat(p)
+	}
+	return p
+}
+
+func (s *peerSet) retain(d *wire.Descriptor)  { s.countRange(d, 1) }
+func (s *peerSet) release(d *wire.Descriptor) { s.countRange(d, -1) }
+
+func (s *peerSet) countRange(d *wire.Descriptor, delta int) {
+	for _, member := range d.Replicas {
+		if member.Store.Id != s.store.self.Id {
+			s.getOrAdd(member.Store).rangeCount += delta
+		}
+	}
+}
+
+func (s *peerSet) close() {
+	for _, p := range s.ordered {
+		p.outbound.Close()
+	}
+}
+
+// isLive reports whether a store, which may be this one, takes part in Raft.
+func (s *peerSet) isLive(storeID uint32) bool {
+	if storeID == s.store.self.Id {
+		return s.store.isHealthy()
+	}
+	p := s.byID[storeID]
+	return p != nil && p.isLive
+}
+
+func (s *peerSet) canLead(storeID uint32) bool {
+	if storeID == s.store.self.Id {
+		return !s.store.isStopping
+	}
+	return s.isLive(storeID) && !s.byID[storeID].heartbeat.IsStopping
+}
+
+// reachesWitnessQuorum reports whether another store could open the commit gate for witnesses.
+func (s *peerSet) reachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool {
+	count := 0
+	for _, witness := range witnesses {
+		if s.byID[storeID].reportsWitness(witness.Id) || s.isWitnessRevoked(witness.Id) {
+			count++
+		}
+	}
+	return count >= routing.WitnessQuorum
+}
+
+func (s *peerSet) isWitnessRevoked(witnessID uint32) bool {
+	return routing.IsRevoked(s.rosters[routing.GetIssuingCell(witnessID)], witnessID)
+}
+
+func (s *peerSet) learnRoster(roster *wire.Roster) {
+	if known := s.rosters[roster.GetCell()]; roster != nil && (known == nil || roster.Version > known.Version) {
+		s.rosters[roster.Cell] = roster
+		s.store.announcer.RecheckRevocations()
+	}
+}
+
+// hasConfirmedDisk reports whether enough voters of d have found this store's disk current.
+func (s *peerSet) hasConfirmedDisk(d *wire.Descriptor) bool {
+	hasConfirmed := func(member *wire.Replica) bool {
+		p := s.byID[member.Store.Id]
+		return member.Store.Id == s.store.self.Id || p != nil && p.hasConfirmed
+	}
+	if s.store.tickCount >= confirmationGraceTicks {
+		return hasQuorum(d, hasConfirmed)
+	}
+	return !slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool {
+		return member.Role != roleLearner && !hasConfirmed(member)
+	})
+}
+
+func (s *peerSet) hasUnsavedMarks() bool { return len(s.unsavedMarks) > 0 }
+
+func (s *peerSet) saveMarks(batch *raftlog.Batch) {
+	for _, storeID := range slices.Sorted(maps.Keys(s.unsavedMarks)) {
+		batch.SetPeerMark(storeID, s.marks[storeID])
+	}
+	clear(s.unsavedMarks)
+}
+
+func (s *peerSet) recordMark(storeID uint32, mark *wire.Mark) {
+	known := s.marks[storeID]
+	if mark.BootEpoch > known.GetBootEpoch() || mark.BootEpoch == known.GetBootEpoch() && mark.Sequence > known.GetSequence() {
+		s.marks[storeID], s.unsavedMarks[storeID] = mark, true
+	}
+}
+
+// send queues a Raft message, or drops it if it could not be of use.
+func (s *peerSet) send(storeID uint32, message *wire.RaftMessage) (isQueued bool) {
+	p := s.byID[storeID]
+	if p == nil || !p.isLive || !s.store.isHealthy() || p.outbound.BufferedBytes() > maxBufferedBytes {
+		return false
+	}
+	p.outbox = append(p.outbox, message)
+	s.flusher.Schedule()
+	return true
+}
+
+func (s *peerSet) sendHeartbeat(p *peer) {
+	p.owesHeartbeat = true
+	s.flusher.Schedule()
+}
+
+func (s *peerSet) sendHeartbeats() {
+	for _, p := range s.ordered {
+		s.sendHeartbeat(p)
+	}
+}
+
+func (s *peerSet) flush() {
+	store := s.store
+	for _, p := range s.ordered {
+		for !store.isHalted && (p.owesHeartbeat || len(p.outbox) > 0) {
+			batch := &wire.StoreBatch{From: store.self, ToStoreId: p.member.Id, ClusterId: store.clusterID, Messages: p.takeMessages()}
+			if p.hasConfirmed {
+				batch.Mark = store.log.mark
+			}
+			if p.owesHeartbeat {
+				batch.Heartbeat, p.owesHeartbeat = s.newHeartbeat(p), false
+			}
+			p.outbound.Send(&wire.Message{Body: &wire.Message_StoreBatch{StoreBatch: batch}})
+		}
+	}
+}
+
+func (s *peerSet) newHeartbeat(p *peer) *wire.StoreHeartbeat {
+	return &wire.StoreHeartbeat{
+		BootEpoch: s.store.log.mark.BootEpoch, ReceiverMark: s.marks[p.member.Id],
+		IsHealthy: s.store.isHealthy(), IsStopping: s.store.isStopping,
+		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0,
+		ReachableWitnessIds: s.store.announcer.GetReachableIDs(), Roster: s.rosters[s.store.config.Node.Cell],
+	}
+}
+
+func (s *peerSet) tick() {
+	for _, p := range s.ordered {
+		if p.silentTicks++; p.silentTicks == peerTimeoutTicks {
+			s.markSilent(p)
+		}
+		if !p.heartbeat.GetHearsReceiver() && s.store.tickCount%peerRedialTicks == 0 {
+			p.outbound.Close()
+		}
+		if p.unneededTicks++; p.rangeCount > 0 {
+			p.unneededTicks = 0
+		}
+	}
+	s.ordered = slices.DeleteFunc(s.ordered, func(p *peer) bool {
+		if p.unneededTicks < peerLingerTicks {
+			return false
+		}
+		p.outbound.Close()
+		delete(s.byID, p.member.Id)
+		return true
+	})
+	if s.store.tickCount%peerHeartbeatTicks == 0 {
+		s.sendHeartbeats()
+	}
+}
+
+func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
+	store := s.store
+	if store.self.Id == 0 || batch.ToStoreId != store.self.Id || batch.ClusterId != store.clusterID || batch.From.GetId() == 0 {
+		return
+	}
+	isNeeded := batch.Heartbeat.GetSharesRange() || len(batch.Messages) > 0
+	if !isNeeded && s.byID[batch.From.Id] == nil {
+		return
+	}
+	p := s.getOrAdd(batch.From)
+	p.inbound, p.silentTicks = conn, 0
+	if isNeeded {
+		p.unneededTicks = 0
+	}
+	if batch.Mark != nil {
+		s.recordMark(p.member.Id, batch.Mark)
+	}
+	if batch.Heartbeat != nil {
+		s.handleHeartbeat(p, batch.Heartbeat)
+	}
+	if !p.isLive || !store.isHealthy() {
+		return
+	}
+	for _, message := range batch.Messages {
+		store.handleRaftMessage(p.member.Id, message)
+	}
+}
+
+func (s *peerSet) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
+	if mark := heartbeat.ReceiverMark; mark != nil && !s.store.log.file.HasReached(mark) {
+		s.store.retire(fmt.Sprintf("the disk is an old or damaged one: store %s has seen it at boot epoch %d, sequence %d",
+			p.member.Address, mark.BootEpoch, mark.Sequence))
+		return
+	}
+	if p.heartbeat != nil && p.heartbeat.BootEpoch != heartbeat.BootEpoch {
+		s.markSilent(p)
+	}
+	if p.heartbeat == nil {
+		s.sendHeartbeat(p)
+	}
+	p.heartbeat, p.hasConfirmed = heartbeat, true
+	s.learnRoster(heartbeat.Roster)
+	s.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver)
+}
+
+func (s *peerSet) handleInboundClose(conn event.Conn) {
+	for _, p := range s.ordered {
+		if p.inbound == conn {
+			s.markSilent(p)
+		}
+	}
+}
+
+func (s *peerSet) markSilent(p *peer) {
+	p.heartbeat = nil
+	s.setLive(p, false)
+}
+
+// setLive tells the shared ranges about a change. Quiescent ranges depend on it: they stay asleep
+// only for as long as no message between the two stores can have been lost.
+func (s *peerSet) setLive(p *peer, isLive bool) {
+	if p.isLive == isLive || s.store.isHalted {
+		return
+	}
+	p.isLive = isLive
+	s.store.logger.Info("a peer's liveness changed", "peer", p.member.Address, "is_live", isLive)
+	s.sendHeartbeat(p)
+	for _, r := range s.store.replicas.list() {
+		member := routing.FindReplicaOnStore(r.descriptor(), p.member.Id)
+		switch {
+		case member == nil || r.isStopped:
+		case isLive:
+			r.handlePeerUp()
+		default:
+			r.handlePeerDown(member)
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// writeCapacity bounds the cost of the writes that are queued or in flight on a store.
+	writeCapacity = 32 << 10
+	// A round costs an fsync and a message per peer and witness whatever its size, so a busy store
+	// leaves a pause between rounds: pausePerWriteRate for each write per second, up to maxPause.
+	pausePerWriteRate = 100 * time.Nanosecond
+	maxPause          = 3 * time.Millisecond
+)
+
+// proposer admits writes and starts the rounds in which every led range proposes its queue.
+type proposer struct {
+	store   *Store
+	limiter *admission.FairLimiter
+	trigger *event.Trigger
+	queue   []*leadership
+
+	lastRoundAt time.Duration
+	pause       time.Duration
+	// writeCount counts the writes admitted since the last tick.
+	writeCount int
+}
+
+func newProposer(s *Store) *proposer {
+	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity)}
+	p.trigger = event.NewTrigger(s.loop, p.runRound)
+	return p
+}
+
+func (p *proposer) tick() {
+	rate := p.writeCount * int(time.Second/tickInterval)
+	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
+}
+
+func getWriteCost(write *wire.Write) int { return 1 + (len(write.Key)+len(write.Body))/1024 }
+
+func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
+	s := p.store
+	r := s.replicas.get(request.RangeId)
+	switch {
+	case r == nil || routing.IsSystem(r.descriptor()):
+		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId, getWriteKeys(request.Writes)...)
+		return
+	case r.leader == nil:
+		s.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId, getWriteKeys(request.Writes)...)
+		return
+	case !s.isHealthy():
+		c.fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", s.self.Address)
+		return
+	}
+	batch := &writeBatch{call: c, writes: request.Writes, results: make([]*wire.WriteResult, len(request.Writes))}
+	for index, write := range request.Writes {
+		hasSpace := write.IsDelete || !s.upkeep.isDiskFull
+		if hasSpace && p.limiter.TryAcquire(write.Account, getWriteCost(write)) {
+			batch.admitted = append(batch.admitted, write)
+		} else {
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+		}
+	}
+	s.metrics.countShed(len(request.Writes) - len(batch.admitted))
+	if len(batch.admitted) == 0 {
+		batch.reply(0, 0)
+		return
+	}
+	p.writeCount += len(batch.admitted)
+	r.leader.enqueueWrites(batch)
+}
+
+// release returns the capacity of a batch that has been answered.
+func (p *proposer) release(batch *writeBatch) {
+	for _, write := range batch.admitted {
+		p.limiter.Release(write.Account, getWriteCost(write))
+	}
+}
+
+// schedule includes l in the next round if it has queued writes.
+func (p *proposer) schedule(l *leadership) {
+	if len(l.writes.pending) > 0 && !l.writes.isScheduled {
+		l.writes.isScheduled = true
+		p.queue = append(p.queue, l)
+		p.trigger.ScheduleAfter(p.lastRoundAt + p.pause - p.store.loop.Now())
+	}
+}
+
+func (p *proposer) runRound() {
+	p.lastRoundAt = p.store.loop.Now()
+	queue := p.queue
+	p.queue = nil
+	for _, l := range queue {
+		l.writes.isScheduled = false
+		l.proposeWrites()
+	}
+}
+
+func getWriteKeys(writes []*wire.Write) [][]byte {
+	storageKeys := make([][]byte, len(writes))
+	for index, write := range writes {
+		storageKeys[index] = write.Key
+	}
+	return storageKeys
+}

@@ -1,0 +1,257 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/state"
+)
+
+// The unit of read cost is one point lookup.
+const (
+	// readCapacity bounds the cost of the reads that are queued or running on a store.
+	readCapacity = 8 << 10
+	// maxReadJobCost is the share of one worker, which reuses one iterator for all of it.
+	maxReadJobCost = 96
+	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
+	maxWaitingReads = 16 << 10
+)
+
+func getScanCost(scan *wire.Scan) int { return 4 + int(scan.MaxItems)/32 }
+
+// read is one ReadRequest on its way through the store.
+type read struct {
+	call    call
+	request *wire.ReadRequest
+	replica *replica
+	// minIndex is the result of the ReadIndex round, if the request asked for one.
+	minIndex uint64
+
+	// response.Position is the applied position from before the read. The data may be newer, which
+	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
+	response wire.ReadResponse
+	rangeEnd []byte
+	cost     int
+	err      error
+}
+
+// reader serves reads on workers.
+type reader struct {
+	store        *Store
+	limiter      *admission.FairLimiter
+	trigger      *event.Trigger
+	queue        []*read
+	jobCount     int
+	waitingCount int
+}
+
+func newReader(s *Store) *reader {
+	reader := &reader{store: s, limiter: admission.NewFairLimiter(readCapacity)}
+	reader.trigger = event.NewTrigger(s.loop, reader.startJobs)
+	return reader
+}
+
+func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
+	item := &read{call: c, request: request, replica: r.store.replicas.get(request.RangeId)}
+	switch {
+	case len(request.Accounts) != len(item.getKeys()) || request.Scan != nil && len(request.Keys) > 0:
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
+	case item.replica == nil:
+		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
+	case !item.replica.isActive():
+		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
+	case request.UseReadIndex:
+		r.confirmAndRead(item)
+	case !r.tryStart(item):
+		r.wait(item)
+	}
+}
+
+func (i *read) getKeys() [][]byte {
+	if i.request.Scan != nil {
+		return [][]byte{i.request.Scan.StartKey}
+	}
+	return i.request.Keys
+}
+
+func (r *reader) redirect(item *read, code wire.Code) {
+	r.store.redirect(item.call, code, item.request.RangeId, item.getKeys()...)
+}
+
+func (r *reader) shed(item *read) {
+	r.store.metrics.countShed(len(item.request.Accounts))
+	item.call.shed("the store's read queue is full")
+}
+
+func (r *reader) confirmAndRead(item *read) {
+	l := item.replica.leader
+	switch {
+	case l == nil:
+		r.redirect(item, wire.Code_CODE_NOT_LEADER)
+	case l.readIndex.isFull():
+		r.shed(item)
+	default:
+		l.confirm(func(c confirmation) {
+			if item.minIndex = c.commitIndex; !c.isConfirmed() {
+				r.redirect(item, wire.Code_CODE_NOT_LEADER)
+			} else if !r.tryStart(item) {
+				r.wait(item)
+			}
+		})
+	}
+}
+
+func (r *reader) wait(item *read) {
+	if r.waitingCount >= maxWaitingReads {
+		r.shed(item)
+		return
+	}
+	r.waitingCount++
+	item.replica.waitingReads = append(item.replica.waitingReads, item)
+	item.replica.wake()
+}
+
+func (r *reader) retryWaitingReads(replica *replica) {
+	if len(replica.waitingReads) == 0 {
+		return
+	}
+	r.waitingCount -= len(replica.waitingReads)
+	replica.waitingReads = slices.DeleteFunc(replica.waitingReads, r.tryStart)
+	r.waitingCount += len(replica.waitingReads)
+}
+
+// tryStart queues or refuses the read. It returns false if the replica has yet to catch up.
+func (r *reader) tryStart(item *read) bool {
+	replica, request := item.replica, item.request
+	d, applied := replica.descriptor(), replica.getApplied()
+	switch {
+	case replica.isStopped || d.WitnessEpoch > request.WitnessEpoch:
+		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
+	case item.call.deadline <= r.store.loop.Now():
+		item.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)
+	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.minIndex:
+		return false
+	case d.FrozenFor != nil || routing.IsSystem(d) ||
+		slices.ContainsFunc(item.getKeys(), func(key []byte) bool { return !routing.ContainsKey(d, key) }):
+		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
+	default:
+		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
+		r.admit(item)
+	}
+	return true
+}
+
+func (r *reader) admit(item *read) {
+	unitCost := item.getUnitCost()
+	for index, key := range item.getKeys() {
+		if r.limiter.TryAcquire(item.request.Accounts[index], unitCost) {
+			item.cost += unitCost
+			r.store.load.recordRead(item.replica.leader, key, unitCost)
+		} else {
+			item.response.ShedIndexes = append(item.response.ShedIndexes, uint32(index))
+		}
+	}
+	if item.cost == 0 {
+		r.shed(item)
+		return
+	}
+	r.store.metrics.countShed(len(item.response.ShedIndexes))
+	r.queue = append(r.queue, item)
+	r.trigger.Schedule()
+}
+
+func (i *read) getUnitCost() int {
+	if i.request.Scan != nil {
+		return getScanCost(i.request.Scan)
+	}
+	return 1
+}
+
+// forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
+func (i *read) forEachAdmitted(visit func(index int)) {
+	shed := i.response.ShedIndexes
+	for index := range i.request.Accounts {
+		if len(shed) > 0 && int(shed[0]) == index {
+			shed = shed[1:]
+		} else {
+			visit(index)
+		}
+	}
+}
+
+func (r *reader) startJobs() {
+	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
+		count := 0
+		for cost := 0; count < len(r.queue) && cost < maxReadJobCost; count++ {
+			cost += r.queue[count].cost
+		}
+		job := slices.Clone(r.queue[:count])
+		r.queue = slices.Delete(r.queue, 0, count)
+		r.startJob(job)
+	}
+}
+
+func (r *reader) startJob(job []*read) {
+	r.jobCount++
+	now := r.store.loop.Now()
+	r.store.runOnWorker(func() error {
+		source, err := r.store.engine.NewReader()
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		for _, item := range job {
+			item.run(source, item.call.deadline <= now)
+		}
+		return nil
+	}, func(err error) {
+		r.jobCount--
+		for _, item := range job {
+			r.finish(item, err)
+		}
+		if len(r.queue) > 0 {
+			r.trigger.Schedule()
+		}
+	})
+}
+
+var errReadExpired = errors.New("the deadline passed in the queue")
+
+// run is the part of a read that runs on a worker.
+func (i *read) run(source *state.Reader, isExpired bool) {
+	switch {
+	case isExpired:
+		i.err = errReadExpired
+	case i.request.Scan != nil:
+		i.response.Page, i.err = source.Scan(i.request.Scan, i.rangeEnd)
+	default:
+		i.response.Values = make([][]byte, len(i.request.Keys))
+		i.forEachAdmitted(func(index int) {
+			if i.err == nil {
+				i.response.Values[index], i.err = source.Get(i.request.Keys[index])
+			}
+		})
+	}
+}
+
+func (r *reader) finish(item *read, jobErr error) {
+	item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.getUnitCost()) })
+	switch err := errors.Join(item.err, jobErr); {
+	case item.replica.isStopped || item.replica.descriptor().WitnessEpoch != item.request.WitnessEpoch:
+		// Keys leave a store only after their replica has stopped or split, so if neither has
+		// happened by now, they were all there during the read.
+		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
+	case errors.Is(err, errReadExpired):
+		item.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", err)
+	case err != nil:
+		r.store.metrics.readErrors.Inc()
+		item.call.fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.store.self.Address, err)
+	default:
+		r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
+		item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
+	}
+}

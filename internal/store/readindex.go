@@ -1,0 +1,92 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// maxReadIndexWaiters bounds the waiters of a leader that has lost its quorum.
+const maxReadIndexWaiters = 4096
+
+// confirmation is the result of a ReadIndex round. It is the zero value if the term ended first.
+type confirmation struct {
+	// commitIndex covers every write that was acknowledged before the round started.
+	commitIndex uint64
+	// lastPosition was the end of the log when the round started.
+	lastPosition routing.Position
+}
+
+func (c confirmation) isConfirmed() bool { return c.commitIndex != 0 }
+
+// readIndexQueue runs one ReadIndex round at a time. A waiter never joins a round that has
+// started, because that round could predate a write that the waiter must see.
+type readIndexQueue struct {
+	waiting, inRound []func(confirmation)
+	roundNumber      uint64
+	lastPosition     routing.Position
+}
+
+func (q *readIndexQueue) isEmpty() bool { return len(q.waiting) == 0 && len(q.inRound) == 0 }
+func (q *readIndexQueue) isFull() bool  { return len(q.waiting) >= maxReadIndexWaiters }
+
+// confirm calls done after a round that starts after this call.
+func (l *leadership) confirm(done func(confirmation)) {
+	l.readIndex.waiting = append(l.readIndex.waiting, done)
+	l.replica.wake()
+	l.replica.store.scheduler.schedule(l.replica)
+}
+
+// startReadRound must follow drainReady. Raft would forward the request of a deposed leader.
+func (l *leadership) startReadRound() {
+	q := &l.readIndex
+	if len(q.waiting) == 0 || len(q.inRound) > 0 || !l.isEstablished {
+		return
+	}
+	q.inRound, q.waiting = q.waiting, nil
+	q.roundNumber++
+	q.lastPosition = l.replica.log.getLastPosition()
+	l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.roundNumber))
+}
+
+func (l *leadership) finishReadRound(states []raft.ReadState) {
+	q := &l.readIndex
+	for _, state := range states {
+		if binary.BigEndian.Uint64(state.RequestCtx) != q.roundNumber {
+			continue
+		}
+		waiters := q.inRound
+		q.inRound = nil
+		for _, done := range waiters {
+			done(confirmation{commitIndex: state.Index, lastPosition: q.lastPosition})
+		}
+		l.replica.store.loop.Defer(func() { l.replica.store.scheduler.schedule(l.replica) })
+	}
+}
+
+func (l *leadership) failReadRounds() {
+	for _, waiters := range [][]func(confirmation){l.readIndex.inRound, l.readIndex.waiting} {
+		for _, done := range waiters {
+			done(confirmation{})
+		}
+	}
+	l.readIndex = readIndexQueue{}
+}
+
+// handleWitnessInit tells a witness the end of the log, unsynced and uncommitted entries
+// included, if this store still leads in the same term after a ReadIndex round. Under an
+// outdated tag that position is at or above the change that ended the tag, so it is safe too.
+func (s *Store) handleWitnessInit(tag *wire.TagInit, reply func(position routing.Position)) {
+	r := s.replicas.get(tag.RangeId)
+	if r == nil || r.leader == nil || r.leader.readIndex.isFull() {
+		return
+	}
+	r.leader.confirm(func(c confirmation) {
+		if c.isConfirmed() {
+			reply(c.lastPosition)
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// destroyTimeout is how long a removal waits for a busy replica. The notice is repeated.
+const destroyTimeout = time.Second
+
+func (s *Store) sendRemovalNotice(storeID, replicaID uint32, d *wire.Descriptor) {
+	s.peers.send(storeID, &wire.RaftMessage{RangeId: d.RangeId, To: replicaID, RemovedBy: d})
+}
+
+// handleRemove destroys the replica if evidence proves it obsolete.
+func (r *replica) handleRemove(c call, evidence *wire.Descriptor) {
+	if evidence == nil || !routing.IsReplicaObsolete(r.descriptor(), r.store.self.Id, evidence) {
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.getRangeID())
+		return
+	}
+	r.destroyWhenIdle(r.getTombstone(evidence))
+	c.reply(&wire.Message{})
+}
+
+// getTombstone returns the highest replica ID that is dead once successor replaces r.
+func (r *replica) getTombstone(successor *wire.Descriptor) uint32 {
+	if successor.RangeId != r.getRangeID() {
+		return math.MaxUint32
+	}
+	return r.id
+}
+
+// destroyWhenIdle first lets the replica apply what it knows to be committed: that may be a split
+// whose new ranges still belong on this store, and whose votes are already in the log.
+func (r *replica) destroyWhenIdle(tombstone uint32) {
+	r.store.pollUntil(r.store.loop.Now()+destroyTimeout, func() bool {
+		if r.isStopped {
+			return true
+		}
+		if !r.isIdle() || r.getAbsorber() != nil {
+			return false
+		}
+		r.destroy(tombstone)
+		return true
+	}, func() {})
+}
+
+// destroyIfRemoved destroys a replica whose own applied descriptor does not list it.
+func (r *replica) destroyIfRemoved() {
+	if d := r.descriptor(); routing.FindReplica(d, r.id) == nil {
+		r.destroy(d.NextReplicaId - 1)
+	}
+}
+
+func (r *replica) destroy(tombstone uint32) {
+	s, d := r.store, r.descriptor()
+	r.stop()
+	s.mustRunOnWorker("destroy a replica", func() error {
+		batch := s.engine.NewBatch()
+		batch.DestroyRange(d, tombstone, true)
+		return batch.Commit()
+	}, func() {
+		s.forgetReplica(r, tombstone)
+	})
+}
+
+// A recovered range skips this many generations and versions, so that it outranks whatever the
+// lost replicas went on to do, and no version that a client holds can match again.
+const (
+	recoveryGenerationGap = 1 << 20
+	recoveryVersionGap    = 1 << 40
+)
+
+// handleRecover makes the applied state of this replica a new range. The other stores have no
+// replica of it yet, so they answer its first campaign with a request for a snapshot.
+func (r *replica) handleRecover(c call, request *wire.Recover) {
+	s, old := r.store, r.descriptor()
+	stores := request.GetStores()
+	switch {
+	case !isPlacementValid(old, stores, request.GetWitnesses()) || !containsMember(stores, s.self):
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", minReplicaCount)
+		return
+	case r.leaderID != 0 || r.hasLiveQuorum():
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", old.RangeId)
+		return
+	case !r.isIdle() || !s.rangeIDs.canAllocate(1):
+		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
+		return
+	}
+	d := old.CloneVT()
+	d.RangeId, d.Generation, d.FrozenFor = s.rangeIDs.allocate(), old.Generation+recoveryGenerationGap, nil
+	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
+	assignVoters(d, stores)
+	recovered := &wire.RangeState{
+		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition), LastVersion: r.state.LastVersion + recoveryVersionGap,
+	}
+	r.stop()
+	s.mustRunOnWorker("recover a range", func() error {
+		batch := s.engine.NewBatch()
+		batch.DestroyRange(old, math.MaxUint32, false)
+		batch.CreateRange(recovered)
+		if err := batch.Commit(); err != nil {
+			return err
+		}
+		return s.engine.Flush() // no log entry would repeat this after a crash
+	}, func() {
+		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
+		s.forgetReplica(r, math.MaxUint32)
+		c.replyWithRoute(s.addReplica(recovered, nil))
+	})
+}

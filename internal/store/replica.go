@@ -1,0 +1,178 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// leaderHeartbeatTicks and leaderQuorumTicks apply only to ranges that are awake.
+	leaderHeartbeatTicks = 2
+	leaderQuorumTicks    = 24
+
+	maxAppendBytes        = 1 << 20
+	maxInflightAppends    = 256
+	maxInflightBytes      = 16 << 20
+	maxApplyingEntryBytes = 8 << 20
+)
+
+// replica is this store's member of one Raft group.
+type replica struct {
+	store *Store
+	id    uint32
+	// state is the applied state. It is replaced and never modified, so workers may hold it.
+	state *wire.RangeState
+	raft  *raft.RawNode
+	log   memoryLog
+	// lastWrite numbers the log batch that holds the newest entry, term or vote of this replica.
+	lastWrite uint64
+	// replicatedIndex is the highest index that the leader knows all replicas to have.
+	replicatedIndex uint64
+	// replayIndex is the commit index that the replica started with.
+	replayIndex uint64
+	createdAt   time.Duration
+
+	// leaderID is the replica that leads the current term, or 0 if unknown.
+	leaderID uint32
+	// leader is set while this replica leads.
+	leader   *leadership
+	election electionTimer
+	// strangers maps the senders that are not in the applied descriptor yet to their stores.
+	strangers map[uint32]uint32
+
+	apply        applyQueue
+	waitingReads []*read
+	checksum     *checksumResult
+
+	// isConfirmed means that enough voters have confirmed that this store's disk is not an old
+	// one. Until then the replica neither takes part in Raft nor answers reads.
+	isConfirmed bool
+	// isStopped means that the replica only occupies its keys until it is removed.
+	isStopped bool
+	// isScheduled and isAwake record membership in the scheduler's lists, and isTicking too.
+	isScheduled, isAwake, isTicking bool
+}
+
+// addReplica starts a replica from its applied state. It continues previous, or else the log
+// that was recovered for it at boot.
+func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recovered) *replica {
+	groupID := getGroupID(rangeState.Range, s.self.Id)
+	if previous == nil {
+		previous = s.replicas.claimRecoveredLog(groupID)
+	}
+	r := &replica{store: s, id: groupID.ReplicaID, state: rangeState, createdAt: s.loop.Now()}
+	s.replicas.add(r)
+	s.retainMembers(rangeState.Range)
+	if r.id == 0 {
+		r.isStopped = true // it applied its own removal before the last shutdown
+		return r
+	}
+
+	var isContinued bool
+	r.log, isContinued = newMemoryLog(previous, r.getApplied())
+	r.replayIndex = r.log.commit
+	if !isContinued {
+		s.log.reset(r)
+	}
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(r.id), Storage: raftStorage{&r.log, r}, Applied: r.getApplied().Index(),
+		ElectionTick: leaderQuorumTicks, HeartbeatTick: leaderHeartbeatTicks,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingEntryBytes,
+		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: raftLogger,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("start replica %d of range %d: %v", r.id, r.getRangeID(), err))
+	}
+	r.expectElection()
+	s.scheduler.schedule(r)
+	s.reporter.markChanged(r.getRangeID())
+	return r
+}
+
+// stop ends the replica's part in Raft and fails the requests that wait for it.
+func (r *replica) stop() {
+	r.isStopped = true
+	if r.leader != nil {
+		r.leader.end()
+	}
+	r.store.reader.retryWaitingReads(r)
+}
+
+// forgetReplica releases the keys of a stopped replica, whose ID is dead up to tombstone.
+func (s *Store) forgetReplica(r *replica, tombstone uint32) {
+	s.replicas.remove(r, tombstone)
+	s.releaseMembers(r.descriptor())
+	s.reporter.markChanged(r.getRangeID())
+}
+
+func (s *Store) retainMembers(d *wire.Descriptor) {
+	s.peers.retain(d)
+	s.announcer.Retain(d.Witnesses)
+}
+
+func (s *Store) releaseMembers(d *wire.Descriptor) {
+	s.peers.release(d)
+	s.announcer.Release(d.Witnesses)
+}
+
+func (r *replica) descriptor() *wire.Descriptor { return r.state.Range }
+func (r *replica) getRangeID() uint64           { return r.state.Range.RangeId }
+func (r *replica) getApplied() routing.Position { return routing.Position(r.state.AppliedPosition) }
+
+func (r *replica) getGroupID() raftlog.GroupID {
+	return raftlog.GroupID{RangeID: r.getRangeID(), ReplicaID: r.id}
+}
+
+func (r *replica) getRoute() *wire.Route {
+	return &wire.Route{Range: r.descriptor(), LeaderStoreId: r.getStoreID(r.leaderID), Term: r.log.term}
+}
+
+// getStoreID returns the store of a replica of this range, or 0 if it is unknown.
+func (r *replica) getStoreID(replicaID uint32) uint32 {
+	if member := routing.FindReplica(r.descriptor(), replicaID); member != nil {
+		return member.Store.Id
+	}
+	return r.strangers[replicaID]
+}
+
+// isActive reports whether the replica may vote and answer.
+func (r *replica) isActive() bool {
+	r.isConfirmed = r.isConfirmed || r.store.peers.hasConfirmedDisk(r.descriptor())
+	return r.isConfirmed && !r.isStopped
+}
+
+// isIdle reports whether the replica has applied all that it knows to be committed, so that no
+// worker has its state or is about to.
+func (r *replica) isIdle() bool {
+	return !r.isStopped && !r.apply.isRunning && r.getApplied().Index() >= r.log.commit
+}
+
+// raftStorage completes a memoryLog to a raft.Storage.
+type raftStorage struct {
+	*memoryLog
+	replica *replica
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState := &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)}
+	return hardState, getConfState(s.replica.descriptor()), nil
+}
+
+// raftLogger keeps the library's panics and drops its per-range chatter.
+var raftLogger = silentLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type silentLogger struct{ raft.Logger }
+
+func (silentLogger) Infof(string, ...any) {}

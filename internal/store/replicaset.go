@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/google/btree"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// replicaSet indexes the local replicas. No two of them share a key.
+type replicaSet struct {
+	byID  map[uint64]*replica
+	byKey *btree.BTreeG[replicaItem]
+	// tombstones holds, per range, the highest replica ID that this store has destroyed.
+	tombstones map[uint64]uint32
+	// recoveredLogs holds the logs that were found at boot and have no replica yet. Replaying a
+	// split that was not flushed creates such a replica.
+	recoveredLogs map[raftlog.GroupID]*raftlog.Recovered
+}
+
+type replicaItem struct {
+	startKey []byte
+	replica  *replica
+}
+
+func newReplicaSet(tombstones map[uint64]uint32, logs map[raftlog.GroupID]*raftlog.Recovered) *replicaSet {
+	return &replicaSet{
+		byID: map[uint64]*replica{},
+		byKey: btree.NewG(16, func(a, b replicaItem) bool {
+			return bytes.Compare(a.startKey, b.startKey) < 0
+		}),
+		tombstones: tombstones, recoveredLogs: logs,
+	}
+}
+
+func (s *replicaSet) get(rangeID uint64) *replica { return s.byID[rangeID] }
+
+func (s *replicaSet) add(r *replica) {
+	s.byID[r.getRangeID()] = r
+	s.byKey.ReplaceOrInsert(replicaItem{r.descriptor().StartKey, r})
+}
+
+func (s *replicaSet) remove(r *replica, tombstone uint32) {
+	delete(s.byID, r.getRangeID())
+	s.byKey.Delete(replicaItem{startKey: r.descriptor().StartKey})
+	if tombstone > s.tombstones[r.getRangeID()] {
+		s.tombstones[r.getRangeID()] = tombstone
+	}
+}
+
+// list returns all replicas in key order.
+func (s *replicaSet) list() []*replica { return s.listFrom(nil, len(s.byID)) }
+
+// listFrom returns up to limit replicas that start at or after startKey.
+func (s *replicaSet) listFrom(startKey []byte, limit int) []*replica {
+	replicas := make([]*replica, 0, min(limit, len(s.byID)))
+	s.byKey.AscendGreaterOrEqual(replicaItem{startKey: startKey}, func(item replicaItem) bool {
+		replicas = append(replicas, item.replica)
+		return len(replicas) < limit
+	})
+	return replicas
+}
+
+func (s *replicaSet) findByKey(key []byte) (found *replica) {
+	s.byKey.DescendLessOrEqual(replicaItem{startKey: key}, func(item replicaItem) bool {
+		if routing.ContainsKey(item.replica.descriptor(), key) {
+			found = item.replica
+		}
+		return false
+	})
+	return found
+}
+
+// findOverlapping returns the replicas that share a key with d.
+func (s *replicaSet) findOverlapping(d *wire.Descriptor) (found []*replica) {
+	start := d.StartKey
+	if first := s.findByKey(start); first != nil {
+		start = first.descriptor().StartKey
+	}
+	s.byKey.AscendRange(replicaItem{startKey: start}, replicaItem{startKey: d.EndKey}, func(item replicaItem) bool {
+		found = append(found, item.replica)
+		return true
+	})
+	return found
+}
+
+func (s *replicaSet) claimRecoveredLog(id raftlog.GroupID) *raftlog.Recovered {
+	recovered := s.recoveredLogs[id]
+	delete(s.recoveredLogs, id)
+	return recovered
+}
+
+// isReplaying reports whether a recovered log may still be claimed. Once every replica has
+// applied what it had committed before the boot, the remaining logs are those of dead replicas.
+func (s *replicaSet) isReplaying() bool {
+	if len(s.recoveredLogs) == 0 {
+		return false
+	}
+	for _, r := range s.byID {
+		if !r.isStopped && r.getApplied().Index() < r.replayIndex {
+			return true
+		}
+	}
+	s.recoveredLogs = nil
+	return false
+}

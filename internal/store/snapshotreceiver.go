@@ -1,0 +1,226 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/state"
+)
+
+const (
+	maxIncomingSnapshots = 8
+	// snapshotIdleTimeout ends a transfer whose sender has gone silent.
+	snapshotIdleTimeout = 10 * time.Second
+	// installTimeout is how long a complete snapshot waits for the replicas that it replaces.
+	installTimeout = time.Second
+)
+
+var (
+	errSnapshotNotNeeded = errors.New("the replica already has the snapshot's position")
+	errReplicaBusy       = errors.New("an overlapping replica or snapshot is busy")
+)
+
+// snapshotReceiver writes incoming snapshots to files and installs them. A transfer reserves
+// nothing: its conditions are checked again at the moment of the install.
+type snapshotReceiver struct {
+	store     *Store
+	transfers []*incomingSnapshot
+}
+
+type incomingSnapshot struct {
+	conn   event.Conn
+	state  *wire.RangeState
+	writer *state.SnapshotWriter
+	// isBusy means that a request is being served. isInstalling reserves the snapshot's keys.
+	isBusy, isInstalling, isAborted bool
+	requestCount                    int
+}
+
+// checkInstall returns the local replicas that a snapshot would replace, or why it must not.
+func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*replica, err error) {
+	store, d := s.store, offered.Range
+	replicaID := getGroupID(d, store.self.Id).ReplicaID
+	if replicaID <= store.replicas.tombstones[d.RangeId] {
+		return nil, fmt.Errorf("replica %d of range %d does not belong on this store", replicaID, d.RangeId)
+	}
+	replaced = store.replicas.findOverlapping(d)
+	for _, r := range replaced {
+		position := routing.Position(offered.AppliedPosition)
+		isSameReplica := r.getRangeID() == d.RangeId && r.id == replicaID
+		r.drainReady()
+		switch absorber := r.getAbsorber(); {
+		case isSameReplica && (position <= r.getApplied() || r.log.contains(position)):
+			// Installing would drop later entries that this replica has acknowledged.
+			return nil, errSnapshotNotNeeded
+		case !isSameReplica && !routing.IsReplicaObsolete(r.descriptor(), store.self.Id, d):
+			return nil, fmt.Errorf("the snapshot overlaps the replica of range %d", r.getRangeID())
+		case absorber != nil && !isSameReplica && !slices.Contains(replaced, absorber):
+			return nil, fmt.Errorf("range %d has yet to absorb range %d", absorber.getRangeID(), r.getRangeID())
+		case !r.isIdle():
+			err = errReplicaBusy
+		}
+	}
+	if slices.ContainsFunc(s.transfers, func(t *incomingSnapshot) bool { return t.isInstalling && routing.IsOverlapping(t.state.Range, d) }) {
+		err = errReplicaBusy
+	}
+	return replaced, err
+}
+
+func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
+	store := s.store
+	switch {
+	case offer.GetState().GetRange() == nil || offer.ToStoreId != store.self.Id || offer.ClusterId != store.clusterID:
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "the snapshot is not addressed to store %d", store.self.Id)
+		return
+	case len(s.transfers) >= maxIncomingSnapshots || store.upkeep.isDiskFull || s.find(c.conn) != nil:
+		c.shed("the store has no capacity for another snapshot")
+		return
+	}
+	if _, err := s.checkInstall(offer.State); err != nil && !errors.Is(err, errReplicaBusy) {
+		refuseSnapshot(c, offer.State, err)
+		return
+	}
+	transfer := &incomingSnapshot{conn: c.conn, state: offer.State.CloneVT()}
+	s.transfers = append(s.transfers, transfer)
+	s.serve(c, transfer, func() (err error) {
+		transfer.writer, err = store.engine.NewSnapshotWriter(transfer.state)
+		return err
+	}, func() { c.reply(&wire.Message{}) })
+}
+
+// refuseSnapshot answers with the offered state if the transfer is unnecessary, which ends it as
+// a success.
+func refuseSnapshot(c call, offered *wire.RangeState, err error) {
+	if errors.Is(err, errSnapshotNotNeeded) {
+		c.reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: offered}})
+	} else {
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+	}
+}
+
+func (s *snapshotReceiver) handleChunk(c call, chunk *wire.SnapshotChunk) {
+	transfer := s.find(c.conn)
+	if transfer == nil || transfer.isBusy || chunk == nil {
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "no snapshot on this connection expects a chunk")
+		return
+	}
+	s.serve(c, transfer, func() error { return transfer.writer.Add(chunk) }, func() {
+		if chunk.IsLast {
+			s.installWhenIdle(c, transfer)
+		} else {
+			c.reply(&wire.Message{})
+		}
+	})
+}
+
+// serve runs the work of one request of transfer, and then done if it succeeded.
+func (s *snapshotReceiver) serve(c call, transfer *incomingSnapshot, work func() error, done func()) {
+	transfer.isBusy = true
+	transfer.requestCount++
+	s.store.runOnWorker(work, func(err error) {
+		transfer.isBusy = false
+		if err != nil || transfer.isAborted {
+			c.fail(wire.Code_CODE_UNAVAILABLE, "write the snapshot: %v", err)
+			s.discard(transfer)
+			return
+		}
+		done()
+	})
+	if transfer.requestCount == 1 {
+		seenCount := 0
+		event.Every(s.store.loop, snapshotIdleTimeout, func() bool {
+			if seenCount == transfer.requestCount && !s.store.isHalted {
+				s.abortTransfer(transfer.conn)
+			}
+			seenCount = transfer.requestCount
+			return !s.store.isHalted && slices.Contains(s.transfers, transfer)
+		})
+	}
+}
+
+func (s *snapshotReceiver) installWhenIdle(c call, transfer *incomingSnapshot) {
+	refuse := func(err error) {
+		refuseSnapshot(c, transfer.state, err)
+		s.discard(transfer)
+	}
+	transfer.isBusy = true
+	s.store.pollUntil(s.store.loop.Now()+installTimeout, func() bool {
+		replaced, err := s.checkInstall(transfer.state)
+		switch {
+		case errors.Is(err, errReplicaBusy):
+			return false
+		case err != nil:
+			refuse(err)
+		default:
+			s.install(c, transfer, replaced)
+		}
+		return true
+	}, func() { refuse(errReplicaBusy) })
+}
+
+func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced []*replica) {
+	store, d := s.store, transfer.state.Range
+	transfer.isInstalling = true
+	var descriptors []*wire.Descriptor
+	var previous *raftlog.Recovered
+	for _, r := range replaced {
+		r.stop()
+		descriptors = append(descriptors, r.descriptor())
+		if r.getGroupID() == getGroupID(d, store.self.Id) {
+			previous = &raftlog.Recovered{Term: r.log.term, Vote: r.log.vote}
+		}
+	}
+	store.mustRunOnWorker("install a snapshot", func() error { return transfer.writer.Install(descriptors) }, func() {
+		transfer.writer = nil
+		s.discard(transfer)
+		for _, r := range replaced {
+			tombstone := r.getTombstone(d)
+			if r.getRangeID() == d.RangeId {
+				tombstone = 0 // the new replica outranks the old one, or is the same
+			}
+			store.forgetReplica(r, tombstone)
+		}
+		store.addReplica(transfer.state, previous).resetLeaderTimeout()
+		store.metrics.snapshots.Inc()
+		c.reply(&wire.Message{})
+	})
+}
+
+func (s *snapshotReceiver) find(conn event.Conn) *incomingSnapshot {
+	for _, transfer := range s.transfers {
+		if transfer.conn == conn {
+			return transfer
+		}
+	}
+	return nil
+}
+
+func (s *snapshotReceiver) abortTransfer(conn event.Conn) {
+	if transfer := s.find(conn); transfer != nil {
+		if transfer.isAborted = true; !transfer.isBusy {
+			s.discard(transfer)
+		}
+	}
+}
+
+func (s *snapshotReceiver) discard(transfer *incomingSnapshot) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(other *incomingSnapshot) bool { return other == transfer })
+	if transfer.writer != nil {
+		s.store.runOnWorker(func() error { transfer.writer.Abort(); return nil }, func(error) {})
+	}
+}
+
+// releaseWriters requires that no worker is running.
+func (s *snapshotReceiver) releaseWriters() {
+	for _, transfer := range s.transfers {
+		if transfer.writer != nil && !transfer.isInstalling {
+			transfer.writer.Abort()
+		}
+	}
+}

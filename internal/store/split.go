@@ -1,0 +1,141 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// maxSplitKeys bounds the new ranges of one split.
+const maxSplitKeys = 256
+
+// handleSplit starts a new range at each of splitKeys, or with no keys in the middle by size.
+// It requires canPropose.
+func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
+	r := l.replica
+	d := r.descriptor()
+	switch {
+	case routing.IsSystem(d):
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
+	case len(splitKeys) > maxSplitKeys:
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
+	case !routing.IsSettled(d) || l.goal != nil || !r.store.rangeIDs.canAllocate(len(splitKeys)):
+		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+	case len(splitKeys) == 0:
+		l.splitInMiddle(c)
+	case !areSplitKeysValid(d, splitKeys):
+		r.store.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId, splitKeys...)
+	default:
+		l.proposeChange(c, l.newSplit(splitKeys))
+	}
+}
+
+func areSplitKeysValid(d *wire.Descriptor, splitKeys [][]byte) bool {
+	previous := d.StartKey
+	for _, key := range splitKeys {
+		if bytes.Compare(previous, key) >= 0 {
+			return false
+		}
+		previous = key
+	}
+	return routing.ContainsKey(d, previous)
+}
+
+func (l *leadership) newSplit(splitKeys [][]byte) *wire.Change {
+	left := l.newDescriptor()
+	left.WitnessEpoch++
+	change := &wire.Change{Range: left}
+	for _, key := range splitKeys {
+		right := left.CloneVT()
+		right.RangeId, right.StartKey, right.WitnessEpoch = l.replica.store.rangeIDs.allocate(), slices.Clone(key), 1
+		left.EndKey, left.NextRangeId = right.StartKey, right.RangeId
+		change.Children = append(change.Children, right)
+		left = right
+	}
+	return change
+}
+
+func (l *leadership) splitInMiddle(c call) {
+	s, d := l.replica.store, l.replica.descriptor()
+	var key []byte
+	s.runOnWorker(func() (err error) {
+		key, err = s.engine.FindSplitKey(d.StartKey, d.EndKey)
+		return err
+	}, func(err error) {
+		switch {
+		case err != nil:
+			c.fail(wire.Code_CODE_UNAVAILABLE, "find the middle of range %d: %v", d.RangeId, err)
+		case key == nil:
+			c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is too small to split by size", d.RangeId)
+		case !l.canPropose() || l.replica.descriptor() != d:
+			c.fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", d.RangeId)
+		default:
+			l.handleSplit(c, [][]byte{key})
+		}
+	})
+}
+
+// startChildren starts the replicas of an applied split. The parent's leader campaigns for them
+// at once, and the other stores give it time to win.
+func (r *replica) startChildren(children []*wire.RangeState) {
+	s := r.store
+	if r.leader != nil {
+		s.metrics.splits.Inc()
+		s.logger.Info("split a range", "range", r.getRangeID(), "at", keys.Format(r.descriptor().EndKey), "new_ranges", len(children))
+		s.load.divide(r.leader, children)
+	}
+	for _, childState := range children {
+		child := s.addReplica(childState, nil)
+		child.isConfirmed = r.isConfirmed
+		if r.leader != nil {
+			child.election.isPlanned = true
+			child.campaign()
+		} else if r.leaderID != 0 {
+			child.setElectionTimeout(4 * retryTicks)
+		}
+		s.applier.deliverHeldMessages(child)
+	}
+}
+
+// A range ID is the ID of the store that proposed the split, an epoch and a counter. The epoch is
+// durable before it is used, and rises at each boot and whenever the counter runs out.
+const (
+	rangeIDCounterBits = 12
+	rangeIDEpochBits   = 32 - rangeIDCounterBits
+)
+
+type rangeIDAllocator struct {
+	store          *Store
+	epoch, counter uint32
+	isDurable      bool
+}
+
+func newRangeIDAllocator(s *Store, lastEpoch uint32) *rangeIDAllocator {
+	a := &rangeIDAllocator{store: s, epoch: lastEpoch}
+	a.startEpoch()
+	return a
+}
+
+func (a *rangeIDAllocator) startEpoch() {
+	log := a.store.log
+	a.epoch, a.counter, a.isDurable = a.epoch+1, 0, false
+	log.open.SetRangeIDEpoch(a.epoch)
+	log.open.advancesMark = true // so that a disk from before this epoch is recognized as old
+	log.runAfterSync(log.open.number, func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
+}
+
+func (a *rangeIDAllocator) canAllocate(count int) bool {
+	if a.isDurable && int(a.counter)+count > 1<<rangeIDCounterBits {
+		a.startEpoch()
+	}
+	return a.isDurable
+}
+
+func (a *rangeIDAllocator) allocate() uint64 {
+	id := uint64(a.store.self.Id)<<32 | uint64(a.epoch)<<rangeIDCounterBits | uint64(a.counter)
+	a.counter++
+	return id
+}

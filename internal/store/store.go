@@ -1,0 +1,289 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/state"
+	"github.com/zephyrline/zephyr/internal/witness"
+)
+
+// ErrRetired means that the store can no longer use its ID. Its data is quarantined and its
+// identity is reset, so opening it again joins the cluster as a new store.
+var ErrRetired = errors.New("the store's ID is retired")
+
+// Store connects the components of a store. All methods must be called on its loop.
+type Store struct {
+	loop    event.Loop
+	config  Config
+	logger  *slog.Logger
+	metrics *metrics
+	// self has ID 0 until the store has joined a cluster.
+	self      *wire.Member
+	clusterID uint64
+
+	engine    *state.Engine
+	link      *member.Link
+	announcer *witness.Announcer
+	// calls carries requests to other stores. Raft traffic has its own connections in peers.
+	calls *rpc.Pool
+
+	replicas    *replicaSet
+	peers       *peerSet
+	log         *logWriter
+	checkpoints *checkpointer
+	scheduler   *scheduler
+	proposer    *proposer
+	applier     *applier
+	reader      *reader
+	sender      *snapshotSender
+	receiver    *snapshotReceiver
+	rangeIDs    *rangeIDAllocator
+	load        *loadMonitor
+	upkeep      *upkeep
+	reporter    *reporter
+	controllers *controllerHost
+
+	tickCount   int
+	workerCount int // calls of runOnWorker that have not finished
+	onDrained   func()
+	isStopping  bool
+	// isHalted is set by a fatal error or by Close. No callback of the store runs afterwards.
+	isHalted bool
+	onIdle   func()
+}
+
+// Open recovers the store from its directory and starts it.
+func Open(loop event.Loop, config Config) (*Store, error) {
+	config = config.applyDefaults()
+	disk, err := openDisk(config, loop.WallTime())
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics),
+		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, calls: rpc.NewPool(loop),
+	}
+	s.replicas = newReplicaSet(disk.tombstones, disk.groups)
+	s.peers = newPeerSet(s, disk.log.GetPeerMarks())
+	s.log = newLogWriter(s, disk.log, disk.bootMark)
+	s.checkpoints = &checkpointer{store: s}
+	s.scheduler = newScheduler(s)
+	s.proposer = newProposer(s)
+	s.applier = newApplier(s)
+	s.reader = newReader(s)
+	s.sender = &snapshotSender{store: s}
+	s.receiver = &snapshotReceiver{store: s}
+	s.rangeIDs = newRangeIDAllocator(s, disk.log.GetRangeIDEpoch())
+	s.load = newLoadMonitor(s)
+	s.upkeep = newUpkeep(s)
+	s.reporter = &reporter{store: s}
+	s.controllers = &controllerHost{store: s}
+	s.announcer = witness.NewAnnouncer(loop, witness.AnnouncerConfig{
+		OnAdvance: s.handleGateAdvance,
+		OnInit:    s.handleWitnessInit,
+		IsRevoked: s.peers.isWitnessRevoked,
+	})
+	s.adoptIdentity()
+	s.link = member.NewLink(loop, member.LinkConfig{
+		Node: config.Node, Identity: config.Identity, JoinAddresses: config.JoinAddresses, Logger: s.logger,
+		FillHeartbeat: s.reporter.fillHeartbeat,
+		OnResponse:    s.reporter.handleResponse,
+	})
+	s.openReplicas(disk.ranges)
+	event.Every(loop, tickInterval, s.tick)
+	return s, nil
+}
+
+func (s *Store) adoptIdentity() {
+	identity := s.config.Identity.Get()
+	s.self, s.clusterID = &wire.Member{Id: identity.NodeId, Address: s.self.Address}, identity.ClusterId
+}
+
+func (s *Store) tick() bool {
+	if s.isHalted {
+		return false
+	}
+	s.tickCount++
+	s.log.tick()
+	s.applier.tick()
+	s.peers.tick()
+	s.scheduler.tick()
+	s.proposer.tick()
+	s.checkpoints.tick()
+	s.load.tick()
+	s.upkeep.tick()
+	if s.onDrained != nil {
+		s.handOffLeaderships()
+	}
+	return true
+}
+
+// HandleMessage implements event.Handler.
+func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
+	if s.isHalted {
+		conn.Close()
+		return
+	}
+	switch body := message.Body.(type) {
+	case *wire.Message_StoreBatch:
+		s.peers.handleBatch(conn, body.StoreBatch)
+	case *wire.Message_ReadRequest:
+		s.reader.handleRequest(s.newCall(conn, message), body.ReadRequest)
+	case *wire.Message_WriteRequest:
+		s.proposer.handleRequest(s.newCall(conn, message), body.WriteRequest)
+	case *wire.Message_StoreRequest:
+		s.handleStoreRequest(s.newCall(conn, message), body.StoreRequest)
+	case *wire.Message_Control:
+		s.controllers.handleMessage(conn, message)
+	default:
+		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT,
+			"%s is a store and does not serve %T", s.self.Address, message.Body))
+	}
+}
+
+// HandleClose implements event.Handler.
+func (s *Store) HandleClose(conn event.Conn, err error) {
+	if !s.isHalted {
+		s.peers.handleInboundClose(conn)
+		s.receiver.abortTransfer(conn)
+		s.controllers.handleClose(conn, err)
+	}
+}
+
+// IsReady reports whether the store has joined, has reached its controller and has a working disk.
+func (s *Store) IsReady() bool {
+	return s.reporter.hasReachedController && s.isHealthy() && !s.isStopping && !s.isHalted
+}
+
+// isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
+func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }
+
+// Drain hands off leadership and calls done when no range that this store leads has a successor.
+func (s *Store) Drain(done func()) {
+	s.isStopping, s.onDrained = true, done
+	s.peers.sendHeartbeats()
+	s.link.Expedite()
+}
+
+func (s *Store) handOffLeaderships() {
+	isDone := true
+	for _, r := range s.replicas.list() {
+		if r.leader == nil {
+			continue
+		}
+		if successor := r.leader.chooseSuccessor(0); successor != nil {
+			r.leader.transferTo(successor)
+			isDone = false
+		}
+	}
+	if isDone {
+		done := s.onDrained
+		s.onDrained = nil
+		done()
+	}
+}
+
+// Close stops the store, waits for its workers, closes its files and then calls done.
+func (s *Store) Close(done func()) {
+	isClean := !s.isHalted
+	s.halt()
+	s.onIdle = func() {
+		s.sender.releaseSnapshots()
+		s.receiver.releaseWriters()
+		var err error
+		s.loop.Go(func() {
+			if isClean {
+				err = s.engine.Flush() // only shortens the replay at the next start
+			}
+			err = errors.Join(err, s.engine.Close(), s.log.file.Close())
+		}, func() {
+			if err != nil {
+				s.logger.Error("closing the store's files failed", "error", err)
+			}
+			done()
+		})
+	}
+	if s.workerCount == 0 {
+		s.onIdle()
+	}
+}
+
+func (s *Store) halt() {
+	if s.isHalted {
+		return
+	}
+	s.isHalted = true
+	for _, r := range s.replicas.list() {
+		r.stop()
+	}
+	s.link.Close()
+	s.announcer.Close()
+	s.calls.Close()
+	s.peers.close()
+}
+
+// fail halts the store after an error that it cannot recover from while it runs.
+func (s *Store) fail(err error) {
+	if !s.isHalted {
+		s.halt()
+		s.config.OnFatal(err)
+	}
+}
+
+// retire gives up the store's ID. A new incarnation has a new data directory, so resetting the
+// identity quarantines the old one atomically.
+func (s *Store) retire(reason string) {
+	if err := s.config.Identity.Reset(); err != nil {
+		s.fail(fmt.Errorf("reset the identity after %s: %w", reason, err))
+		return
+	}
+	s.fail(fmt.Errorf("%w: %s", ErrRetired, reason))
+}
+
+// runOnWorker runs work off the loop and then done on it, unless the store has halted.
+func (s *Store) runOnWorker(work func() error, done func(err error)) {
+	if s.isHalted {
+		return
+	}
+	s.workerCount++
+	var err error
+	s.loop.Go(func() { err = work() }, func() {
+		s.workerCount--
+		switch {
+		case !s.isHalted:
+			done(err)
+		case s.workerCount == 0 && s.onIdle != nil:
+			s.onIdle()
+		}
+	})
+}
+
+// mustRunOnWorker is runOnWorker for work whose failure is fatal.
+func (s *Store) mustRunOnWorker(description string, work func() error, done func()) {
+	s.runOnWorker(work, func(err error) {
+		if err != nil {
+			s.fail(fmt.Errorf("%s: %w", description, err))
+			return
+		}
+		done()
+	})
+}
+
+// pollUntil calls attempt now and then every few milliseconds until it returns true. If deadline
+// passes first, it calls onTimeout. It serves the rare operations that wait for a replica.
+func (s *Store) pollUntil(deadline time.Duration, attempt func() bool, onTimeout func()) {
+	switch {
+	case s.isHalted || attempt():
+	case s.loop.Now() >= deadline:
+		onTimeout()
+	default:
+		s.loop.After(5*time.Millisecond, func() { s.pollUntil(deadline, attempt, onTimeout) })
+	}
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// checksumResult is a replica's checksum at the last entry that asked for one.
+type checksumResult struct {
+	position routing.Position
+	// report is nil while the checksum is being computed.
+	report *zephyrv1.ReplicaChecksum
+}
+
+// handleVerify makes every replica compute a checksum at one log position, and compares them.
+func (l *leadership) handleVerify(c call) {
+	r := l.replica
+	if r.checksum != nil && r.checksum.report == nil {
+		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.getRangeID())
+		return
+	}
+	command := l.newCommand()
+	command.ComputesChecksum = true
+	l.change = &proposedChange{index: r.log.getLastIndex() + 1, call: c, onApplied: func() { r.compareChecksums(c) }}
+	l.finishProposal(r.raft.Propose(encodeCommand(command)))
+}
+
+// computeChecksum must be called before the replica applies another entry.
+func (r *replica) computeChecksum() {
+	s := r.store
+	if r.getApplied().Index() <= r.replayIndex {
+		return // nobody waits for an entry from before the boot
+	}
+	result := &checksumResult{position: r.getApplied()}
+	report := &zephyrv1.ReplicaChecksum{Address: s.self.Address}
+	finish := func(err error) {
+		if result.report = report; err != nil {
+			report.Error = err.Error()
+		}
+	}
+	r.checksum = result
+	snapshot, err := s.engine.NewSnapshot(r.getRangeID())
+	if err != nil {
+		finish(err)
+		return
+	}
+	s.runOnWorker(func() (err error) {
+		defer snapshot.Close()
+		report.Checksum, report.KeyCount, err = snapshot.ComputeChecksum()
+		return err
+	}, finish)
+}
+
+func (r *replica) compareChecksums(c call) {
+	s, d := r.store, r.descriptor()
+	response := &zephyrv1.VerifyResponse{Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
+	// Replicas get most of the time, so that the caller still learns which one was silent.
+	timeout := (c.deadline - s.loop.Now()) * 9 / 10
+	request := wrapStoreRequest(&wire.StoreRequest{
+		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.state.AppliedPosition}},
+	})
+	for index, member := range d.Replicas {
+		s.calls.Get(member.Store.Address).Call(request, timeout, func(reply *wire.Message) {
+			response.Replicas[index] = &zephyrv1.ReplicaChecksum{Address: member.Store.Address, Error: reply.GetError().GetMessage()}
+			if reports := reply.GetVerifyResponse().GetReplicas(); len(reports) == 1 {
+				response.Replicas[index] = reports[0]
+			}
+			if slices.Contains(response.Replicas, nil) {
+				return
+			}
+			response.IsConsistent = !slices.ContainsFunc(response.Replicas, func(report *zephyrv1.ReplicaChecksum) bool {
+				return len(report.Checksum) == 0 || !bytes.Equal(report.Checksum, response.Replicas[0].Checksum)
+			})
+			c.reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: response}})
+		})
+	}
+}
+
+func (r *replica) handleGetChecksum(c call, position routing.Position) {
+	r.store.pollUntil(c.deadline, func() bool {
+		hasResult := r.checksum != nil && r.checksum.position == position
+		switch {
+		case hasResult && r.checksum.report != nil:
+			c.reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: &zephyrv1.VerifyResponse{
+				Replicas: []*zephyrv1.ReplicaChecksum{r.checksum.report},
+			}}})
+		case !hasResult && (r.isStopped || r.getApplied() >= position):
+			c.fail(wire.Code_CODE_UNAVAILABLE, "the replica has no checksum at position %s", position)
+		default:
+			return false
+		}
+		return true
+	}, func() {
+		c.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the replica computed no checksum at position %s in time", position)
+	})
+}
