@@ -55,7 +55,7 @@ type Cache struct {
 	submitCount atomic.Uint64
 }
 
-// New starts a cache on loops. It may be called from any goroutine.
+// New starts a cache on loops. It must be called on loops[0].
 func New(loops []event.Loop, config Config) (*Cache, error) {
 	if len(loops) == 0 || config.Node == nil {
 		return nil, errors.New("a cache needs a node description and at least one loop")

@@ -1,0 +1,37 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// retryDelayHeader carries the retry delay in milliseconds. gRPC clients with a retry policy obey it.
+const retryDelayHeader = "Grpc-Retry-Pushback-Ms"
+
+var connectCodes = map[wire.Code]connect.Code{
+	wire.Code_CODE_NOT_FOUND:           connect.CodeNotFound,
+	wire.Code_CODE_FAILED_PRECONDITION: connect.CodeFailedPrecondition,
+	wire.Code_CODE_INVALID_ARGUMENT:    connect.CodeInvalidArgument,
+	wire.Code_CODE_RESOURCE_EXHAUSTED:  connect.CodeResourceExhausted,
+	wire.Code_CODE_DEADLINE_EXCEEDED:   connect.CodeDeadlineExceeded,
+	wire.Code_CODE_PERMISSION_DENIED:   connect.CodePermissionDenied,
+}
+
+// convertError maps any code that the API does not define to unavailable, which promises nothing.
+func convertError(failure *wire.Error) *connect.Error {
+	code := cmp.Or(connectCodes[failure.Code], connect.CodeUnavailable)
+	delay := failure.RetryAfterMilliseconds
+	if delay == 0 {
+		return connect.NewError(code, errors.New(failure.Message))
+	}
+	err := connect.NewError(code, fmt.Errorf("%s; retry after %d ms", failure.Message, delay))
+	err.Meta().Set(retryDelayHeader, strconv.Itoa(int(delay)))
+	err.Meta().Set("Retry-After", strconv.Itoa(int(delay+999)/1000)) // HTTP counts whole seconds
+	return err
+}

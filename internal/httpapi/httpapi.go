@@ -1,0 +1,38 @@
+// Package httpapi serves zephyr.v1.MetadataService over Connect, gRPC and gRPC-Web. It translates
+// each call into the message that a native client would send, so both share all of the cache's code.
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// Backend answers requests. *cache.Cache implements it.
+type Backend interface {
+	// Submit calls done exactly once with the reply to request. done does not block.
+	Submit(request *wire.Message, done func(reply *wire.Message))
+	// Address returns the address of the native protocol.
+	Address() string
+}
+
+// Register adds MetadataService, gRPC reflection and /discovery to mux. Reflection also lists
+// otherServices, the full names of services that the caller adds to mux itself.
+func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
+	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput())
+	mux.Handle(path, rejectOversized(handler))
+
+	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxRequestBytes)))
+
+	mux.HandleFunc("GET /discovery", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(map[string]string{"address": backend.Address()}) // fails only if the client is gone
+	})
+}

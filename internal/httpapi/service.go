@@ -1,0 +1,109 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// service implements zephyrv1connect.MetadataServiceHandler.
+type service struct{ backend Backend }
+
+func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetRequest]) (*connect.Response[zephyrv1.GetResponse], error) {
+	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Get{Get: request.Msg}})
+	if err != nil {
+		return nil, err
+	}
+	object, err := decodeObject(request.Msg.Key, reply.GetGetReply().GetValue())
+	if err != nil {
+		return nil, err
+	}
+	if object == nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("key %q does not exist in bucket %q", request.Msg.Key, request.Msg.Bucket))
+	}
+	return connect.NewResponse(&zephyrv1.GetResponse{Object: object}), nil
+}
+
+func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutRequest]) (*connect.Response[zephyrv1.PutResponse], error) {
+	put := request.Msg
+	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Put{Put: put}})
+	if err != nil {
+		return nil, err
+	}
+	result := reply.GetWriteReply()
+	previous, err := decodeObject(put.Key, result.GetPrevious())
+	if err != nil {
+		return nil, err
+	}
+	object := &zephyrv1.Object{
+		Key:          put.Key,
+		Version:      result.GetVersion(),
+		Size:         put.Size,
+		Checksum:     put.Checksum,
+		Location:     put.Location,
+		ModifiedAt:   timestamppb.New(time.Unix(0, result.GetModifiedUnixNanoseconds())),
+		UserMetadata: put.UserMetadata,
+	}
+	return connect.NewResponse(&zephyrv1.PutResponse{Object: object, Previous: previous}), nil
+}
+
+func (s service) Delete(ctx context.Context, request *connect.Request[zephyrv1.DeleteRequest]) (*connect.Response[zephyrv1.DeleteResponse], error) {
+	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Delete{Delete: request.Msg}})
+	if err != nil {
+		return nil, err
+	}
+	previous, err := decodeObject(request.Msg.Key, reply.GetWriteReply().GetPrevious())
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zephyrv1.DeleteResponse{Previous: previous}), nil
+}
+
+func (s service) List(ctx context.Context, request *connect.Request[zephyrv1.ListRequest]) (*connect.Response[zephyrv1.ListResponse], error) {
+	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_List{List: request.Msg}})
+	if err != nil {
+		return nil, err
+	}
+	page := &zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}
+	if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil {
+		return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("decode the page: %w", err))
+	}
+	return connect.NewResponse(page), nil
+}
+
+// callBackend waits for the reply to request, and turns an error reply into a Connect error.
+func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
+	// Without a timeout in the message, the backend applies its default.
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		request.TimeoutMilliseconds = uint32(min(max(1, time.Until(deadline).Milliseconds()), math.MaxUint32))
+	}
+	replies := make(chan *wire.Message, 1)
+	s.backend.Submit(request, func(reply *wire.Message) { replies <- reply })
+	select {
+	case reply := <-replies:
+		if failure := reply.GetError(); failure != nil {
+			return nil, convertError(failure)
+		}
+		return reply, nil
+	case <-ctx.Done():
+		return nil, ctx.Err() // Connect maps it to canceled or deadline_exceeded
+	}
+}
+
+// decodeObject returns nil for the empty value of a missing key.
+func decodeObject(key string, value []byte) (object *zephyrv1.Object, err error) {
+	if len(value) > 0 {
+		object = &zephyrv1.Object{Key: key}
+		if err := object.UnmarshalVT(value); err != nil {
+			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("decode the value of key %q: %w", key, err))
+		}
+	}
+	return object, nil
+}
