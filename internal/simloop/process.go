@@ -9,6 +9,9 @@ import (
 // wallEpoch is the wall clock of a process without skew when the world starts.
 var wallEpoch = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// DefaultWorkDelay is how long the work of a call of Go takes in a new process.
+var DefaultWorkDelay = Interval{50 * time.Microsecond, 500 * time.Microsecond}
+
 // Process is one run of a program at an address. It is its own first loop.
 type Process struct {
 	*Loop
@@ -39,7 +42,7 @@ func (w *World) StartProcess(address string) *Process {
 		world:     w,
 		address:   address,
 		startedAt: w.now,
-		workDelay: Interval{50 * time.Microsecond, 500 * time.Microsecond},
+		workDelay: DefaultWorkDelay,
 	}
 	p.Loop = p.AddLoop()
 	if previous := w.processes[address]; previous != nil {
@@ -104,7 +107,7 @@ func (p *Process) Resume() {
 // JumpWallClock moves the wall clock of the process, and of its successors, by offset.
 func (p *Process) JumpWallClock(offset time.Duration) { p.wallOffset += offset }
 
-// SetWorkDelay sets how long the work of each later call of Go takes. The default is 50 to 500 µs.
+// SetWorkDelay sets how long the work of each later call of Go takes.
 func (p *Process) SetWorkDelay(delay Interval) { p.workDelay = delay }
 
 // SetWorkStalled blocks or releases all background work, like a disk that hangs.
