@@ -12,8 +12,9 @@ run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); don
 build:
 	go build -o bin/zephyr ./cmd/zephyr
 
+# The integration tests build the binary themselves, so the test cache cannot see all their inputs.
 test:
-	$(call run_in_modules,go test ./...)
+	$(call run_in_modules,go test -count=1 ./...)
 
 lint: $(TOOLS)/golangci-lint
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "gofmt would change: $$files"; exit 1; }

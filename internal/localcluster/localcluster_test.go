@@ -1,0 +1,96 @@
+package localcluster
+
+import (
+	"net/netip"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestAllocatorsNeverShareAPort(t *testing.T) {
+	lowestEphemeral, highestEphemeral := readEphemeralRange()
+	isAllocated := map[string]bool{}
+	for range 100 {
+		var allocator portAllocator
+		t.Cleanup(allocator.close)
+		for range portsPerBlock + 1 {
+			address, err := allocator.allocate()
+			require.NoError(t, err)
+			require.False(t, isAllocated[address], address)
+			isAllocated[address] = true
+			if port := int(netip.MustParseAddrPort(address).Port()); lowestEphemeral > 20000 {
+				require.False(t, lowestEphemeral <= port && port <= highestEphemeral, address)
+			}
+		}
+	}
+}
+
+func TestResumedLayoutKeepsAddressesAndGrows(t *testing.T) {
+	directory := t.TempDir()
+	prepare := func(options Options) []placement {
+		options.Directory = directory
+		require.NoError(t, options.normalize())
+		cluster := &Cluster{options: options}
+		defer cluster.ports.close()
+		require.NoError(t, cluster.prepareLayout())
+		return cluster.layout.Nodes
+	}
+	const firstCacheIndex = 7
+	first := prepare(Options{Stores: 4, Port: 7001})
+	require.Equal(t, placement{"cache-1", RoleCache, 1, first[firstCacheIndex].Address, "127.0.0.1:7001"}, first[firstCacheIndex])
+
+	resumed := prepare(Options{Cells: 2, Port: 7002})
+	first[firstCacheIndex].HTTPAddress = "127.0.0.1:7002"
+	require.Equal(t, first, resumed[:len(first)])
+	require.Len(t, resumed, len(first)+8)
+}
+
+func TestResourcesAreDividedAmongNodes(t *testing.T) {
+	options := Options{ServerCPUs: make([]int, 12), ServerMemoryBytes: 1 << 30, CacheEntries: 1000}
+	options.applyDefaultCounts()
+	var nodes layout
+	var ports portAllocator
+	defer ports.close()
+	require.NoError(t, nodes.grow(&options, &ports))
+	divided, err := divideResources(&options, &nodes)
+	require.NoError(t, err)
+
+	require.Equal(t, 3, divided.threadsPerCache)
+	require.EqualValues(t, 500, divided.entriesPerCache)
+	var totalMiB int64
+	for _, node := range nodes.Nodes {
+		totalMiB += divided.getMemoryMiB(node.Role)
+	}
+	require.Less(t, totalMiB<<20, options.ServerMemoryBytes)
+}
+
+func TestLauncherPinsBeforeExec(t *testing.T) {
+	var allowed unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	start := func(cpus ...int) (string, error) {
+		launcher, err := newLauncher(cpus, 0)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, launcher.close()) }()
+		var output strings.Builder
+		command := exec.Command("cat", "/proc/self/status")
+		command.Stdout = &output
+		if err := launcher.startCommand(command); err != nil {
+			return "", err
+		}
+		err = command.Wait()
+		return output.String(), err
+	}
+	status, err := start(cpu)
+	require.NoError(t, err)
+	require.Contains(t, status, "Cpus_allowed_list:\t"+strconv.Itoa(cpu)+"\n")
+	_, err = start(cpu, 100_000)
+	require.ErrorContains(t, err, "CPU 100000 is not available")
+}
