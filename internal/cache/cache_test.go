@@ -1,0 +1,143 @@
+package cache
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
+)
+
+// assignSpan tells target that the keys of d are in cell. Cell n has the cache "cache<n>".
+func (h *harness) assignSpan(target *Cache, d *wire.Descriptor, cell uint32) {
+	target.membership.distributeUpdate(&wire.RoutingUpdate{
+		Spans: []*wire.Span{{StartKey: d.StartKey, EndKey: d.EndKey, Cell: cell, Generation: d.Generation}},
+		Cells: []*wire.Cell{{Id: cell, Version: 1, CacheAddresses: []string{fmt.Sprint("cache", cell)}}},
+	})
+	h.world.RunFor(time.Millisecond)
+}
+
+func TestInvalidRequestsReachNoStore(t *testing.T) {
+	h := newHarness(t, Config{})
+	for field, c := range map[string]*call{
+		"key":         h.startGet(strings.Repeat("a", keys.MaxKeyBytes+1)),
+		"if_version":  h.submitTo(h.cache, newPut(&zephyrv1.PutRequest{Key: "a", IfVersion: new(uint64)})),
+		"bucket":      h.submitTo(h.cache, &wire.Message{Body: &wire.Message_Delete{}}),
+		"page_token":  h.startList(&zephyrv1.ListRequest{PageToken: "forged"}),
+		"InitRequest": h.submitTo(h.cache, &wire.Message{Body: &wire.Message_InitRequest{}}),
+	} {
+		require.Contains(t, h.requireCode(c, wire.Code_CODE_INVALID_ARGUMENT).reply.GetError().Message, field)
+	}
+	require.Zero(t, h.countReads()+len(h.stores[0].writes))
+}
+
+func TestKeysOfAnotherCellAreForwardedUncached(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.commitPut("a")
+	moved := h.splitAt("m", 2)
+	other := h.startCache("cache2", 2, Config{})
+	h.assignSpan(h.cache, moved, 2)
+
+	// cache1 still has the route from before the move.
+	version := h.requireSuccess(h.startPut("x")).reply.GetWriteReply().Version
+	h.requireHit("x", version)
+	require.Zero(t, h.cache.entries.GetUsage().EntryCount)
+	require.EqualValues(t, 1, other.entries.GetUsage().EntryCount)
+
+	items, token := h.listPage(&zephyrv1.ListRequest{})
+	require.Equal(t, []string{"a", "x"}, items)
+	require.Empty(t, token)
+}
+
+func TestDisagreeingSpanMapsForwardBoundedTimes(t *testing.T) {
+	h := newHarness(t, Config{})
+	moved := h.splitAt("m", 3)
+	other := h.startCache("cache2", 2, Config{})
+	h.assignSpan(h.cache, moved, 2)
+	h.assignSpan(other, moved, 1)
+	version := h.commitPut("x")
+
+	h.requireCode(h.startGet("x"), wire.Code_CODE_UNAVAILABLE)
+	require.EqualValues(t, maxHopCount, h.getStats().forwards.Load()+other.workers[0].stats.forwards.Load())
+
+	// With any route, the last cache serves the request itself.
+	other.membership.distributeUpdate(&wire.RoutingUpdate{Routes: h.getRoutes()})
+	h.requireMiss("x", version)
+}
+
+func TestWatcherReceivesSpansAndCellsButNoRoutes(t *testing.T) {
+	h := newHarness(t, Config{})
+	spans, isComplete := routing.NewSpanMap(), false
+	client := h.world.StartProcess("client")
+	peer := rpc.NewPeer(client, "cache1")
+	peer.OnMessage = func(message *wire.Message) {
+		require.Empty(t, message.GetRoutingUpdate().Routes)
+		spans.Apply(message.GetRoutingUpdate())
+		isComplete = message.GetRoutingUpdate().IsComplete
+	}
+	h.assignSpan(h.cache, h.getRoutes()[0].Range, 1)
+	client.Post(func() { peer.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}}) })
+	require.True(t, h.world.RunUntil(func() bool { return isComplete }, time.Second))
+
+	h.assignSpan(h.cache, h.splitAt("m", 2), 2)
+	require.EqualValues(t, 1, spans.FindCell(keys.Encode(testBucket, "a")).GetId())
+	require.EqualValues(t, 2, spans.FindCell(keys.Encode(testBucket, "x")).GetId())
+
+	client.Crash(true)
+	h.world.RunFor(time.Second)
+	require.Empty(t, h.cache.workers[0].router.watchers)
+}
+
+func TestDrainStopsAdvertisingAndFinishesRequests(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.world.RunFor(10 * time.Millisecond)
+	require.True(t, h.reports["cache1"].IsServing)
+
+	h.stores[0].Pause()
+	h.world.After(drainGracePeriod+100*time.Millisecond, h.stores[0].Resume)
+	inFlight, isDrained := h.startPut("a"), false
+	h.cache.Drain(func() { isDrained = true })
+	h.world.RunFor(drainGracePeriod / 2)
+	require.False(t, h.reports["cache1"].IsServing || h.cache.IsReady())
+	h.requireMiss("b", 0)
+
+	require.True(t, h.world.RunUntil(func() bool { return isDrained }, 3*time.Second))
+	require.NotNil(t, inFlight.reply.GetWriteReply())
+	h.requireCode(h.startGet("b"), wire.Code_CODE_UNAVAILABLE)
+}
+
+func TestCloseFailsRequestsInFlight(t *testing.T) {
+	h := newHarness(t, Config{})
+	get, put := h.startGet("a"), h.startPut("a")
+	h.cache.Close()
+	h.requireCode(get, wire.Code_CODE_UNAVAILABLE)
+	h.requireCode(put, wire.Code_CODE_UNAVAILABLE)
+}
+
+func TestMetricsCountOutcomes(t *testing.T) {
+	registry := prometheus.NewPedanticRegistry()
+	h := newHarness(t, Config{Metrics: registry})
+	version := h.warmKey("a")
+	h.requireHit("a", version)
+	h.requireHit("a", version)
+
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	sums := map[string]float64{}
+	for _, family := range families {
+		for _, m := range family.Metric {
+			sums[strings.TrimPrefix(family.GetName(), "zephyr_cache_")] += m.Counter.GetValue() + m.Gauge.GetValue() + float64(m.Histogram.GetSampleCount())
+		}
+	}
+	for name, expected := range map[string]float64{"hits_total": 2, "misses_total": 1, "requests_total": 3, "request_duration_seconds": 3, "entries": 1} {
+		require.Equal(t, expected, sums[name], name)
+	}
+}

@@ -1,0 +1,92 @@
+package cache
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+func (h *harness) startGetAs(account, key string) *call {
+	request := newGet(key)
+	request.GetGet().Account = account
+	return h.submitTo(h.cache, request)
+}
+
+func (h *harness) countSuccesses(calls []*call) (count int) {
+	for _, c := range calls {
+		if h.waitFor(c).getCode() == wire.Code_CODE_UNSPECIFIED {
+			count++
+		}
+	}
+	return count
+}
+
+// Three stores of 10,000 reads per second each are offered 90,000 cold reads per second.
+func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
+	const capacityPerMillisecond, durationMilliseconds = 30, 2500
+	h := newHarness(t, Config{})
+	for _, store := range h.stores {
+		store.serviceTime = 100 * time.Microsecond
+	}
+	var flood, light []*call
+	for step := range durationMilliseconds {
+		for range 3 * capacityPerMillisecond {
+			flood = append(flood, h.startGetAs("flood", fmt.Sprint("cold", len(flood))))
+		}
+		if step%5 == 0 {
+			light = append(light, h.startGetAs("light", fmt.Sprint("light", step)))
+		}
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, len(light), h.countSuccesses(light))
+	require.Greater(t, h.countSuccesses(flood), capacityPerMillisecond*durationMilliseconds*9/10)
+	for i, c := range flood {
+		require.Less(t, c.getLatency(), maxAge)
+		if i > len(flood)*9/10 {
+			require.Less(t, c.getLatency(), 60*time.Millisecond, "the limits have adapted")
+		}
+	}
+}
+
+func TestFallbackReadsAreLimited(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.witnesses[0].Crash(true)
+	h.witnesses[1].Crash(true)
+	h.warmKey("a")
+	var calls []*call
+	for range 3 * fallbackLimit {
+		calls = append(calls, h.startGet("a"))
+	}
+	light := h.startGetAs("light", "a")
+	require.InDelta(t, fallbackLimit*4/5, h.countSuccesses(calls), 2)
+	h.requireSuccess(light)
+}
+
+func TestRangeWithoutLeaderDoesNotStarveOtherRequests(t *testing.T) {
+	h := newHarness(t, Config{MaxInFlightCost: 400})
+	version := h.warmKey("a")
+	h.electLeader(0)
+	var puts []*call
+	for step := range 2000 {
+		puts = append(puts, h.startPut(fmt.Sprint("key", step)))
+		h.requireHit("a", version) // the same account
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Zero(t, h.countSuccesses(puts))
+}
+
+func TestRequestEndsAtItsDeadline(t *testing.T) {
+	h := newHarness(t, Config{})
+	for _, store := range h.stores {
+		store.Pause()
+	}
+	request := newGet("a")
+	request.TimeoutMilliseconds = 50
+	c := h.requireCode(h.submitTo(h.cache, request), wire.Code_CODE_DEADLINE_EXCEEDED)
+	require.InDelta(t, 50*time.Millisecond, c.getLatency(), float64(2*tickInterval))
+	require.InDelta(t, maxAge, h.requireCode(h.startGet("a"), wire.Code_CODE_UNAVAILABLE).getLatency(), float64(2*maxPollInterval))
+}
