@@ -8,6 +8,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
 // BenchmarkHitRate models an unbounded cache in front of 64 ranges for 36 million writes, which is
@@ -63,14 +64,16 @@ func measureHitRates(tags *tagSet) (actual, perfect float64) {
 	return actual / (writeCount * readsPerWrite), perfect / (writeCount * readsPerWrite)
 }
 
-// BenchmarkFullTable measures single keys in 64 tables that fill the default budget.
+// BenchmarkFullTable measures the time per key in 64 tables that fill the default budget.
 func BenchmarkFullTable(b *testing.B) {
-	tags := newTestTagSet(defaultMemoryBytes, 0)
-	pickTag := func() *tagState { return tags.findOrCreate(routing.Tag{RangeID: tags.random.Uint64N(64)}) }
-	position := routing.InitialPosition
+	const rangeCount, batchSize = 64, 32
+	s := newServer(simloop.NewWorld(1).StartProcess("witness"), Config{MemoryBytes: defaultMemoryBytes})
+	tags, position := s.tags, routing.InitialPosition
 	announceKey := func() {
 		position++
-		recordKeys(tags, pickTag(), position, tags.random.Uint64())
+		state := tags.findOrCreate(routing.Tag{RangeID: tags.random.Uint64N(rangeCount)})
+		state.isInitialized = true
+		recordKeys(tags, state, position, tags.random.Uint64())
 	}
 	for !tags.arena.isFull() {
 		announceKey()
@@ -81,8 +84,13 @@ func BenchmarkFullTable(b *testing.B) {
 		}
 	})
 	b.Run("check", func(b *testing.B) {
+		request := newCheck(1, 0, make([]uint64, batchSize)...)
 		for b.Loop() {
-			pickTag().getBound(tags.random.Uint64())
+			for i := range batchSize {
+				request.RangeIds[i], request.KeyHashes[i] = tags.random.Uint64N(rangeCount), tags.random.Uint64()
+			}
+			s.readBounds(request)
 		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/key")
 	})
 }

@@ -32,6 +32,7 @@ type server struct {
 	checks         []queuedCheck
 	queuedKeyCount int
 	checker        *event.Trigger
+	checkedStates  []*tagState // scratch space of readBounds
 	isClosed       bool
 }
 
@@ -170,24 +171,44 @@ func (s *server) answerChecks() {
 }
 
 func (s *server) readBounds(request *wire.CheckRequest) *wire.Message {
-	now := s.loop.Now()
 	bounds := make([]uint64, len(request.KeyHashes))
-	uninitializedCount := 0
-	for i, keyHash := range request.KeyHashes {
-		state := s.tags.findOrCreate(routing.Tag{RangeID: request.RangeIds[i], WitnessEpoch: request.WitnessEpochs[i]})
-		if state == nil {
-			uninitializedCount++
-			continue
-		}
-		state.lastCheckedAt = now
-		if state.isInitialized {
-			bounds[i] = uint64(state.getBound(keyHash))
-		} else {
-			uninitializedCount++
-			s.initializer.request(state)
+	states := s.checkedStates[:0]
+	for i, rangeID := range request.RangeIds {
+		states = append(states, s.findInitialized(routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}))
+	}
+	// This loop is short enough for the processor to overlap its cache misses.
+	for i, state := range states {
+		if state != nil {
+			bounds[i] = state.prefetchBucket(request.KeyHashes[i])
 		}
 	}
+	uninitializedCount := 0
+	for i, state := range states {
+		// A later key of the request can have displaced the tag.
+		if state == nil || state.isForgotten {
+			bounds[i] = 0
+			uninitializedCount++
+		} else {
+			bounds[i] = uint64(state.getBound(request.KeyHashes[i]))
+		}
+	}
+	clear(states)
+	s.checkedStates = states
 	s.metrics.checkedKeys.Add(float64(len(bounds)))
 	s.metrics.uninitializedChecks.Add(float64(uninitializedCount))
 	return &wire.Message{Body: &wire.Message_CheckResponse{CheckResponse: &wire.CheckResponse{Bounds: bounds}}}
+}
+
+// findInitialized returns the state of a tag, or starts its initialization and returns nil.
+func (s *server) findInitialized(tag routing.Tag) *tagState {
+	state := s.tags.findOrCreate(tag)
+	if state == nil {
+		return nil
+	}
+	state.lastCheckedAt = s.loop.Now()
+	if !state.isInitialized {
+		s.initializer.request(state)
+		return nil
+	}
+	return state
 }

@@ -33,6 +33,15 @@ func (t *table) getBound(keyHash uint64) routing.Position {
 	return max(t.floor, t.codec.decode(t.findBucket(fingerprint).getStamp(fingerprint)))
 }
 
+// prefetchBucket loads the bucket of a key into the processor's cache. Go has no prefetch
+// instruction, so it returns a meaningless word, which the caller must store to keep the load.
+func (t *table) prefetchBucket(keyHash uint64) uint64 {
+	if t.bucketCount == 0 {
+		return 0
+	}
+	return uint64(t.findBucket(uint32(keyHash)).floor)
+}
+
 func (t *table) raiseFloor(position routing.Position) {
 	t.floor, t.maxPosition = max(t.floor, position), max(t.maxPosition, position)
 }
