@@ -110,12 +110,24 @@ func findStreams(samples []writeSample) (streams [][]writeSample) {
 		for index++; index < len(runs) && (runs[index].isLate || !runs[index-1].isLate); {
 			index++
 		}
-		candidate := samples[runs[first].firstIndex : runs[index-1].lastIndex+1]
+		candidate := trimUnrelatedKeys(samples[runs[first].firstIndex : runs[index-1].lastIndex+1])
 		if !runs[first].isLate && runs[index-1].isLate && isAscending(candidate) {
 			streams = append(streams, candidate)
 		}
 	}
 	return streams
+}
+
+// trimUnrelatedKeys drops the adjacent keys that joined the first or last run by chance.
+func trimUnrelatedKeys(samples []writeSample) []writeSample {
+	prefix := getConstantPrefix(samples[len(samples)/4].key, samples[len(samples)*3/4].key)
+	for !bytes.HasPrefix(samples[0].key, prefix) {
+		samples = samples[1:]
+	}
+	for !bytes.HasPrefix(samples[len(samples)-1].key, prefix) {
+		samples = samples[:len(samples)-1]
+	}
+	return samples
 }
 
 // isAscending tests the Pearson correlation between the index of a sample and its arrival.

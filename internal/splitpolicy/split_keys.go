@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"unicode/utf8"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/keys"
@@ -106,20 +105,11 @@ func splitAroundHotUnits(d *wire.Descriptor, units []loadUnit) (splitKeys [][]by
 	return append(splitKeys, splitEvenly(units[start:])...)
 }
 
-// isEarlierStreamKey reports whether startKey looks like an earlier key of stream: in the same bucket,
-// and equal to the common prefix up to its first digit. The descriptor is the only record of
-// a tail split that survives the move of the tail to another store.
+// isEarlierStreamKey reports whether startKey looks like the key of an earlier tail split of
+// stream. The descriptor is the only record of that split that survives a move of the tail.
 func isEarlierStreamKey(startKey []byte, stream loadUnit) bool {
-	bucketPrefix := getBucketPrefix(stream.firstKey)
-	commonPrefix := stream.firstKey[:getCommonLength(stream.firstKey, stream.lastKey)]
-	if !bytes.HasPrefix(startKey, bucketPrefix) || len(startKey) == len(bucketPrefix) {
-		return false
-	}
-	constantLength := len(commonPrefix)
-	if offset := bytes.IndexAny(commonPrefix[min(len(bucketPrefix), constantLength):], "0123456789"); offset >= 0 {
-		constantLength = len(bucketPrefix) + offset
-	}
-	return bytes.HasPrefix(startKey, commonPrefix[:constantLength])
+	return bytes.HasPrefix(startKey, getConstantPrefix(stream.firstKey, stream.lastKey)) &&
+		len(startKey) > len(getBucketPrefix(startKey))
 }
 
 // splitEvenly divides units into parts of at most about partLoad. Near each quantile it picks the
@@ -145,28 +135,4 @@ func splitEvenly(units []loadUnit) (splitKeys [][]byte) {
 		}
 	}
 	return splitKeys
-}
-
-// getSeparator returns the shortest prefix of right that is above left, has the whole bucket and
-// ends at a character boundary.
-func getSeparator(left, right []byte) []byte {
-	length := max(getCommonLength(left, right)+1, len(getBucketPrefix(right)))
-	for length < len(right) && !utf8.RuneStart(right[length]) {
-		length++
-	}
-	return right[:length]
-}
-
-// getBucketPrefix returns the prefix that all keys of the bucket of key share.
-func getBucketPrefix(key []byte) []byte {
-	bucket, _ := keys.Decode(key)
-	return key[:min(len(bucket)+1, len(key))]
-}
-
-func getCommonLength(a, b []byte) int {
-	length := 0
-	for length < min(len(a), len(b)) && a[length] == b[length] {
-		length++
-	}
-	return length
 }

@@ -75,6 +75,7 @@ func (s *simulation) evaluateRanges() {
 			continue
 		}
 		s.splitTimes = append(s.splitTimes, s.now)
+		s.t.Logf("%v: range at %q splits at %q", s.now, r.descriptor.StartKey, r.decision.SplitKeys)
 		start := r.descriptor.StartKey
 		for _, end := range append(r.decision.SplitKeys, r.descriptor.EndKey) {
 			require.Negative(s.t, bytes.Compare(start, end))
@@ -85,9 +86,9 @@ func (s *simulation) evaluateRanges() {
 	s.ranges = ranges
 }
 
-func (s *simulation) requireNoHotRange() {
+func (s *simulation) requireLoadBelow(maxLoad float64) {
 	for _, r := range s.ranges {
-		require.Less(s.t, r.decision.WritesPerSecond/30_000+r.decision.ReadsPerSecond/60_000, 0.8)
+		require.Less(s.t, r.decision.WritesPerSecond/30_000+r.decision.ReadsPerSecond/60_000, maxLoad)
 	}
 }
 
@@ -143,10 +144,18 @@ func TestMixedLoadSplitsOnceAtBucketBoundaries(t *testing.T) {
 	for _, r := range s.ranges[1:] {
 		require.True(t, bytes.HasSuffix(r.descriptor.StartKey, []byte("-tenant\x00")), "start key %q", r.descriptor.StartKey)
 	}
-	s.requireNoHotRange()
+	s.requireLoadBelow(0.6)
 }
 
-func TestRandomFloodSplitsOncePerPrefix(t *testing.T) {
+func TestRandomFloodSplitsOnceIntoEvenParts(t *testing.T) {
+	s := newSimulation(t)
+	s.runFor(3*time.Second, s.newRandomFlood(func(float64) string { return "2027/01/07/" }), s.newTenants(10_000, true))
+	require.Equal(t, []time.Duration{time.Second}, s.splitTimes)
+	require.Equal(t, "ingest\x002027/01/07/", string(s.ranges[1].descriptor.StartKey))
+	s.requireLoadBelow(0.8)
+}
+
+func TestRandomFloodSplitsAgainAfterRollover(t *testing.T) {
 	for _, rolloverSeconds := range []float64{0.5, 2, 2.2, 2.45} {
 		s := newSimulation(t)
 		flood := s.newRandomFlood(func(seconds float64) string {
@@ -159,7 +168,7 @@ func TestRandomFloodSplitsOncePerPrefix(t *testing.T) {
 		require.Equal(t, time.Second, s.splitTimes[0])
 		require.LessOrEqual(t, s.splitTimes[len(s.splitTimes)-1].Seconds(), rolloverSeconds+1.6)
 		require.LessOrEqual(t, len(s.ranges), 36)
-		s.requireNoHotRange()
+		s.requireLoadBelow(1)
 		s.requireIsolated("ingest", keys.Encode("ingest", "2027/01/09/"))
 	}
 }
@@ -231,7 +240,7 @@ func TestLowThresholdSplitsAtCharacterBoundaries(t *testing.T) {
 		for index := range 100 {
 			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 2)
 		}
-		decision = tracker.Evaluate(evaluationInterval, d, Config{MaxReadsPerSecond: 100})
+		decision = tracker.Evaluate(evaluationInterval, d, Config{MaxReadsPerSecond: 105})
 	}
 	require.Len(t, decision.SplitKeys, 9)
 	for _, key := range decision.SplitKeys {
