@@ -93,7 +93,9 @@ func (h *harness) submitTo(target *Cache, request *wire.Message) *call {
 	c := &call{sentAt: h.world.Now()}
 	request.CallId = 1
 	target.Submit(request, func(reply *wire.Message) {
-		require.Nil(h.t, c.reply, "a request was answered twice")
+		if c.reply != nil {
+			h.t.Errorf("a request was answered with %v and then with %v", c.reply, reply)
+		}
 		c.reply, c.answeredAt = reply, h.world.Now()
 	})
 	return c

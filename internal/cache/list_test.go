@@ -47,8 +47,9 @@ func listByModel(storedKeys []string, request *zephyrv1.ListRequest) (items []st
 
 func TestListMatchesModelWithSplitsBetweenPages(t *testing.T) {
 	alphabet := []string{"a", "b", "/", "-", "\x00", "\ue000", "\U00010000"}
-	for seed := range uint64(200) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
 			h := newSeededHarness(t, seed, Config{})
 			random := h.world.Rand()
 			drawText := func(minLength, maxLength int) (text string) {

@@ -18,11 +18,21 @@ func (h *harness) startGetAs(account, key string) *call {
 
 func (h *harness) countSuccesses(calls []*call) (count int) {
 	for _, c := range calls {
-		if h.waitFor(c).getCode() == wire.Code_CODE_UNSPECIFIED {
+		if c.reply == nil {
+			h.waitFor(c)
+		}
+		if c.getCode() == wire.Code_CODE_UNSPECIFIED {
 			count++
 		}
 	}
 	return count
+}
+
+func getMaxLatency(calls []*call) (latency time.Duration) {
+	for _, c := range calls {
+		latency = max(latency, c.getLatency())
+	}
+	return latency
 }
 
 // Three stores of 10,000 reads per second each are offered 90,000 cold reads per second.
@@ -44,12 +54,8 @@ func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
 	}
 	require.Equal(t, len(light), h.countSuccesses(light))
 	require.Greater(t, h.countSuccesses(flood), capacityPerMillisecond*durationMilliseconds*9/10)
-	for i, c := range flood {
-		require.Less(t, c.getLatency(), maxAge)
-		if i > len(flood)*9/10 {
-			require.Less(t, c.getLatency(), 60*time.Millisecond, "the limits have adapted")
-		}
-	}
+	require.Less(t, getMaxLatency(flood), maxAge)
+	require.Less(t, getMaxLatency(flood[len(flood)*9/10:]), 60*time.Millisecond, "the limits have adapted")
 }
 
 func TestFallbackReadsAreLimited(t *testing.T) {

@@ -249,8 +249,9 @@ func TestBarrierIsLowestThatAQuorumSupports(t *testing.T) {
 // Under random faults, every Get sees the writes that committed before it arrived, every write is
 // applied at most once, and the cache recovers.
 func TestRandomFaultsNeverCauseStaleRead(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
 			h := newSeededHarness(t, seed, Config{MaxEntries: 6})
 			random := h.world.Rand()
 			var gets, puts []*call

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// MinMemoryBytes and MaxMemoryBytes bound the memory of a table.
+	// MinMemoryBytes is the memory of the smallest table.
 	MinMemoryBytes = 1 << 20
-	MaxMemoryBytes = recordAlignment << 32
+	// maxMemoryBytes, 64 GiB, is all that an address can reach.
+	maxMemoryBytes = recordAlignment << 32
 
 	maxShardCount   = 256
 	minShardBytes   = 1 << 20
@@ -55,7 +56,7 @@ func New(memoryBytes, maxEntries int64) (*Table, error) {
 	if memoryBytes < MinMemoryBytes {
 		return nil, fmt.Errorf("cache memory is %d bytes; the minimum is %d", memoryBytes, MinMemoryBytes)
 	}
-	memoryBytes = min(memoryBytes, MaxMemoryBytes)
+	memoryBytes = min(memoryBytes, maxMemoryBytes)
 	if maxEntries <= 0 || maxEntries > memoryBytes/minBytesPerEntry {
 		maxEntries = memoryBytes / minBytesPerEntry
 	}

@@ -1,0 +1,109 @@
+package cache
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/keys"
+)
+
+// instantLoop has no timers and no encoding, and its peers answer at the end of the iteration.
+type instantLoop struct {
+	event.Loop
+	deferred []func()
+}
+
+func (l *instantLoop) Now() time.Duration          { return time.Second }
+func (l *instantLoop) After(time.Duration, func()) {}
+func (l *instantLoop) Defer(callback func())       { l.deferred = append(l.deferred, callback) }
+
+func (l *instantLoop) Dial(_ string, handler event.Handler) event.Conn {
+	return &instantConn{loop: l, handler: handler}
+}
+
+func (l *instantLoop) finishIteration() {
+	for i := 0; i < len(l.deferred); i++ { //nolint:intrange // callbacks append to the slice
+		l.deferred[i]()
+	}
+	l.deferred = l.deferred[:0]
+}
+
+type instantConn struct {
+	event.Conn
+	loop    *instantLoop
+	handler event.Handler
+}
+
+var benchmarkValue = keys.AppendValue(nil, 1, 1, make([]byte, 100))
+
+func (c *instantConn) Send(request *wire.Message) {
+	reply := &wire.Message{CallId: request.CallId}
+	if check := request.GetCheckRequest(); check != nil {
+		bounds := make([]uint64, len(check.KeyHashes))
+		for i := range bounds {
+			bounds[i] = 1
+		}
+		reply.Body = &wire.Message_CheckResponse{CheckResponse: &wire.CheckResponse{Bounds: bounds}}
+	} else {
+		values := make([][]byte, len(request.GetReadRequest().Keys))
+		for i := range values {
+			values[i] = benchmarkValue
+		}
+		// Rising positions make most hits advance their entry, as in a range that takes writes.
+		reply.Body = &wire.Message_ReadResponse{ReadResponse: &wire.ReadResponse{Position: request.CallId, Values: values}}
+	}
+	c.loop.Defer(func() { c.handler.HandleMessage(c, reply) })
+}
+
+type discardingClient struct{}
+
+func (discardingClient) Send(*wire.Message) {}
+
+// BenchmarkGet measures the cache's logic without the transport: uniformly random keys of 60 bytes
+// in 256 ranges, 32 requests per iteration. A miss includes the eviction and the stand-in store.
+func BenchmarkGet(b *testing.B) {
+	const requestsPerIteration, rangeCount, entryCount = 32, 256, 2 << 20
+	for name, keyCount := range map[string]uint64{"hit": entryCount / 2, "miss": 1 << 40} {
+		b.Run(name, func(b *testing.B) {
+			entries, err := entrytable.New(1<<30, entryCount)
+			require.NoError(b, err)
+			defer entries.Close()
+			loop := &instantLoop{}
+			w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries)
+			template := newFakeCluster(1).getRoutes()[0].Range
+			for i := range rangeCount {
+				d := template.CloneVT()
+				d.RangeId, d.StartKey = uint64(i), keys.Encode(testBucket, fmt.Sprintf("%02x", i))
+				d.EndKey = keys.GetPrefixEnd(d.StartKey)
+				w.router.routes.Update(&wire.Route{Range: d})
+			}
+			body := &zephyrv1.GetRequest{Bucket: testBucket}
+			message, key := &wire.Message{CallId: 1, Body: &wire.Message_Get{Get: body}}, []byte(fmt.Sprintf("%054d", 0))
+			sendGet := func(step int) {
+				for i, number := 0, rand.Uint64N(keyCount); i < 10; i, number = i+1, number>>4 {
+					key[i] = "0123456789abcdef"[number&15]
+				}
+				body.Key = string(key)
+				w.handleRequest(discardingClient{}, message)
+				if step%requestsPerIteration == 0 {
+					loop.finishIteration()
+				}
+			}
+			for step := range 2 * entryCount {
+				sendGet(step)
+			}
+			b.ReportAllocs()
+			for step := 0; b.Loop(); step++ {
+				sendGet(step)
+			}
+		})
+	}
+}

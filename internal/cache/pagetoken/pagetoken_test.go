@@ -1,0 +1,62 @@
+package pagetoken
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+)
+
+// Tokens outlive processes, so their format must not change by accident.
+func TestTokenFormatIsStable(t *testing.T) {
+	request := &zephyrv1.ListRequest{Bucket: "clips", Prefix: "a/", Delimiter: "/"}
+	require.Equal(t, "AWIqz_fRyHAC5w", Encode(request, keys.Encode("clips", "a/b")))
+}
+
+func TestTokenIsBoundToItsRequest(t *testing.T) {
+	token := Encode(&zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/"}, keys.Encode("ab", "cde"))
+	for _, other := range []*zephyrv1.ListRequest{
+		{Bucket: "abc", Prefix: "d", Delimiter: "/"}, {Bucket: "ab", Prefix: "c", Delimiter: "/"},
+		{Bucket: "ab", Prefix: "cd/"}, {Bucket: "xy", Prefix: "cd", Delimiter: "/"},
+	} {
+		other.PageToken = token
+		_, err := GetStartKey(other)
+		require.ErrorIs(t, err, errMismatch)
+	}
+	for i := range token {
+		corrupt := []byte(token)
+		corrupt[i] ^= 1
+		_, err := GetStartKey(&zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/", PageToken: string(corrupt)})
+		require.Error(t, err)
+	}
+}
+
+func TestLongestTokenIsWithinLimit(t *testing.T) {
+	token := Encode(&zephyrv1.ListRequest{Bucket: "b"}, keys.Encode("b", strings.Repeat("a", keys.MaxKeyBytes+1)))
+	require.LessOrEqual(t, len(token), keys.MaxPageTokenBytes)
+}
+
+func FuzzStartKeyStaysInPrefix(f *testing.F) {
+	f.Add("a/", "/", "a/b/c", "", []byte("\x00%+\xff"))
+	f.Add("", "--", "a-", "AQAAAAAAAAAA", []byte{})
+	f.Add("b", "b", "a", "=", []byte("../"))
+	f.Fuzz(func(t *testing.T, prefix, delimiter, startAfter, token string, suffix []byte) {
+		request := &zephyrv1.ListRequest{Bucket: "clips", Prefix: prefix, Delimiter: delimiter, StartAfter: startAfter, PageToken: token}
+		if keys.ValidateList(request) != nil {
+			return
+		}
+		storagePrefix := keys.Encode("clips", prefix)
+		if startKey, err := GetStartKey(request); err == nil && startKey != nil {
+			require.True(t, bytes.HasPrefix(startKey, storagePrefix), "start key %q", startKey)
+		}
+		resumeKey := append(keys.Encode("clips", prefix), suffix...)
+		request.PageToken = Encode(request, resumeKey)
+		startKey, err := GetStartKey(request)
+		require.NoError(t, err)
+		require.Equal(t, resumeKey, startKey)
+	})
+}
