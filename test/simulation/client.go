@@ -1,0 +1,239 @@
+package simulation
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/clientcore"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+// Bucket holds the keys of all clients. A [Value] is stored as the size of an object.
+const Bucket = "bucket"
+
+// Client sends requests and records them in the cluster's history. An error that is not
+// retryable is a violation.
+type Client struct {
+	Process *simloop.Process
+	// Timeout applies to each attempt.
+	Timeout time.Duration
+
+	cluster *Cluster
+	logger  *slog.Logger
+	send    func(request *wire.Message, timeout time.Duration, done func(reply *wire.Message))
+}
+
+// NewClient returns a client that uses the client library, with its routing and retries.
+func (c *Cluster) NewClient() *Client {
+	client := c.newClient()
+	core := clientcore.New(client.Process, clientcore.Config{CacheAddresses: getAddresses(c.GetNodes(0, RoleCache)), Logger: client.logger})
+	client.send = func(request *wire.Message, timeout time.Duration, done func(*wire.Message)) {
+		finish := func(reply *wire.Message, failure *wire.Error) {
+			if failure != nil {
+				reply = rpc.WrapError(failure)
+			}
+			done(reply)
+		}
+		finishWrite := func(reply *wire.WriteReply, failure *wire.Error) {
+			finish(&wire.Message{Body: &wire.Message_WriteReply{WriteReply: reply.CloneVT()}}, failure)
+		}
+		switch body := request.CloneVT().Body.(type) {
+		case *wire.Message_Put:
+			core.Put(body.Put, timeout, finishWrite)
+		case *wire.Message_Delete:
+			core.Delete(body.Delete, timeout, finishWrite)
+		case *wire.Message_Get:
+			core.Get(body.Get, timeout, func(reply *wire.GetReply, failure *wire.Error) {
+				finish(&wire.Message{Body: &wire.Message_GetReply{GetReply: reply}}, failure)
+			})
+		case *wire.Message_List:
+			core.List(body.List, timeout, func(reply *wire.ListReply, failure *wire.Error) {
+				finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: reply}}, failure)
+			})
+		}
+	}
+	return client
+}
+
+// NewPinnedClient returns a client that sends each request once, to the given cache. Several such
+// clients keep a key in several caches, which the library's routing avoids.
+func (c *Cluster) NewPinnedClient(cache *Node) *Client {
+	client := c.newClient()
+	client.send = rpc.NewPeer(client.Process, cache.Address).Call
+	return client
+}
+
+func (c *Cluster) newClient() *Client {
+	c.clientCount++
+	name := fmt.Sprint("client-", c.clientCount)
+	return &Client{Process: c.StartProcess(name), Timeout: time.Second, cluster: c, logger: c.newLogger(name)}
+}
+
+// Get reads key.
+func (c *Client) Get(key string, done func(value Value, failure *wire.Error)) {
+	start := c.newInstant()
+	c.call(&wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: Bucket, Key: key}}}, func(reply *wire.Message) {
+		if failure := reply.GetError(); failure != nil {
+			done(Absent, failure)
+			return
+		}
+		source, value := "get", c.decodeValue(reply.GetGetReply().GetValue())
+		if reply.GetGetReply().GetIsCacheHit() {
+			source = "get (hit)"
+		}
+		c.recordRead(source, key, value, start)
+		done(value, nil)
+	})
+}
+
+// List pages through the bucket. Each page counts as a read of those of allKeys, which is sorted,
+// that it returns or skips.
+func (c *Client) List(allKeys []string, pageSize int32, done func(failure *wire.Error)) {
+	c.listPage(allKeys, &zephyrv1.ListRequest{Bucket: Bucket, MaxKeys: pageSize}, c.newInstant(), done)
+}
+
+// listPage dates its reads from start, because an earlier page may have skipped a missing key.
+func (c *Client) listPage(remainingKeys []string, request *zephyrv1.ListRequest, start instant, done func(*wire.Error)) {
+	pageStart := c.newInstant()
+	c.call(&wire.Message{Body: &wire.Message_List{List: request}}, func(reply *wire.Message) {
+		if failure := reply.GetError(); failure != nil {
+			done(failure)
+			return
+		}
+		page := &zephyrv1.ListResponse{}
+		if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil || len(page.Objects) > int(request.MaxKeys) {
+			c.cluster.Failf("a LIST page for max_keys %d has %d objects and decoding error %v", request.MaxKeys, len(page.Objects), err)
+		}
+		skipKeys := func(count int) {
+			for _, key := range remainingKeys[:count] {
+				c.recordRead("list", key, Absent, start)
+			}
+		}
+		for _, object := range page.Objects {
+			index := slices.Index(remainingKeys, object.Key)
+			if index < 0 {
+				c.cluster.Failf("LIST returned %q, and expected one of %q", object.Key, remainingKeys)
+				return
+			}
+			skipKeys(index)
+			c.recordRead("list", object.Key, c.recordObject(object), pageStart)
+			remainingKeys, start = remainingKeys[index+1:], pageStart
+		}
+		if request.PageToken = reply.GetListReply().GetNextPageToken(); request.PageToken != "" {
+			c.listPage(remainingKeys, request, start, done)
+			return
+		}
+		skipKeys(len(remainingKeys))
+		done(nil)
+	})
+}
+
+// Write is a Put or Delete with a fixed request ID, which any client may attempt any number of times.
+type Write struct {
+	*Operation
+	request *wire.Message
+}
+
+// NewWrite enters a write into the history, with an unknown outcome. An Expected value other than
+// Absent must be one that a client has seen. A Delete cannot expect Absent.
+func (c *Client) NewWrite(operation Operation) *Write {
+	history := c.cluster.History
+	operation.IsWrite, operation.source, operation.start = true, c.Process.Address()+" write", c.newInstant()
+	history.operations = append(history.operations, &operation)
+	put := &zephyrv1.PutRequest{
+		Bucket: Bucket, Key: operation.Key, Size: uint64(operation.Value), ReturnPrevious: operation.ReturnsPrevious,
+		IfAbsent:  operation.IsConditional && operation.Expected == Absent,
+		RequestId: fmt.Sprint(operation.start.sequence), FirstSentAt: timestamppb.New(c.Process.WallTime()),
+	}
+	if operation.IsConditional && !put.IfAbsent {
+		put.IfVersion = new(history.versions[operation.Expected])
+	}
+	write := &Write{Operation: &operation, request: &wire.Message{Body: &wire.Message_Put{Put: put}}}
+	if operation.Value == Absent {
+		write.request.Body = &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
+			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, ReturnPrevious: put.ReturnPrevious,
+			RequestId: put.RequestId, FirstSentAt: put.FirstSentAt,
+		}}
+	}
+	return write
+}
+
+// AttemptWrite sends write. The first definite answer sets its outcome, and all later ones must
+// repeat it. done receives nil for a definite answer.
+func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
+	c.call(write.request, func(reply *wire.Message) {
+		outcome, previous := OutcomeSuccess, c.decodeValue(reply.GetWriteReply().GetPrevious())
+		switch failure := reply.GetError(); {
+		case failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION:
+			outcome = OutcomeConditionFailed
+		case failure != nil:
+			done(failure)
+			return
+		case write.Value != Absent:
+			c.recordObject(&zephyrv1.Object{Size: uint64(write.Value), Version: reply.GetWriteReply().GetVersion()})
+		}
+		if write.Outcome == OutcomeUnknown {
+			write.Outcome, write.Previous, write.end = outcome, previous, c.newInstant()
+			c.logOperation(write.Operation)
+		} else if write.Outcome != outcome || write.Previous != previous {
+			c.cluster.Failf("a retry of %q was answered with %v", c.cluster.History.formatOperation(write.Operation), reply)
+		}
+		done(nil)
+	})
+}
+
+func (c *Client) call(request *wire.Message, done func(reply *wire.Message)) {
+	isWrite := request.GetPut() != nil || request.GetDelete() != nil
+	c.send(request, c.Timeout, func(reply *wire.Message) {
+		switch code := reply.GetError().GetCode(); {
+		case reply.GetError() == nil, isWrite && code == wire.Code_CODE_FAILED_PRECONDITION:
+		case code == wire.Code_CODE_UNAVAILABLE, code == wire.Code_CODE_DEADLINE_EXCEEDED, code == wire.Code_CODE_RESOURCE_EXHAUSTED:
+			c.logger.Debug("attempt failed", "request", request, "code", code, "error", reply.GetError().Message)
+		default:
+			c.cluster.Failf("the request %v got an error that is not retryable: %v", request, reply)
+		}
+		done(reply)
+	})
+}
+
+func (c *Client) newInstant() instant { return c.cluster.History.newInstant(c.cluster.Now()) }
+
+func (c *Client) recordRead(source, key string, value Value, start instant) {
+	operation := &Operation{
+		Key: key, Value: value, Outcome: OutcomeSuccess,
+		source: c.Process.Address() + " " + source, start: start, end: c.newInstant(),
+	}
+	c.cluster.History.operations = append(c.cluster.History.operations, operation)
+	c.logOperation(operation)
+}
+
+func (c *Client) logOperation(operation *Operation) {
+	if c.cluster.options.Log != nil {
+		c.logger.Debug(c.cluster.History.formatOperation(operation))
+	}
+}
+
+func (c *Client) decodeValue(encoded []byte) Value {
+	if len(encoded) == 0 {
+		return Absent
+	}
+	object := &zephyrv1.Object{}
+	if err := object.UnmarshalVT(encoded); err != nil {
+		c.cluster.Failf("decode the object %x: %w", encoded, err)
+	}
+	return c.recordObject(object)
+}
+
+func (c *Client) recordObject(object *zephyrv1.Object) Value {
+	if err := c.cluster.History.recordVersion(Value(object.Size), object.Version); err != nil {
+		c.cluster.Failf("%w", err)
+	}
+	return Value(object.Size)
+}

@@ -1,0 +1,230 @@
+// Package simulation runs a whole Zephyr cluster, from its production code, on one goroutine with
+// virtual time, a simulated network and in-memory disks. A seed determines everything that happens.
+//
+// A [Cluster] is the harness for scripted tests. [RunSeed] adds random clients and faults, and
+// checks the outcome. docs/simulation.md describes both.
+package simulation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache"
+	"github.com/zephyrline/zephyr/internal/controller"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/witness"
+)
+
+const (
+	clusterID = 0x5a
+	// pollInterval is how often WaitUntil evaluates its condition.
+	pollInterval = 5 * time.Millisecond
+	// recoveryTimeout is how long a cluster without faults may take to reach an expected state.
+	recoveryTimeout = 2 * time.Minute
+)
+
+// Options sizes a cluster. A zero value means the default.
+type Options struct {
+	// CellCount is 1 by default.
+	CellCount int
+	// The nodes per cell. The defaults are 3 stores, 3 witnesses and 2 caches.
+	StoreCount, WitnessCount, CacheCount int
+	// ReplicationFactor is 3 or 5.
+	ReplicationFactor int
+	LoopsPerCache     int
+
+	// Templates for the nodes' configurations. The harness sets identities, disks and callbacks.
+	Store      store.Config
+	Controller controller.Config
+	Witness    witness.Config
+	Cache      cache.Config
+
+	// Log, if set, receives the logs of all nodes and of the harness, with virtual timestamps.
+	Log io.Writer
+}
+
+func (o Options) applyDefaults() Options {
+	o.CellCount, o.CacheCount = cmp.Or(o.CellCount, 1), cmp.Or(o.CacheCount, 2)
+	o.ReplicationFactor = cmp.Or(o.ReplicationFactor, 3)
+	o.StoreCount, o.WitnessCount = cmp.Or(o.StoreCount, o.ReplicationFactor), cmp.Or(o.WitnessCount, routing.WitnessCount)
+	o.Store.MemoryBytes = cmp.Or(o.Store.MemoryBytes, 4<<20)
+	o.Witness.MemoryBytes = cmp.Or(o.Witness.MemoryBytes, 64<<10)
+	o.Cache.MemoryBytes = cmp.Or(o.Cache.MemoryBytes, 1<<20)
+	return o
+}
+
+// Cluster is a simulated deployment. The methods that wait advance time, so they must be called
+// from the test and not from a callback.
+type Cluster struct {
+	*simloop.World
+	// Nodes are named by role, cell and number, such as "store-1a".
+	Nodes []*Node
+	// Ranges holds the newest routes that any store has reported, those of system ranges too.
+	Ranges *routing.Table
+	// Filter, if set, decides about every message. See [simloop.Filter].
+	Filter simloop.Filter
+	// Operator sends administrative requests.
+	Operator *Operator
+	// History records the operations of all clients.
+	History *History
+
+	options Options
+	logger  *slog.Logger
+	// firstReports holds each generation of each range as it was first reported.
+	firstReports map[rangeGeneration]*wire.Descriptor
+	clientCount  int
+	err          error
+}
+
+type rangeGeneration struct{ rangeID, generation uint64 }
+
+// NewCluster starts the nodes of a cluster. The caller must bootstrap and close it.
+func NewCluster(seed uint64, options Options) *Cluster {
+	c := &Cluster{
+		World: simloop.NewWorld(seed), Ranges: routing.NewTable(), History: &History{},
+		options: options.applyDefaults(), firstReports: map[rangeGeneration]*wire.Descriptor{},
+	}
+	c.logger = c.newLogger("simulation")
+	c.SetFilter(c.inspectPacket)
+	c.Operator = newOperator(c)
+	for cell := range uint32(c.options.CellCount) {
+		c.addNodes(cell+1, RoleStore, c.options.StoreCount)
+		c.addNodes(cell+1, RoleWitness, c.options.WitnessCount)
+		c.addNodes(cell+1, RoleCache, c.options.CacheCount)
+	}
+	c.StartAll()
+	return c
+}
+
+// Bootstrap founds the cells, and waits until all nodes are ready and the first range has witnesses.
+func (c *Cluster) Bootstrap() error {
+	var joinAddresses []string
+	for cell := range uint32(c.options.CellCount) {
+		founders := c.GetNodes(cell+1, RoleStore)[:c.options.ReplicationFactor]
+		record := &wire.Bootstrap{ClusterId: clusterID, Cell: cell + 1, JoinAddresses: joinAddresses}
+		for i, founder := range founders {
+			record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(cell+1, uint32(i+1)), Address: founder.Address})
+			record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)
+		}
+		for _, founder := range founders {
+			c.Operator.CallStore(founder.Address, &wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}, c.requireSuccess)
+		}
+		joinAddresses = getAddresses(c.GetNodes(1, RoleStore))
+	}
+	return c.WaitUntil("the end of the bootstrap", c.CheckReplication)
+}
+
+// Close frees the resources of all nodes.
+func (c *Cluster) Close() {
+	for _, node := range c.Nodes {
+		node.Wipe()
+	}
+}
+
+// StartAll starts the nodes that are not running.
+func (c *Cluster) StartAll() {
+	for _, node := range c.Nodes {
+		node.Start()
+	}
+}
+
+// GetNodes returns the nodes with the given role in a cell, or in all cells if cell is 0.
+func (c *Cluster) GetNodes(cell uint32, role wire.NodeRole) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return n.Role != role || cell != 0 && n.Cell != cell })
+}
+
+// FindNode returns the store or witness that has the given ID now, or nil.
+func (c *Cluster) FindNode(id uint32) *Node {
+	if index := slices.IndexFunc(c.Nodes, func(n *Node) bool { return id != 0 && n.GetID() == id }); index >= 0 {
+		return c.Nodes[index]
+	}
+	return nil
+}
+
+// ListRoutes returns the contents of Ranges in key order.
+func (c *Cluster) ListRoutes() (routes []*wire.Route) {
+	c.Ranges.Ascend(nil, func(route *wire.Route) bool {
+		routes = append(routes, route)
+		return true
+	})
+	return routes
+}
+
+// SetIsolated blocks or unblocks all traffic between node and the other nodes.
+func (c *Cluster) SetIsolated(node *Node, isIsolated bool) {
+	for _, other := range c.Nodes {
+		if other != node {
+			c.SetPartition(node.Address, other.Address, isIsolated)
+			c.SetPartition(other.Address, node.Address, isIsolated)
+		}
+	}
+}
+
+// WaitUntil advances time until check returns nil. It returns the last error of check after 2
+// minutes, and at once any error that was passed to Failf.
+func (c *Cluster) WaitUntil(description string, check func() error) error {
+	for deadline := c.Now() + recoveryTimeout; c.err == nil; c.RunFor(pollInterval) {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if c.Now() >= deadline {
+			return fmt.Errorf("timeout at %v waiting for %s: %w", c.Now(), description, err)
+		}
+	}
+	return c.err
+}
+
+// Failf records a violation that a callback has found. Only the first one is kept.
+func (c *Cluster) Failf(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("at %v: %w", c.Now(), fmt.Errorf(format, arguments...))
+		c.logger.Error("violation", "error", c.err)
+	}
+}
+
+// Err returns the first error that was passed to Failf.
+func (c *Cluster) Err() error { return c.err }
+
+func (c *Cluster) requireSuccess(reply *wire.Message) {
+	if failure := reply.GetError(); failure != nil {
+		c.Failf("unexpected refusal: %w", errors.New(failure.Message))
+	}
+}
+
+func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
+	for i := range count {
+		name := fmt.Sprintf("%s-%d%c", member.FormatRole(role), cell, 'a'+i)
+		c.Nodes = append(c.Nodes, &Node{
+			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name},
+			cluster: c, logger: c.newLogger(name), disk: &disk{memory: vfs.NewCrashableMem()},
+		})
+	}
+}
+
+// inspectPacket keeps Ranges current, and checks that all replicas agree on each descriptor.
+func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
+	for _, reported := range packet.Message.GetControl().GetHeartbeat().GetStore().GetReplicas() {
+		route := reported.CloneVT()
+		key := rangeGeneration{route.Range.RangeId, route.Range.Generation}
+		if first := c.firstReports[key]; first == nil {
+			c.firstReports[key] = route.Range
+			c.logger.Info("descriptor", "range", formatDescriptor(route.Range))
+		} else if !first.EqualVT(route.Range) {
+			c.Failf("%s reports %s, and another store %s", packet.From, formatDescriptor(route.Range), formatDescriptor(first))
+		}
+		c.Ranges.Update(route)
+	}
+	return c.Filter == nil || c.Filter(packet)
+}

@@ -1,0 +1,254 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+// markPersistenceDelay is ample time for stores without faults to persist each other's marks.
+const markPersistenceDelay = 1200 * time.Millisecond
+
+// injector injects random faults, each of which ends after a random time.
+type injector struct {
+	*Cluster
+	// faults is the subset that this seed uses, so that each fault is common in some seeds.
+	faults []fault
+	// gap separates two faults, and durations holds the upper bounds of how long they last.
+	gap       simloop.Interval
+	durations []time.Duration
+	// repairs end the active faults. A repair that has run is nil.
+	repairs []func()
+	// No fault starts before quietUntil.
+	quietUntil time.Duration
+	isStopped  bool
+
+	network *networkFaults
+	// lostStoreID is the last store whose data was destroyed, or 0.
+	lostStoreID uint32
+	savedNode   *Node
+	savedID     uint32
+	savedImage  *vfs.MemFS
+}
+
+type fault struct {
+	name   string
+	inject func(*injector)
+}
+
+var allFaults = []fault{
+	{"crash a node", (*injector).crashNode},
+	{"crash a leader", func(i *injector) { i.crash(i.pickLeader()) }},
+	{"crash many nodes", (*injector).crashManyNodes},
+	{"crash during a sync", (*injector).crashDuringSync},
+	{"restart a store gracefully", (*injector).restartGracefully},
+	{"pause a node", (*injector).pauseNode},
+	{"stall a disk", (*injector).stallDisk},
+	{"slow a disk", (*injector).slowDisk},
+	{"jump a clock", (*injector).jumpClock},
+	{"wipe a store", (*injector).wipeStore},
+	{"roll back a store", (*injector).rollBackStore},
+	{"destroy witnesses", (*injector).destroyWitnesses},
+	{"reset connections", (*injector).resetConnections},
+	{"partition the network", (*injector).partitionNetwork},
+	{"isolate a leader", (*injector).isolateLeader},
+	{"block links", (*injector).blockLinks},
+	{"delay links", (*injector).delayLinks},
+	{"disturb messages", (*injector).disturbMessages},
+}
+
+// newInjector scales the number and the length of faults to the duration of the run.
+func newInjector(c *Cluster, duration time.Duration) *injector {
+	random := c.Rand()
+	i := &injector{
+		Cluster: c, network: &networkFaults{world: c.World},
+		gap:       simloop.Interval{Max: duration / pick[time.Duration](random, 3, 8, 20)},
+		durations: []time.Duration{20 * time.Millisecond, 400 * time.Millisecond, duration / pick[time.Duration](random, 1, 4)},
+	}
+	percent := pick(random, 15, 30, 100)
+	for len(i.faults) == 0 {
+		i.faults = slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return !isChosen(random, percent) })
+	}
+	c.Filter = i.network.filterPacket
+	i.scheduleFault()
+	return i
+}
+
+func (i *injector) scheduleFault() {
+	i.After(i.Draw(i.gap), func() {
+		if i.isStopped {
+			return
+		}
+		if i.Now() >= i.quietUntil {
+			chosen := pick(i.Rand(), i.faults...)
+			i.logger.Info("fault: " + chosen.name)
+			chosen.inject(i)
+		}
+		i.scheduleFault()
+	})
+}
+
+func (i *injector) scheduleRepair(repair func()) {
+	index := len(i.repairs)
+	i.repairs = append(i.repairs, repair)
+	i.After(i.Draw(simloop.Interval{Max: pick(i.Rand(), i.durations...)}), func() { i.runRepair(index) })
+}
+
+func (i *injector) runRepair(index int) {
+	if repair := i.repairs[index]; repair != nil {
+		i.repairs[index] = nil
+		repair()
+	}
+}
+
+// repairAll ends the active faults. Components may assume that an open connection has lost
+// nothing, so it resets the connections on which a message was dropped or reordered.
+func (i *injector) repairAll() {
+	i.logger.Info("repair all faults")
+	for index := range i.repairs {
+		i.runRepair(index)
+	}
+	i.network.resetDisturbedConnections()
+}
+
+func (i *injector) stop() {
+	i.isStopped = true
+	i.repairAll()
+}
+
+// pickNode favours stores, which have the most states.
+func (i *injector) pickNode() *Node {
+	return i.pickNodeWithRole(pick(i.Rand(), RoleStore, RoleStore, RoleWitness, RoleCache))
+}
+
+func (i *injector) pickNodeWithRole(role wire.NodeRole) *Node {
+	return pick(i.Rand(), i.GetNodes(0, role)...)
+}
+
+// pickLeader returns the leader of a random range, which is usually a user range.
+func (i *injector) pickLeader() *Node {
+	route := pick(i.Rand(), i.ListRoutes()...)
+	if isChosen(i.Rand(), 50) {
+		route = i.Ranges.Find(keys.Encode(Bucket, "key0"))
+	}
+	if leader := i.FindNode(route.GetLeaderStoreId()); leader != nil {
+		return leader
+	}
+	return i.pickNodeWithRole(RoleStore)
+}
+
+func (i *injector) crash(node *Node) {
+	pick(i.Rand(), node.Kill, node.CutPower)()
+	i.scheduleRepair(node.Start)
+}
+
+func (i *injector) crashNode() { i.crash(i.pickNode()) }
+
+func (i *injector) crashManyNodes() {
+	for _, node := range pick(i.Rand(), i.Nodes, i.GetNodes(0, RoleStore), i.GetNodes(0, RoleWitness)) {
+		i.crash(node)
+	}
+}
+
+func (i *injector) crashDuringSync() {
+	node := i.pickNodeWithRole(RoleStore)
+	node.CutPowerAtSync(1 + i.Rand().IntN(30))
+	i.scheduleRepair(func() {
+		node.CutPowerAtSync(0)
+		node.Start()
+	})
+}
+
+func (i *injector) restartGracefully() {
+	node := i.pickLeader()
+	if !node.IsRunning() || node.Process.IsPaused() {
+		return
+	}
+	process := node.Process
+	node.DrainAndStop()
+	i.scheduleRepair(func() {
+		if !process.IsCrashed() {
+			node.Kill()
+		}
+		node.Start()
+	})
+}
+
+func (i *injector) pauseNode() {
+	process := i.pickNode().Process
+	i.logger.Info("pause", "target", process.Address())
+	process.Pause()
+	i.scheduleRepair(process.Resume)
+}
+
+func (i *injector) stallDisk() {
+	process := i.pickNodeWithRole(RoleStore).Process
+	i.logger.Info("stall", "target", process.Address())
+	process.SetWorkStalled(true)
+	i.scheduleRepair(func() { process.SetWorkStalled(false) })
+}
+
+func (i *injector) slowDisk() {
+	process := i.pickNodeWithRole(RoleStore).Process
+	i.logger.Info("slow", "target", process.Address())
+	process.SetWorkDelay(simloop.Interval{Max: pick(i.Rand(), 20*time.Millisecond, 300*time.Millisecond)})
+	i.scheduleRepair(func() { process.SetWorkDelay(simloop.DefaultWorkDelay) })
+}
+
+func (i *injector) jumpClock() {
+	node := i.pickNode()
+	offset := i.Draw(simloop.Interval{Max: pick(i.Rand(), time.Second, time.Minute, 24*time.Hour)}) * pick[time.Duration](i.Rand(), 1, -1)
+	i.logger.Info("jump", "target", node.Name, "offset", offset)
+	node.Process.JumpWallClock(offset)
+	i.scheduleRepair(func() { node.Process.JumpWallClock(-offset) })
+}
+
+// canLoseStore reports whether all ranges have replaced the last lost store, so that losing
+// another one destroys only a minority of each.
+func (i *injector) canLoseStore() bool {
+	return !slices.ContainsFunc(i.ListRoutes(), func(route *wire.Route) bool {
+		return routing.FindReplicaOnStore(route.Range, i.lostStoreID) != nil
+	})
+}
+
+func (i *injector) wipeStore() {
+	if node := i.pickNodeWithRole(RoleStore); i.canLoseStore() {
+		i.lostStoreID = node.GetID()
+		node.Wipe()
+		i.scheduleRepair(node.Start)
+	}
+}
+
+// rollBackStore alternates between saving an image and restoring it. A rollback is detectable only
+// by peers that have persisted a later mark, so a period without faults precedes it.
+func (i *injector) rollBackStore() {
+	node, id, image := i.savedNode, i.savedID, i.savedImage
+	if i.savedNode = nil; node == nil {
+		i.savedNode = i.pickNodeWithRole(RoleStore)
+		i.savedID, i.savedImage = i.savedNode.GetID(), i.savedNode.SaveDisk()
+		return
+	}
+	i.repairAll()
+	i.quietUntil = i.Now() + markPersistenceDelay + 1
+	i.After(markPersistenceDelay, func() {
+		if !i.isStopped && i.canLoseStore() && node.GetID() == id {
+			i.lostStoreID = id
+			node.RestoreDisk(image)
+			i.scheduleRepair(node.Start)
+		}
+	})
+}
+
+func (i *injector) destroyWitnesses() {
+	witnesses := i.GetNodes(i.pickNode().Cell, RoleWitness)
+	for _, node := range sample(i.Rand(), witnesses, 1+i.Rand().IntN(routing.WitnessCount)) {
+		node.Wipe()
+		i.scheduleRepair(node.Start)
+	}
+}

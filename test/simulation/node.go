@@ -1,0 +1,203 @@
+package simulation
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache"
+	"github.com/zephyrline/zephyr/internal/controller"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/witness"
+)
+
+const dataDirectory = "/data"
+
+// The roles of a node.
+const (
+	RoleStore   = wire.NodeRole_NODE_ROLE_STORE
+	RoleWitness = wire.NodeRole_NODE_ROLE_WITNESS
+	RoleCache   = wire.NodeRole_NODE_ROLE_CACHE
+)
+
+// Node is a machine that runs one store, witness or cache. Its name is also its address.
+type Node struct {
+	*wire.Node
+	// Process is the current or the last run of the node.
+	Process *simloop.Process
+
+	cluster  *Cluster
+	logger   *slog.Logger
+	disk     *disk
+	identity *member.IdentityFile
+	isReady  func() bool
+	// release frees what a crashed run holds outside the Go heap.
+	release func()
+	// drain is set for a store.
+	drain func(done func())
+}
+
+// GetID returns the ID of a store or witness in its current or last run, or 0.
+func (n *Node) GetID() uint32 {
+	if n.identity == nil {
+		return 0
+	}
+	return n.identity.Get().NodeId
+}
+
+// GetMember returns the ID and the address of a store or witness.
+func (n *Node) GetMember() *wire.Member { return &wire.Member{Id: n.GetID(), Address: n.Address} }
+
+// IsRunning reports whether the node has a process, which may be paused.
+func (n *Node) IsRunning() bool { return n.Process != nil && !n.Process.IsCrashed() }
+
+// IsReady reports whether the node runs and would pass its readiness check.
+func (n *Node) IsReady() bool { return n.IsRunning() && n.isReady() }
+
+// Start starts the node from its disk, unless it is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	n.logger.Info("simulation: start")
+	n.Process = n.cluster.StartProcess(n.Address)
+	n.isReady, n.release = func() bool { return false }, func() {}
+	var err error
+	if n.Role != RoleCache {
+		n.identity, err = member.OpenIdentity(n.disk.getFS(), dataDirectory, n.Node, n.Process.Rand())
+	}
+	switch {
+	case err != nil:
+	case n.Role == RoleStore:
+		err = n.startStore()
+	case n.Role == RoleWitness:
+		n.startWitness()
+	default:
+		err = n.startCache()
+	}
+	if err != nil {
+		n.cluster.Failf("%s cannot start: %w", n.Name, err)
+	}
+}
+
+// Kill is SIGKILL: connections are reset, and unsynced writes survive.
+func (n *Node) Kill() { n.crash("kill", copyDisk(n.disk.memory, true), true) }
+
+// CutPower silences the machine and drops its unsynced writes.
+func (n *Node) CutPower() { n.crash("power loss", copyDisk(n.disk.memory, false), false) }
+
+// CutPowerAtSync makes a running store lose power just before the syncCount-th next fsync of its
+// workers. 0 cancels that.
+func (n *Node) CutPowerAtSync(syncCount int) { n.disk.scheduleCapture(syncCount) }
+
+// Wipe stops the node and empties its disk.
+func (n *Node) Wipe() { n.crash("wipe", vfs.NewCrashableMem(), false) }
+
+// SaveDisk returns an image of what is durable on the disk.
+func (n *Node) SaveDisk() *vfs.MemFS { return copyDisk(n.disk.memory, false) }
+
+// RestoreDisk stops the node and replaces its disk by image.
+func (n *Node) RestoreDisk(image *vfs.MemFS) { n.crash("restore", copyDisk(image, false), true) }
+
+// DrainAndStop makes a running store hand off its leaderships and then exit.
+func (n *Node) DrainAndStop() {
+	process := n.Process
+	n.drain(func() {
+		n.cluster.After(0, func() {
+			if !process.IsCrashed() {
+				n.Kill()
+			}
+		})
+	})
+}
+
+// crash leaves the old disk to the old run, whose release may still write to it.
+func (n *Node) crash(cause string, nextDisk *vfs.MemFS, resetsConnections bool) {
+	n.logger.Info("simulation: stop", "cause", cause)
+	n.disk = &disk{memory: nextDisk}
+	if n.IsRunning() {
+		n.Process.Crash(resetsConnections)
+		n.release()
+	}
+}
+
+func (n *Node) startStore() error {
+	loop := &storeLoop{Process: n.Process, disk: n.disk}
+	loop.onPowerLoss = func(image *vfs.MemFS) { n.crash("power loss during a sync", image, false) }
+	controllerConfig, config := n.cluster.options.Controller, n.cluster.options.Store
+	controllerConfig.Logger = n.logger
+	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
+	config.FS, config.Directory, config.IsDeterministic = n.disk.getFS(), dataDirectory, true
+	config.StartController = controller.NewStarter(loop, controllerConfig)
+	config.OnFatal = func(err error) { n.handleFatalError(loop.Process, err) }
+	s, err := store.Open(loop, config)
+	if err != nil {
+		return err
+	}
+	n.Process.Listen(rpc.Serve(s))
+	n.isReady, n.drain = s.IsReady, s.Drain
+	n.release = func() {
+		s.Close(func() {})
+		loop.finishAllJobs()
+	}
+	return nil
+}
+
+// handleFatalError restarts a store whose ID is retired. No injected fault justifies another error.
+func (n *Node) handleFatalError(process *simloop.Process, err error) {
+	n.logger.Info("simulation: fatal error", "error", err)
+	if !errors.Is(err, store.ErrRetired) {
+		n.cluster.Failf("%s failed: %w", n.Name, err)
+		return
+	}
+	n.cluster.After(0, func() {
+		if !process.IsCrashed() {
+			n.Kill()
+			n.Start()
+		}
+	})
+}
+
+func (n *Node) startWitness() {
+	config := n.cluster.options.Witness
+	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
+	w := witness.New(n.Process, config)
+	n.Process.Listen(rpc.Serve(w))
+	n.isReady = w.IsReady
+}
+
+func (n *Node) startCache() error {
+	simulatedLoops, loops := []*simloop.Loop{n.Process.Loop}, []event.Loop{n.Process}
+	for len(loops) < n.cluster.options.LoopsPerCache {
+		loop := n.Process.AddLoop()
+		simulatedLoops, loops = append(simulatedLoops, loop), append(loops, loop)
+	}
+	config := n.cluster.options.Cache
+	config.Node, config.JoinAddresses, config.Logger = n.Node, n.getJoinAddresses(), n.logger
+	c, err := cache.New(loops, config)
+	if err != nil {
+		return err
+	}
+	for i, handler := range c.Handlers() {
+		simulatedLoops[i].Listen(rpc.Serve(handler))
+	}
+	n.isReady, n.release = c.IsReady, c.Close
+	return nil
+}
+
+func (n *Node) getJoinAddresses() []string {
+	return getAddresses(n.cluster.GetNodes(n.Cell, RoleStore))
+}
+
+func getAddresses(nodes []*Node) (addresses []string) {
+	for _, node := range nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+// Result describes the run of one seed.
+type Result struct {
+	// Digest is a hash of all messages and their times.
+	Digest uint64
+	// SuccessCount is the number of successful reads and writes in the history.
+	SuccessCount int
+	// DescriptorCount is the number of descriptor generations that stores reported.
+	DescriptorCount int
+	// Duration is virtual time.
+	Duration time.Duration
+}
+
+// RunSeed runs random clients, faults and range changes on a random cluster, and then repairs all
+// faults. It returns an error unless the history is correct, the cluster serves again, and every
+// range is fully replicated with equal checksums. log may be nil.
+func RunSeed(seed uint64, log io.Writer) (result Result, err error) {
+	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
+	options.Log = log
+	c := NewCluster(seed, options)
+	defer func() {
+		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.Now()}
+		if cause := recover(); cause != nil {
+			// The state of the nodes is undefined, so they are not closed.
+			err = fmt.Errorf("panic at %v: %v\n%s", c.Now(), cause, debug.Stack())
+			return
+		}
+		c.Close()
+	}()
+	if err := c.Bootstrap(); err != nil {
+		return result, err
+	}
+	err = runFaultsAndRecover(c)
+	return result, errors.Join(c.History.Check(), err)
+}
+
+func runFaultsAndRecover(c *Cluster) error {
+	c.SetLatency(pick(c.Rand(),
+		simloop.Interval{Min: 50 * time.Microsecond, Max: 300 * time.Microsecond},
+		simloop.Interval{Min: 500 * time.Microsecond, Max: 2 * time.Millisecond},
+		simloop.Interval{Min: 50 * time.Microsecond, Max: 10 * time.Millisecond}))
+	clients := newWorkload(c)
+	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
+	if isChosen(c.Rand(), 8) {
+		duration = 30 * time.Second // long enough for a fault to outlast a witness's lease
+	}
+	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
+	c.RunUntil(func() bool { return c.Err() != nil }, duration)
+	faults.stop()
+	changes.isStopped = true
+	if err := changes.cancelDrains(); err != nil {
+		return err
+	}
+	if err := clients.stopAndCheckProgress(); err != nil {
+		return err
+	}
+	return c.WaitUntilConsistent()
+}
+
+func chooseOptions(random *rand.Rand) Options {
+	options := Options{
+		CellCount: pick(random, 1, 1, 1, 2), StoreCount: pick(random, 3, 4, 4, 5), WitnessCount: pick(random, 3, 4),
+		CacheCount: pick(random, 1, 2, 2), LoopsPerCache: pick(random, 1, 2),
+	}
+	if options.StoreCount == 5 && isChosen(random, 25) {
+		options.ReplicationFactor = 5
+	}
+	options.Store.WorkerCount = pick(random, 1, 4)
+	options.Store.CheckpointBytes = pick(random, 0, 4<<10, 32<<10)
+	options.Store.MaxLogMemoryBytes = pick(random, 0, 1, 8<<10)
+	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)
+	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)
+	options.Witness.TagIdleTimeout = pick(random, 0, 50*time.Millisecond)
+	options.Controller.DeadTimeout = pick(random, 0, time.Second, 4*time.Second)
+	options.Controller.SuspectTimeout = options.Controller.DeadTimeout / 2
+	options.Controller.VerifyInterval = pick(random, 0, 0, 5*time.Second)
+	options.Controller.Policy.MergeDelay = pick(random, 0, time.Second)
+	options.Controller.Policy.MinStoreLoad = pick[float64](random, 0, 100)
+	options.Cache.MaxEntries = pick[int64](random, 0, 0, 0, 2, 4, -1)
+	return options
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func isChosen(random *rand.Rand, percent int) bool { return random.IntN(100) < percent }
+
+// sample returns count distinct elements of choices, in random order.
+func sample[T any](random *rand.Rand, choices []T, count int) []T {
+	shuffled := slices.Clone(choices)
+	random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+	return shuffled[:count]
+}

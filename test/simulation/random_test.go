@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount   = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
+	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds at which TestRandomFaults stops")
+	printsLog   = flag.Bool("log", false, "print the logs of all nodes, with the faults and client operations")
+)
+
+func TestRandomFaults(t *testing.T) {
+	var log io.Writer
+	if *printsLog {
+		log, *workerCount = os.Stdout, 1
+	}
+	var startedCount atomic.Uint64
+	var passedCount, failedCount, successCount, descriptorCount, virtualTime atomic.Int64
+	var workers sync.WaitGroup
+	for range *workerCount {
+		workers.Go(func() {
+			for failedCount.Load() < *maxFailures {
+				index := startedCount.Add(1) - 1
+				if index >= *seedCount {
+					return
+				}
+				seed := *firstSeed + index
+				result, err := RunSeed(seed, log)
+				successCount.Add(int64(result.SuccessCount))
+				descriptorCount.Add(int64(result.DescriptorCount))
+				virtualTime.Add(int64(result.Duration))
+				if err == nil {
+					passedCount.Add(1)
+					continue
+				}
+				failedCount.Add(1)
+				t.Errorf("seed %d: %v\nreplay: go test ./test/simulation -run TestRandomFaults -seeds 1 -first-seed %d -log", seed, err, seed)
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds passed and %d failed, with %d successful operations and %d descriptors in %v of virtual time",
+		passedCount.Load(), failedCount.Load(), successCount.Load(), descriptorCount.Load(), time.Duration(virtualTime.Load()).Round(time.Second))
+}
+
+func TestSeedDeterminesTrace(t *testing.T) {
+	digests := map[uint64]bool{}
+	const determinismSeedCount = 8
+	for seed := range uint64(determinismSeedCount) {
+		// TestRandomFaults judges the outcomes. Logging must not change a trace either.
+		first, _ := RunSeed(*firstSeed+seed, nil)
+		second, _ := RunSeed(*firstSeed+seed, io.Discard)
+		require.Equal(t, first, second, "seed %d", *firstSeed+seed)
+		digests[first.Digest] = true
+	}
+	require.Len(t, digests, determinismSeedCount)
+}
