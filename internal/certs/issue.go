@@ -6,6 +6,7 @@
 package certs
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -88,9 +89,7 @@ func IssueInto(authorityDirectory, outputDirectory, role string, hosts ...string
 	if err != nil {
 		return err
 	}
-	authorityPath, _ := getPaths(outputDirectory, authorityName)
-	err = writeFile(authorityPath, encodeCertificate(authority.Leaf.Raw), certificateMode, os.Link)
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := copyAuthority(authority.Leaf, outputDirectory); err != nil {
 		return err
 	}
 	certificatePath, keyPath := getPaths(outputDirectory, role)
@@ -98,6 +97,25 @@ func IssueInto(authorityDirectory, outputDirectory, role string, hosts ...string
 		return err
 	}
 	return writeFile(certificatePath, certificate, certificateMode, os.Rename)
+}
+
+// copyAuthority writes ca.crt to directory, or checks that the existing file includes authority.
+func copyAuthority(authority *x509.Certificate, directory string) error {
+	path, _ := getPaths(directory, authorityName)
+	remaining, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return writeFile(path, encodeCertificate(authority.Raw), certificateMode, os.Link)
+	} else if err != nil {
+		return err
+	}
+	for {
+		var block *pem.Block
+		if block, remaining = pem.Decode(remaining); block == nil {
+			return fmt.Errorf("%s does not contain the issuing certificate authority", path)
+		} else if bytes.Equal(block.Bytes, authority.Raw) {
+			return nil
+		}
+	}
 }
 
 func newLeafTemplate(role string, hosts []string) (*x509.Certificate, error) {

@@ -23,8 +23,8 @@ type hotKeySlot struct{ fingerprint, count uint32 }
 
 // recordRead returns the number of caches over which reads of the key should be spread.
 func (d *hotKeyDetector) recordRead(keyHash uint64, now time.Duration) (cacheCount int) {
-	if halfLives := (now - d.decayedAt) / hotKeyHalfLife; halfLives > 0 {
-		d.decayedAt += halfLives * hotKeyHalfLife
+	if halfLives := int64((now - d.decayedAt) / hotKeyHalfLife); halfLives > 0 {
+		d.decayedAt += time.Duration(halfLives) * hotKeyHalfLife
 		for index := range d.slots {
 			d.slots[index].count >>= halfLives
 		}

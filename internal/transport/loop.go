@@ -28,6 +28,9 @@ import (
 // DefaultPacingInterval is the default of LoopConfig.PacingInterval.
 const DefaultPacingInterval = 250 * time.Microsecond
 
+// yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
+const yieldInterval = 8 * time.Millisecond
+
 // ErrLoopClosed is returned by Call once the loop is closed.
 var ErrLoopClosed = errors.New("the event loop is closed")
 
@@ -68,14 +71,15 @@ type Loop struct {
 
 	// The remaining fields belong to the loop's goroutine.
 
-	now      time.Duration
-	wallTime time.Time
-	random   *rand.Rand
-	timers   timerHeap
-	deferred []func()
-	workers  workerPool
-	pacer    pacer
-	conns    *connSet
+	now       time.Duration
+	wallTime  time.Time
+	yieldedAt time.Duration
+	random    *rand.Rand
+	timers    timerHeap
+	deferred  []func()
+	workers   workerPool
+	pacer     pacer
+	conns     *connSet
 }
 
 var _ event.Loop = (*Loop)(nil)
@@ -166,8 +170,6 @@ func (l *Loop) Close() {
 }
 
 func (l *Loop) runIterations() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	for l.runIteration() {
 	}
 	close(l.stopped)
@@ -189,7 +191,7 @@ func (l *Loop) runIteration() bool {
 		l.conns.handleEvent(socketEvent)
 	}
 	l.timers.runExpired(l.now)
-	for i := 0; i < len(l.deferred); i++ { // A callback may append.
+	for i := 0; i < len(l.deferred); i++ { //nolint:intrange // A callback may append.
 		l.deferred[i]()
 	}
 	clear(l.deferred)
@@ -205,6 +207,7 @@ func (l *Loop) runIteration() bool {
 
 func (l *Loop) waitForEvents() []unix.EpollEvent {
 	if start, isPaced := l.pacer.getNextStart(); isPaced {
+		l.yieldPeriodically()
 		sleepThread(start - time.Since(clockOrigin))
 	}
 	timeout := time.Duration(0)
@@ -212,6 +215,17 @@ func (l *Loop) waitForEvents() []unix.EpollEvent {
 		timeout = max(0, l.timers.getNextDeadline(l.now+time.Hour)-time.Since(clockOrigin))
 	}
 	return l.poller.wait(timeout)
+}
+
+// yieldPeriodically keeps a busy loop from looking like a goroutine that never yields. The Go
+// runtime signals such a goroutine, takes its processor in every blocking system call, and polls
+// for that every 20 µs. The loop is not locked to a thread, because a yield would then cost two
+// thread switches. An idle loop does not yield, which would cost more than it saves.
+func (l *Loop) yieldPeriodically() {
+	if l.now-l.yieldedAt >= yieldInterval {
+		l.yieldedAt = l.now
+		runtime.Gosched()
+	}
 }
 
 func (l *Loop) updateClocks() {

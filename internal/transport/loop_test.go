@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestIterationOrder(t *testing.T) {
+	loop := startLoop(t, LoopConfig{})
+	events := make(chan string, 8)
+	record := func(name string) func() { return func() { events <- name } }
+	loop.Run(func() {
+		loop.After(math.MaxInt64, record("never"))
+		loop.After(300*time.Microsecond, record("delayed"))
+		loop.Post(record("posted"))
+		loop.Defer(func() { loop.Defer(record("deferred")) })
+		loop.After(0, record("immediate"))
+	})
+	for _, expected := range []string{"immediate", "deferred", "posted", "delayed"} {
+		require.Equal(t, expected, receiveValue(t, events))
+	}
+}
+
+func TestTimerNeverFiresEarly(t *testing.T) {
+	for _, lacksPreciseWait := range []bool{false, true} {
+		loop := startLoop(t, LoopConfig{})
+		elapsed := make(chan time.Duration, 1)
+		loop.Run(func() {
+			loop.poller.lacksPreciseWait = lacksPreciseWait
+			start := loop.Now()
+			loop.After(2500*time.Microsecond, func() { elapsed <- loop.Now() - start })
+		})
+		require.GreaterOrEqual(t, receiveValue(t, elapsed), 2500*time.Microsecond)
+	}
+}
+
+func TestTimersRunInStableDeadlineOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		deadlines := rapid.SliceOf(rapid.IntRange(0, 20)).Draw(t, "deadlines")
+		var heap timerHeap
+		var expected, actual []int
+		for index, deadline := range deadlines {
+			expected = append(expected, index)
+			heap.push(time.Duration(deadline), func() { actual = append(actual, index) })
+		}
+		slices.SortStableFunc(expected, func(a, b int) int { return cmp.Compare(deadlines[a], deadlines[b]) })
+		heap.runExpired(20)
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestRepeatingTimerDoesNotBlockIteration(t *testing.T) {
+	var heap timerHeap
+	runCount := 0
+	var repeat func()
+	repeat = func() { runCount++; heap.push(0, repeat) }
+	heap.push(0, repeat)
+	heap.runExpired(0)
+	require.Equal(t, 1, runCount)
+}
+
+func TestNoWakeUpIsLost(t *testing.T) {
+	loop := startLoop(t, LoopConfig{})
+	runCount := 0
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for range 2000 {
+				loop.Run(func() { runCount++ })
+			}
+		})
+	}
+	callers.Wait()
+	require.Equal(t, 8000, runCount)
+}
+
+func TestWorkRunsConcurrently(t *testing.T) {
+	const jobCount = 2 * maxIdleWorkers
+	loop := startLoop(t, LoopConfig{})
+	for range 2 {
+		var started sync.WaitGroup
+		started.Add(jobCount)
+		finished := make(chan struct{}, jobCount)
+		loop.Run(func() {
+			for range jobCount {
+				loop.Go(func() { started.Done(); started.Wait() }, func() { finished <- struct{}{} })
+			}
+		})
+		for range jobCount {
+			receiveValue(t, finished)
+		}
+	}
+	var workerCount int
+	loop.Run(func() { workerCount = len(loop.workers.workers) })
+	require.Equal(t, maxIdleWorkers, workerCount)
+}
+
+func TestCloseWaitsForWorkAndRefusesCallbacks(t *testing.T) {
+	loop := startLoop(t, LoopConfig{})
+	hasWorked := false
+	loop.Post(func() { loop.Go(func() { time.Sleep(10 * time.Millisecond); hasWorked = true }, nil) })
+	loop.Close()
+	require.True(t, hasWorked)
+	loop.Run(func() { t.Error("a callback ran after Close") })
+	_, err := Call(context.Background(), loop, "127.0.0.1:0", newMessage(0, 0))
+	require.ErrorIs(t, err, ErrLoopClosed)
+}
+
+func TestCloseReleasesFileDescriptors(t *testing.T) {
+	countDescriptors := func() int {
+		entries, err := os.ReadDir("/proc/self/fd")
+		require.NoError(t, err)
+		return len(entries)
+	}
+	runSession := func(t *testing.T) {
+		_, address := startServer(t, LoopConfig{}, newRecorder(echoMessage))
+		client, replies := startLoop(t, LoopConfig{}), newRecorder(nil)
+		dialAndSend(client, address, replies, newMessage(1, 1))
+		receiveValue(t, replies.messages)
+		for range 20 {
+			dialAndSend(client, address, replies) // Most are still connecting when the loop closes.
+		}
+	}
+	t.Run("initialize the Go runtime", runSession)
+	expected := countDescriptors()
+	t.Run("measure", runSession)
+	require.LessOrEqual(t, countDescriptors(), expected)
+}
+
+// simulatePacer returns the share of iterations that were paced during one second.
+func simulatePacer(p *pacer, getEventCount func(isPaced bool) int) float64 {
+	pacedCount, iterationCount := 0, 0
+	for end := p.lastStart + time.Second; p.lastStart < end; iterationCount++ {
+		start, isPaced := p.getNextStart()
+		if isPaced {
+			pacedCount++
+		} else {
+			start = p.lastStart + 30*time.Microsecond
+		}
+		p.recordIteration(start, getEventCount(isPaced))
+	}
+	return float64(pacedCount) / float64(iterationCount)
+}
+
+func TestPacingNeedsIndependentEvents(t *testing.T) {
+	sequential := func(bool) int { return 1 }
+	independent := func(isPaced bool) int {
+		if isPaced {
+			return 25
+		}
+		return 3
+	}
+	p := &pacer{interval: DefaultPacingInterval}
+	require.Zero(t, simulatePacer(p, sequential))
+	require.Greater(t, simulatePacer(p, independent), 0.9)
+	require.Less(t, simulatePacer(p, sequential), 0.001)
+	require.Zero(t, simulatePacer(&pacer{interval: -1}, independent))
+}
