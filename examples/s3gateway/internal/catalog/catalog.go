@@ -1,0 +1,93 @@
+// Package catalog keeps buckets, objects and multipart uploads: the records in Zephyr, and the
+// bytes in a blob store. It holds no state of its own, so any number of processes can share both.
+//
+// Three rules keep every record's bytes readable without a lock:
+//
+//  1. A blob is fsynced before the write of the one record that ever refers to it.
+//  2. A blob is removed only on proof that no record refers to it: Zephyr returned its record as
+//     replaced or deleted, or refused the write. After an unknown outcome it is left for Sweep.
+//  3. A reader that finds a blob removed reads the record again, and gets a later version.
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
+)
+
+// The Zephyr buckets with fixed names. S3 bucket names have no underscore, so none collides.
+const (
+	settingsNamespace = "_s3gateway_settings"
+	bucketsNamespace  = "_s3gateway_buckets"
+)
+
+// metadataTimeout limits the Zephyr calls of one operation. It outlasts a failover.
+const metadataTimeout = 20 * time.Second
+
+// The errors that a Catalog adds to those of the Zephyr client.
+var (
+	ErrNoSuchBucket   = errors.New("the bucket does not exist")
+	ErrBucketExists   = errors.New("the bucket already exists")
+	ErrBucketNotEmpty = errors.New("the bucket is not empty")
+	ErrNoSuchUpload   = errors.New("the multipart upload does not exist")
+)
+
+// Metadata is the part of *client.Client that a Catalog uses.
+type Metadata interface {
+	Get(context.Context, client.GetRequest) (*client.Object, error)
+	Put(context.Context, client.PutRequest) (*client.PutResult, error)
+	Delete(context.Context, client.DeleteRequest) (*client.DeleteResult, error)
+	List(context.Context, client.ListRequest) (*client.ListPage, error)
+	ListAll(context.Context, client.ListRequest) iter.Seq2[client.ListItem, error]
+}
+
+// Catalog is the set of all buckets. It is safe for concurrent use.
+type Catalog struct {
+	metadata Metadata
+	blobs    *blobstore.Store
+}
+
+// Open returns the catalog whose blobs are in directory. It refuses a directory that was used
+// with another cluster, where Sweep would find no blob referenced.
+func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
+	const ownerKey = "owner"
+	_, err := metadata.Put(ctx, client.PutRequest{
+		Bucket: settingsNamespace, Key: ownerKey, Location: []byte(rand.Text()), IfAbsent: true,
+	})
+	if err != nil && !errors.Is(err, client.ErrFailedPrecondition) {
+		return nil, fmt.Errorf("create the owner ID: %w", err)
+	}
+	owner, err := metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: ownerKey})
+	if err != nil {
+		return nil, fmt.Errorf("read the owner ID: %w", err)
+	}
+	blobs, err := blobstore.Open(directory, string(owner.Location))
+	if err != nil {
+		return nil, err
+	}
+	return &Catalog{metadata: metadata, blobs: blobs}, nil
+}
+
+// withTimeout also detaches ctx from its request: a write that is abandoned halfway would leave
+// its outcome unknown.
+func withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), metadataTimeout)
+}
+
+// removeBlob frees the blob at location. A failure only leaves work for Sweep.
+func (c *Catalog) removeBlob(location []byte) {
+	id, err := blobstore.ParseID(location)
+	if err == nil {
+		err = c.blobs.Remove(id)
+	}
+	if err != nil {
+		slog.Warn("could not remove a blob", "error", err)
+	}
+}

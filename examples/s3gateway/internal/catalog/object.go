@@ -1,0 +1,107 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// Query selects one page of a bucket's listing.
+type Query struct {
+	Prefix, Delimiter string
+	// After excludes the keys and common prefixes up to and including itself.
+	After string
+	// Limit is the number of objects and common prefixes in a full page.
+	Limit int
+}
+
+// Page is part of a listing. Only the last page is short.
+type Page struct {
+	Objects        []client.Object
+	CommonPrefixes []string
+	// NextAfter is the Query.After of the next page. It is empty on the last page.
+	NextAfter string
+}
+
+// GetObject returns the record of key, or client.ErrNotFound.
+func (b *Bucket) GetObject(ctx context.Context, key string) (*client.Object, error) {
+	return b.getObjects().get(ctx, key)
+}
+
+// OpenObject is GetObject that also opens the bytes. The caller closes the file.
+func (b *Bucket) OpenObject(ctx context.Context, key string) (*client.Object, *os.File, error) {
+	return b.getObjects().open(ctx, key)
+}
+
+// PutObject creates or replaces key, if condition holds.
+func (b *Bucket) PutObject(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
+	record, err := b.getObjects().put(ctx, key, content, condition)
+	if err != nil {
+		return nil, err
+	}
+	if err = b.confirm(ctx); errors.Is(err, ErrNoSuchBucket) {
+		err = errors.Join(err, b.DeleteObject(ctx, key, nil))
+	}
+	return record, err
+}
+
+// DeleteObject deletes key, if condition holds. A missing key is a success.
+func (b *Bucket) DeleteObject(ctx context.Context, key string, condition Condition) error {
+	return b.getObjects().remove(ctx, key, condition)
+}
+
+// ListObjects returns one page. It reads one item beyond the page to learn whether another follows.
+func (b *Bucket) ListObjects(ctx context.Context, query Query) (Page, error) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	objects := b.getObjects()
+	request := client.ListRequest{
+		Bucket: objects.namespace, Account: objects.account,
+		Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After,
+	}
+	var page Page
+	for {
+		request.MaxKeys = query.Limit + 1 - page.getItemCount()
+		response, err := b.catalog.metadata.List(ctx, request)
+		if err != nil {
+			return Page{}, err
+		}
+		page.Objects = append(page.Objects, response.Objects...)
+		for _, prefix := range response.CommonPrefixes {
+			if prefix > query.After {
+				page.CommonPrefixes = append(page.CommonPrefixes, prefix)
+			}
+		}
+		if page.getItemCount() > query.Limit {
+			page.removeLastItem()
+			key, commonPrefix := page.getLastNames()
+			page.NextAfter = max(key, commonPrefix)
+			return page, nil
+		}
+		if request.PageToken = response.NextPageToken; request.PageToken == "" {
+			return page, nil
+		}
+	}
+}
+
+func (p *Page) getItemCount() int { return len(p.Objects) + len(p.CommonPrefixes) }
+
+func (p *Page) getLastNames() (key, commonPrefix string) {
+	if count := len(p.Objects); count > 0 {
+		key = p.Objects[count-1].Key
+	}
+	if count := len(p.CommonPrefixes); count > 0 {
+		commonPrefix = p.CommonPrefixes[count-1]
+	}
+	return key, commonPrefix
+}
+
+func (p *Page) removeLastItem() {
+	if key, commonPrefix := p.getLastNames(); key > commonPrefix {
+		p.Objects = p.Objects[:len(p.Objects)-1]
+	} else {
+		p.CommonPrefixes = p.CommonPrefixes[:len(p.CommonPrefixes)-1]
+	}
+}

@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+)
+
+// listing is a page in the form that both versions of ListObjects share.
+type listing struct {
+	contents       []s3response.Object
+	commonPrefixes []types.CommonPrefix
+	nextAfter      string
+}
+
+func (b *s3Backend) ListObjects(ctx context.Context, input *s3.ListObjectsInput) (_ s3response.ListObjectsResult, err error) {
+	defer translateError(&err)
+	page, err := b.listPage(ctx, *input.Bucket, catalog.Query{
+		Prefix: *input.Prefix, Delimiter: *input.Delimiter, After: *input.Marker, Limit: int(*input.MaxKeys),
+	})
+	return s3response.ListObjectsResult{
+		Name: input.Bucket, Prefix: input.Prefix, Delimiter: backend.GetPtrFromString(*input.Delimiter),
+		Marker: input.Marker, MaxKeys: input.MaxKeys,
+		Contents: page.contents, CommonPrefixes: page.commonPrefixes,
+		IsTruncated: new(page.nextAfter != ""), NextMarker: backend.GetPtrFromString(page.nextAfter),
+	}, err
+}
+
+func (b *s3Backend) ListObjectsV2(ctx context.Context, input *s3.ListObjectsV2Input) (result s3response.ListObjectsV2Result, err error) {
+	defer translateError(&err)
+	// The token is the last name of the previous page. Unlike a key, it is never URL-encoded in a
+	// response, so it must consist of characters that XML can carry.
+	lastName, err := base64.RawURLEncoding.DecodeString(*input.ContinuationToken)
+	if err != nil {
+		return result, newInvalidArgumentError("continuation-token is not from a previous page")
+	}
+	page, err := b.listPage(ctx, *input.Bucket, catalog.Query{
+		Prefix: *input.Prefix, Delimiter: *input.Delimiter,
+		After: max(string(lastName), aws.ToString(input.StartAfter)), Limit: int(*input.MaxKeys),
+	})
+	return s3response.ListObjectsV2Result{
+		Name: input.Bucket, Prefix: input.Prefix, Delimiter: backend.GetPtrFromString(*input.Delimiter),
+		StartAfter:        backend.GetPtrFromString(aws.ToString(input.StartAfter)),
+		ContinuationToken: backend.GetPtrFromString(*input.ContinuationToken), MaxKeys: input.MaxKeys,
+		Contents: page.contents, CommonPrefixes: page.commonPrefixes,
+		KeyCount: new(int32(len(page.contents) + len(page.commonPrefixes))), IsTruncated: new(page.nextAfter != ""),
+		NextContinuationToken: backend.GetPtrFromString(base64.RawURLEncoding.EncodeToString([]byte(page.nextAfter))),
+	}, err
+}
+
+func (b *s3Backend) listPage(ctx context.Context, bucketName string, query catalog.Query) (listing, error) {
+	bucket, err := b.catalog.GetBucket(ctx, bucketName)
+	if err != nil {
+		return listing{}, err
+	}
+	page, err := bucket.ListObjects(ctx, query)
+	result := listing{nextAfter: page.NextAfter}
+	for _, record := range page.Objects {
+		result.contents = append(result.contents, s3response.Object{
+			Key: &record.Key, ETag: new(string(record.Checksum)), Size: new(int64(record.Size)),
+			LastModified: &record.ModifiedAt, StorageClass: types.ObjectStorageClassStandard,
+		})
+	}
+	for _, prefix := range page.CommonPrefixes {
+		result.commonPrefixes = append(result.commonPrefixes, types.CommonPrefix{Prefix: &prefix})
+	}
+	return result, err
+}

@@ -1,0 +1,217 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+)
+
+func (b *s3Backend) CreateMultipartUpload(
+	ctx context.Context, input s3response.CreateMultipartUploadInput,
+) (result s3response.InitiateMultipartUploadResult, err error) {
+	defer translateError(&err)
+	if err := rejectUnsupported(input.SSECustomerKey, input.Tagging); err != nil {
+		return result, err
+	}
+	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
+	if err != nil {
+		return result, err
+	}
+	id, err := bucket.CreateUpload(ctx, *input.Key, attributes{
+		contentType: input.ContentType, contentEncoding: input.ContentEncoding,
+		contentDisposition: input.ContentDisposition, contentLanguage: input.ContentLanguage,
+		cacheControl: input.CacheControl, expires: input.Expires, userMetadata: input.Metadata,
+	}.encode())
+	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: id}, err
+}
+
+func (b *s3Backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (_ *s3.UploadPartOutput, err error) {
+	defer translateError(&err)
+	body, err := verifyChecksums(input.Body,
+		input.ChecksumCRC32, input.ChecksumCRC32C, input.ChecksumCRC64NVME,
+		input.ChecksumMD5, input.ChecksumSHA1, input.ChecksumSHA256, input.ChecksumSHA512,
+		input.ChecksumXXHASH3, input.ChecksumXXHASH64, input.ChecksumXXHASH128)
+	if err != nil {
+		return nil, err
+	}
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	if err != nil {
+		return nil, err
+	}
+	record, err := upload.PutPart(ctx, int(*input.PartNumber), body)
+	if err != nil {
+		return nil, err
+	}
+	return &s3.UploadPartOutput{ETag: new(string(record.Checksum))}, nil
+}
+
+func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (result s3response.CopyPartResult, err error) {
+	defer translateError(&err)
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	if err != nil {
+		return result, err
+	}
+	source, file, err := b.openCopySource(ctx, *input.CopySource, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return result, err
+	}
+	defer file.Close()
+	offset, length, err := backend.ParseCopySourceRange(int64(source.Size), aws.ToString(input.CopySourceRange))
+	if err != nil {
+		return result, err
+	}
+	record, err := upload.PutPart(ctx, int(*input.PartNumber), io.NewSectionReader(file, offset, length))
+	if err != nil {
+		return result, err
+	}
+	return s3response.CopyPartResult{ETag: new(string(record.Checksum)), LastModified: record.ModifiedAt}, nil
+}
+
+func (b *s3Backend) CompleteMultipartUpload(
+	ctx context.Context, input *s3.CompleteMultipartUploadInput,
+) (result s3response.CompleteMultipartUploadResult, versionID string, err error) {
+	defer translateError(&err)
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	if err != nil {
+		return result, "", err
+	}
+	etag, err := backend.ComputeMultipartETagFromPartETags(upload.ID, input.MultipartUpload.Parts)
+	if err != nil {
+		return result, "", err
+	}
+	parts, err := selectParts(ctx, upload, input)
+	if err != nil {
+		return result, "", err
+	}
+	err = upload.Complete(ctx, parts, etag, newPutCondition(input.IfMatch, input.IfNoneMatch))
+	return s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: &etag}, "", err
+}
+
+func (b *s3Backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) (err error) {
+	defer translateError(&err)
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	if err != nil {
+		return err
+	}
+	return upload.Abort(ctx)
+}
+
+func (b *s3Backend) ListParts(ctx context.Context, input *s3.ListPartsInput) (result s3response.ListPartsResult, err error) {
+	defer translateError(&err)
+	marker, err := strconv.Atoi(cmp.Or(aws.ToString(input.PartNumberMarker), "0"))
+	if err != nil {
+		return result, newInvalidArgumentError("part-number-marker is not an integer")
+	}
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	if err != nil {
+		return result, err
+	}
+	parts, err := upload.ListParts(ctx)
+	parts = slices.DeleteFunc(parts, func(part catalog.Part) bool { return part.Number <= marker })
+	limit := int(*input.MaxParts)
+	result = s3response.ListPartsResult{
+		Bucket: *input.Bucket, Key: upload.Key, UploadID: upload.ID, StorageClass: types.StorageClassStandard,
+		PartNumberMarker: marker, MaxParts: limit, IsTruncated: len(parts) > limit,
+	}
+	for _, part := range parts[:min(limit, len(parts))] {
+		result.NextPartNumberMarker = part.Number
+		result.Parts = append(result.Parts, s3response.Part{
+			PartNumber: part.Number, ETag: string(part.Checksum), Size: int64(part.Size), LastModified: part.ModifiedAt,
+		})
+	}
+	return result, err
+}
+
+func (b *s3Backend) ListMultipartUploads(
+	ctx context.Context, input *s3.ListMultipartUploadsInput,
+) (result s3response.ListMultipartUploadsResult, err error) {
+	defer translateError(&err)
+	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
+	if err != nil {
+		return result, err
+	}
+	uploads, err := bucket.ListUploads(ctx)
+	if err != nil {
+		return result, err
+	}
+	result = s3response.ListMultipartUploadsResult{
+		Bucket: *input.Bucket, Prefix: *input.Prefix, Delimiter: *input.Delimiter,
+		KeyMarker: *input.KeyMarker, UploadIDMarker: *input.UploadIdMarker, MaxUploads: int(*input.MaxUploads),
+	}
+	var matches []s3response.Upload
+	for _, upload := range uploads {
+		if strings.HasPrefix(upload.Key, result.Prefix) {
+			matches = append(matches, s3response.Upload{
+				Key: upload.Key, UploadID: upload.ID, Initiated: upload.StartedAt, StorageClass: types.StorageClassStandard,
+			})
+		}
+	}
+	slices.SortFunc(matches, func(left, right s3response.Upload) int {
+		return cmp.Or(cmp.Compare(left.Key, right.Key), left.Initiated.Compare(right.Initiated), cmp.Compare(left.UploadID, right.UploadID))
+	})
+	page, err := backend.ListMultipartUploads(matches, result.Prefix, result.Delimiter, result.KeyMarker, result.UploadIDMarker, result.MaxUploads)
+	if err != nil {
+		return result, err
+	}
+	result.Uploads, result.CommonPrefixes, result.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
+	result.NextKeyMarker, result.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
+	return result, nil
+}
+
+func (b *s3Backend) getUpload(ctx context.Context, bucketName, key, id string) (*catalog.Upload, error) {
+	bucket, err := b.catalog.GetBucket(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	upload, err := bucket.GetUpload(ctx, id)
+	if err == nil && upload.Key != key {
+		return nil, catalog.ErrNoSuchUpload
+	}
+	return upload, err
+}
+
+// selectParts returns the uploaded parts that input names, and enforces S3's rules for them.
+func selectParts(ctx context.Context, upload *catalog.Upload, input *s3.CompleteMultipartUploadInput) ([]catalog.Part, error) {
+	uploaded, err := upload.ListParts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var selected []catalog.Part
+	var totalSize int64
+	for _, requested := range input.MultipartUpload.Parts {
+		number := int(*requested.PartNumber)
+		index, isFound := slices.BinarySearchFunc(uploaded, number, func(part catalog.Part, number int) int { return cmp.Compare(part.Number, number) })
+		if !isFound || !backend.AreEtagsSame(string(uploaded[index].Checksum), *requested.ETag) {
+			return nil, s3err.GetInvalidPartErr(upload.ID, *requested.PartNumber, *requested.ETag)
+		}
+		if len(selected) > 0 {
+			switch previous := selected[len(selected)-1]; {
+			case previous.Number >= number:
+				return nil, s3err.GetInvalidPartOrderErr(upload.ID)
+			case previous.Size < backend.MinPartSize:
+				return nil, s3err.GetEntityTooSmallErr(int64(previous.Size), backend.MinPartSize)
+			}
+		}
+		selected = append(selected, uploaded[index])
+		totalSize += int64(uploaded[index].Size)
+	}
+	if input.MpuObjectSize != nil && *input.MpuObjectSize != totalSize {
+		return nil, s3err.GetIncorrectMpObjectSizeErr(totalSize, *input.MpuObjectSize)
+	}
+	return selected, nil
+}

@@ -1,0 +1,85 @@
+// Package gateway serves a catalog over the S3 protocol. versitygw parses the requests, verifies
+// their signatures and encodes the responses; this package is its storage backend.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/versity/versitygw/auth"
+	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/middlewares"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+)
+
+const (
+	maxConnections = 4096
+	maxRequests    = 1024
+	maxPartCount   = 10_000
+)
+
+// Config configures Serve. Every field is required.
+type Config struct {
+	// Address is the HOST:PORT to listen on.
+	Address string
+	Region  string
+	// AccessKey and SecretKey are the credentials of the only account.
+	AccessKey, SecretKey string
+	// OnListen receives the bound address.
+	OnListen func(net.Addr)
+}
+
+// Serve answers S3 requests until ctx is canceled, and then finishes those in progress.
+func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
+	if config.AccessKey == "" || config.SecretKey == "" {
+		return errors.New("AccessKey and SecretKey must not be empty")
+	}
+	isListening := make(chan struct{})
+	server, err := s3api.New(
+		&s3Backend{catalog: objects, region: config.Region},
+		middlewares.RootUserConfig{Access: config.AccessKey, Secret: config.SecretKey},
+		config.Region,
+		auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin}),
+		nil, nil, nil, nil, // No audit logs, event sender or metrics.
+		s3api.WithQuiet(),
+		s3api.WithKeepAlive(),
+		s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
+		s3api.WithMpMaxParts(maxPartCount),
+		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
+			config.OnListen(addresses[0])
+			close(isListening)
+		}),
+	)
+	if err != nil {
+		return err
+	}
+	result := make(chan error, 1)
+	go func() { result <- server.ServeMultiPort([]string{config.Address}) }()
+	// ShutDown has no effect before the server listens.
+	for _, event := range []<-chan struct{}{isListening, ctx.Done()} {
+		select {
+		case err := <-result:
+			return err
+		case <-event:
+		}
+	}
+	return server.ShutDown()
+}
+
+// s3Backend translates between S3 and a catalog. An operation that it does not define is answered
+// with NotImplemented.
+type s3Backend struct {
+	backend.BackendUnsupported
+	catalog *catalog.Catalog
+	region  string
+}
+
+func (*s3Backend) String() string { return "Zephyr" }
+
+// StoresDotSegmentKeys admits keys such as "a/../b": a key is never a path.
+func (*s3Backend) StoresDotSegmentKeys() bool { return true }
+
+func (*s3Backend) ValidateUploadID(id string) error { return backend.ValidateUUIDUploadID(id) }

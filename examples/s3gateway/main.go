@@ -1,0 +1,90 @@
+// Command s3gateway is an S3 front end that keeps its metadata in Zephyr and its object bytes in a
+// directory. See docs/s3-gateway.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/gateway"
+)
+
+// The credentials come from the environment, because other users can read a process's arguments.
+const (
+	accessKeyVariable = "S3GATEWAY_ACCESS_KEY"
+	secretKeyVariable = "S3GATEWAY_SECRET_KEY"
+)
+
+const usageExitCode = 2
+
+type options struct {
+	zephyr    client.Config
+	gateway   gateway.Config
+	directory string
+	isSweep   bool
+}
+
+func main() {
+	options, err := parseOptions()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "s3gateway:", err)
+		os.Exit(usageExitCode)
+	}
+	if err := run(options); err != nil {
+		fmt.Fprintln(os.Stderr, "s3gateway:", err)
+		os.Exit(1)
+	}
+}
+
+func parseOptions() (options, error) {
+	var parsed options
+	endpoints := flag.String("endpoint", "127.0.0.1:7400", "HTTP `HOST:PORT,...` of Zephyr caches")
+	flag.StringVar(&parsed.zephyr.CertificateDirectory, "certs-dir", "", "connect to Zephyr with the client certificate in `DIR`")
+	flag.StringVar(&parsed.directory, "dir", "", "`DIR` for object bytes, shared by all gateways of the cluster (required)")
+	flag.StringVar(&parsed.gateway.Address, "listen", "127.0.0.1:9000", "`HOST:PORT` for S3 requests, in plain HTTP")
+	flag.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
+	flag.BoolVar(&parsed.isSweep, "sweep", false, "free the unreferenced bytes that are older than an hour, and exit")
+	flag.Parse()
+	parsed.zephyr.Endpoints = strings.Split(*endpoints, ",")
+	parsed.gateway.AccessKey, parsed.gateway.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
+
+	switch {
+	case flag.NArg() > 0:
+		return parsed, fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	case parsed.directory == "":
+		return parsed, errors.New("--dir is required")
+	case !parsed.isSweep && (parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == ""):
+		return parsed, fmt.Errorf("set %s and %s to the credentials that S3 clients must use", accessKeyVariable, secretKeyVariable)
+	}
+	return parsed, nil
+}
+
+func run(options options) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	zephyr, err := client.Dial(ctx, options.zephyr)
+	if err != nil {
+		return err
+	}
+	defer zephyr.Close()
+	objects, err := catalog.Open(ctx, zephyr, options.directory)
+	if err != nil {
+		return err
+	}
+	if options.isSweep {
+		removedCount, err := objects.Sweep(ctx)
+		fmt.Printf("removed %d files\n", removedCount)
+		return err
+	}
+	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
+	return gateway.Serve(ctx, objects, options.gateway)
+}
