@@ -11,6 +11,8 @@ import (
 type Assessment struct {
 	// The counts are of user ranges.
 	RangeCount, UnderReplicatedCount, UnavailableCount, LeaderlessCount, UnderWitnessedCount int
+	// MoveCount counts the ranges that are being copied within, into or out of the cell.
+	MoveCount int
 	// IsFullyReplicated means that every range, system ones too, has all its voters on working stores.
 	IsFullyReplicated bool
 	// Nodes has an entry for each node that a range names or is moving to.
@@ -40,6 +42,7 @@ func Assess(summary *Summary) *Assessment {
 	}
 	for _, r := range summary.Ranges {
 		a.addNodeUsage(r)
+		countIf(&a.MoveCount, r.IsCopying)
 		if len(r.Stores) == 0 {
 			continue // It is still in another cell.
 		}

@@ -153,13 +153,15 @@ func (p *planner) planExports() {
 	isSplittable := func(r *Range) bool {
 		return p.isSplittable(r, &f.scale, float64(p.usage.storeCount)/nominalReplicationFactor)
 	}
-	isSettled := func(r *Range) bool { return r.Target == nil && !p.reserved[r.ID] && !r.IsSystem }
+	isStaying := func(r *Range) bool {
+		return !r.IsSystem && !p.reserved[r.ID] && len(r.Stores) > 0 && (r.Target == nil || len(r.Target.Stores) > 0)
+	}
 	for index := range targets {
 		// A range that only has to wait for its turn makes the split unnecessary.
-		if p.findExport(f, &source, &targets[index], 1, &exportTolerance, isSettled) != nil {
+		if p.findExport(f, &source, &targets[index], 1, &exportTolerance, isStaying) != nil {
 			continue
 		}
-		if r := p.findExport(f, &source, &targets[index], splitFraction, &tolerance, isSplittable); r != nil && !p.hasPendingChanges {
+		if r := p.findExport(f, &source, &targets[index], splitFraction, &tolerance, isSplittable); r != nil {
 			p.addAction(Split, ForBalance, r, r.Placement)
 		}
 	}

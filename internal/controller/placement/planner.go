@@ -97,7 +97,7 @@ func (p *planner) addNodes(nodes []Node) (live []*node) {
 
 func (p *planner) addRange(r *Range) {
 	placement := cmp.Or(r.Target, &r.Placement)
-	p.hasPendingChanges = p.hasPendingChanges || r.IsBusy && !r.IsSystem
+	p.hasPendingChanges = p.hasPendingChanges || r.Target != nil
 	if r.IsCopying {
 		p.chargeCopy(r, placement.Stores)
 	}
@@ -143,7 +143,7 @@ func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement
 	p.addUsage(r, r.Placement, -1)
 	p.addUsage(r, target, 1)
 	p.reserved[r.ID] = true
-	p.actions = append(p.actions, Action{Kind: kind, Reason: reason, RangeID: r.ID, Target: target})
+	p.actions = append(p.actions, Action{Kind: kind, Reason: reason, Range: r, Target: target})
 	return &p.actions[len(p.actions)-1]
 }
 

@@ -24,6 +24,8 @@ const (
 	Live
 )
 
+func (s State) String() string { return [...]string{"dead", "suspect", "draining", "live"}[s] }
+
 // Node is a store or a witness.
 type Node struct {
 	ID            uint32
@@ -51,7 +53,7 @@ type Placement struct {
 // Range is one range of the cell, or one that is moving into it. It is never modified once it is
 // in a summary.
 type Range struct {
-	ID uint64
+	ID, Generation uint64
 	// NextID is the range that starts where this one ends, or 0.
 	NextID uint64
 	Placement
@@ -59,10 +61,11 @@ type Range struct {
 	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.
 	IsSystem bool
 
-	// IsBusy ranges are left alone: an operation is in progress or has just ended.
+	// IsBusy ranges are left alone.
 	IsBusy bool
-	// Target is where that operation puts the range, if it changes the placement. The load counts
-	// there. It has no stores if the range is leaving the cell.
+	// Target is set while an operation is in progress or has just succeeded. It is where that
+	// operation puts the range, and the load counts there. It has no stores if the range is
+	// leaving the cell.
 	Target *Placement
 	// IsCopying means that the operation is still creating replicas.
 	IsCopying bool
@@ -152,9 +155,10 @@ const (
 
 // Action is one step of a plan. No two actions of a plan involve the same range.
 type Action struct {
-	Kind    Kind
-	Reason  Reason
-	RangeID uint64
+	Kind   Kind
+	Reason Reason
+	// Range is from the summary. For an Import it has only an ID and a load.
+	Range *Range
 	// Target is the whole placement after the action, unchanged parts included.
 	Target Placement
 	// Cell is the destination of an Export.

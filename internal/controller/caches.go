@@ -1,0 +1,115 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// cacheSet tracks the cell's caches, and publishes the record that sends clients to them. It is
+// soft state, apart from the addresses that are draining.
+type cacheSet struct {
+	cell   *cellController
+	caches []*cacheNode // by address
+	// published is the cell's newest record. Its version has the term in the upper 32 bits.
+	published *wire.Cell
+}
+
+type cacheNode struct {
+	node       *wire.Node
+	report     *wire.CacheReport
+	lastSeenAt time.Duration // controller uptime
+}
+
+// newCacheSet presumes that the last published caches still serve, so that a change of controller
+// does not redistribute the clients' keys.
+func newCacheSet(c *cellController) *cacheSet {
+	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: c.term.Number << 32}}
+	for _, address := range slices.Concat(c.directory.GetCell(c.term.Cell).GetCacheAddresses(), c.members.record.DrainingCacheAddresses) {
+		s.findOrAdd(address).report = &wire.CacheReport{IsServing: true}
+	}
+	return s
+}
+
+func (s *cacheSet) findOrAdd(address string) *cacheNode {
+	index, ok := slices.BinarySearchFunc(s.caches, address, func(cache *cacheNode, address string) int {
+		return cmp.Compare(cache.node.Address, address)
+	})
+	if !ok {
+		s.caches = slices.Insert(s.caches, index, &cacheNode{node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Address: address}})
+	}
+	return s.caches[index]
+}
+
+func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
+	cache := s.findOrAdd(heartbeat.Node.Address)
+	cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
+	s.cell.feed.subscribe(r.conn)
+	s.publishCell()
+	s.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{})
+}
+
+func (s *cacheSet) tick() {
+	s.caches = slices.DeleteFunc(s.caches, func(cache *cacheNode) bool {
+		isDead := s.cell.uptime-cache.lastSeenAt >= s.cell.config.DeadTimeout
+		if isDead {
+			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
+			s.setDraining(cache, false)
+		}
+		return isDead
+	})
+	s.publishCell()
+}
+
+func (s *cacheSet) isServing(cache *cacheNode) bool {
+	return cache.report.GetIsServing() && s.cell.uptime-cache.lastSeenAt < s.cell.config.SuspectTimeout
+}
+
+func (s *cacheSet) isDraining(cache *cacheNode) bool {
+	return slices.Contains(s.cell.members.record.DrainingCacheAddresses, cache.node.Address)
+}
+
+func (s *cacheSet) setDraining(cache *cacheNode, isDraining bool) {
+	if s.isDraining(cache) == isDraining {
+		return
+	}
+	addresses := &s.cell.members.record.DrainingCacheAddresses
+	if isDraining {
+		*addresses = append(*addresses, cache.node.Address)
+	} else {
+		*addresses = slices.DeleteFunc(*addresses, func(address string) bool { return address == cache.node.Address })
+	}
+	s.cell.members.save()
+}
+
+// getServingAddresses returns the caches for clients. Draining ones count only if there is no other.
+func (s *cacheSet) getServingAddresses() []string {
+	var serving, draining []string
+	for _, cache := range s.caches {
+		switch {
+		case !s.isServing(cache):
+		case s.isDraining(cache):
+			draining = append(draining, cache.node.Address)
+		default:
+			serving = append(serving, cache.node.Address)
+		}
+	}
+	if serving == nil {
+		return draining
+	}
+	return serving
+}
+
+// publishCell sends the cell's record to its caches and to the root, if it has changed.
+func (s *cacheSet) publishCell() {
+	c := s.cell
+	controllerAddresses, cacheAddresses := c.getAddresses(), s.getServingAddresses()
+	if slices.Equal(controllerAddresses, s.published.ControllerAddresses) && slices.Equal(cacheAddresses, s.published.CacheAddresses) {
+		return
+	}
+	s.published = &wire.Cell{Id: c.term.Cell, Version: s.published.Version + 1, ControllerAddresses: controllerAddresses, CacheAddresses: cacheAddresses}
+	c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
+	c.uplink.expedite()
+}
