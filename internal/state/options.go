@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -64,8 +65,11 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       40,
 		LBaseMaxBytes:               8 * options.MemTableBytes,
-		MaxOpenFiles:                16384,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 3 },
+		// Expired deduplication records are deleted by range after any write, so this also flushes the
+		// last point deletions of a store that has become idle, which lets compactions free their space.
+		FlushDelayDeleteRange:      30 * time.Second,
+		MaxOpenFiles:               16384,
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
@@ -80,6 +84,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	if options.IsDeterministic {
 		o.DisableAutomaticCompactions = true
 		o.DisableTableStats = true
+		o.FlushDelayDeleteRange = 0
 		o.L0StopWritesThreshold = math.MaxInt32
 		o.Experimental.FileCacheShards = 1
 	}

@@ -20,10 +20,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-const (
-	targetIncomingTableBytes = 32 << 20
-	bottomLevel              = 6
-)
+const targetIncomingTableBytes = 32 << 20
 
 var errSnapshotWriterEnded = errors.New("the snapshot writer has already ended")
 
@@ -119,7 +116,8 @@ func (w *SnapshotWriter) startTable() error {
 	// Writeback in small steps keeps the final fsync from delaying those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebbleOptions.BytesPerSync})
 	w.paths, w.tableBytes = append(w.paths, path), 0
-	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(bottomLevel, e.db.TableFormat()))
+	// With the options of the bottom level, the writer would mark deletions as obsolete.
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.pebbleOptions.MakeWriterOptions(0, e.db.TableFormat()))
 	return nil
 }
 
