@@ -14,11 +14,13 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/member"
 	"github.com/zephyrline/zephyr/internal/transport"
 )
 
 const (
 	attemptTimeout = 3 * time.Second
+	rootTimeout    = 30 * time.Second
 	retryInterval  = 100 * time.Millisecond
 )
 
@@ -79,6 +81,12 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	isFirstAttempt := !slices.ContainsFunc(probes, func(probe *wire.ProbeResponse) bool { return probe.Bootstrap != nil })
+	if isFirstAttempt && joined != nil {
+		if err := checkCellIsNew(ctx, loop, config.JoinAddresses, record.Cell); err != nil {
+			return Result{}, err
+		}
+	}
 	result := Result{ClusterID: record.ClusterId, Cell: record.Cell}
 	group, groupContext := errgroup.WithContext(ctx)
 	for index, probe := range probes {
@@ -92,6 +100,30 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 		}
 	}
 	return result, group.Wait()
+}
+
+// checkCellIsNew asks the root controller. A second cell with the same number would issue the
+// same node and range IDs as the first.
+func checkCellIsNew(ctx context.Context, loop *transport.Loop, joinAddresses []string, cell uint32) error {
+	replies := make(chan *wire.Message, 1)
+	loop.Post(func() {
+		caller := member.NewCaller(loop, func(uint32) []string { return slices.Clone(joinAddresses) })
+		control := &wire.Control{Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}
+		caller.Call(control, rootTimeout, func(reply *wire.Message) { replies <- reply })
+	})
+	select {
+	case <-ctx.Done():
+		return fmt.Errorf("list the cluster's cells: %w", ctx.Err())
+	case reply := <-replies:
+		directory := reply.GetControlResponse().GetListCells()
+		if directory == nil {
+			return fmt.Errorf("list the cluster's cells: %s", reply.GetError().GetMessage())
+		}
+		if slices.Contains(directory.Cells, cell) {
+			return newCellExistsError(cell)
+		}
+		return nil
+	}
 }
 
 func probeStores(ctx context.Context, loop *transport.Loop, addresses []string) ([]*wire.ProbeResponse, error) {

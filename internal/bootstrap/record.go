@@ -69,11 +69,15 @@ func createRecord(probes []*wire.ProbeResponse, joined *wire.ProbeResponse, join
 	case joined == nil:
 		record.ClusterId = max(xxh3.Hash(randomBytes), 1)
 	case joined.Cell == record.Cell:
-		return nil, fmt.Errorf("cell %d already exists; start the stores with --join to add them to it", record.Cell)
+		return nil, newCellExistsError(record.Cell)
 	default:
 		record.ClusterId = joined.ClusterId
 	}
 	return record, nil
+}
+
+func newCellExistsError(cell uint32) error {
+	return fmt.Errorf("cell %d already exists; start the stores with --join to add them to it, or with another --cell", cell)
 }
 
 // needsRecord reports whether the probed store is a founder that has not accepted record yet. A

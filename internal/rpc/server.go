@@ -39,6 +39,10 @@ func getPermittedRoles(message *wire.Message) event.Role {
 		if body.StoreRequest.GetProbe() != nil || body.StoreRequest.GetBootstrap() != nil {
 			return event.RoleNode | event.RoleAdmin
 		}
+	case *wire.Message_Control:
+		if body.Control.GetListCells() != nil {
+			return event.RoleNode | event.RoleAdmin
+		}
 	}
 	return event.RoleNode
 }

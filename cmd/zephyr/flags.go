@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+	"unicode"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/adminclient"
+	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+// byteSize is a flag value such as 4096, 512MiB or 1.5GB.
+type byteSize int64
+
+var byteUnits = map[string]float64{
+	"": 1, "b": 1,
+	"k": 1 << 10, "m": 1 << 20, "g": 1 << 30, "t": 1 << 40,
+	"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
+	"kb": 1e3, "mb": 1e6, "gb": 1e9, "tb": 1e12,
+}
+
+func (s *byteSize) Set(text string) error {
+	digits := strings.TrimRightFunc(text, unicode.IsLetter)
+	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
+	unit, isKnown := byteUnits[strings.ToLower(text[len(digits):])]
+	if err != nil || !isKnown || number < 0 || number*unit >= math.MaxInt64 {
+		return errors.New("expected a size such as 4096, 512MiB or 1.5GB")
+	}
+	*s = byteSize(number * unit)
+	return nil
+}
+
+func (s *byteSize) String() string { return strconv.FormatInt(int64(*s), 10) }
+func (s *byteSize) Type() string   { return "size" }
+
+// positiveCount is a flag value for a count whose 0 would otherwise select the default.
+type positiveCount int
+
+func (c *positiveCount) Set(text string) error {
+	number, err := strconv.Atoi(text)
+	if err != nil || number < 1 {
+		return errors.New("expected a positive integer")
+	}
+	*c = positiveCount(number)
+	return nil
+}
+
+func (c *positiveCount) String() string { return strconv.Itoa(int(*c)) }
+func (c *positiveCount) Type() string   { return "int" }
+
+// addClusterSizeFlags adds the node counts of a local cluster to command.
+func addClusterSizeFlags(command *cobra.Command, options *localcluster.Options) {
+	options.Cells, options.Stores, options.Witnesses, options.Caches = 1, 3, 3, 2
+	flags := command.Flags()
+	flags.Var((*positiveCount)(&options.Cells), "cells", "number of cells")
+	flags.Var((*positiveCount)(&options.Stores), "stores", "stores per cell, at least 3")
+	flags.Var((*positiveCount)(&options.Witnesses), "witnesses", "witnesses per cell, at least 3")
+	flags.Var((*positiveCount)(&options.Caches), "caches", "caches per cell")
+}
+
+// endpointFlags are the flags of every command that calls a cache.
+type endpointFlags struct {
+	endpoint             string
+	certificateDirectory string
+	timeout              time.Duration
+	isJSON               bool
+
+	// The clients are set before the command runs.
+	metadata zephyrv1connect.MetadataServiceClient
+	admin    zephyrv1connect.AdminServiceClient
+}
+
+// addEndpointFlags adds the flags to command, which needs a certificate of role under TLS.
+func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role string) *endpointFlags {
+	f := &endpointFlags{}
+	flags := command.Flags()
+	flags.StringVar(&f.endpoint, "endpoint", "127.0.0.1:7400", "`HOST:PORT` of any cache's HTTP port")
+	flags.StringVar(&f.certificateDirectory, "certs-dir", "", "use TLS with the "+role+" certificate in `DIR`")
+	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of each request")
+	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if _, _, err := net.SplitHostPort(f.endpoint); err != nil || strings.Contains(f.endpoint, "/") {
+			return newUsageError("--endpoint is %q, expected HOST:PORT", f.endpoint)
+		}
+		if f.timeout <= 0 {
+			return newUsageError("--timeout is %v, expected a positive duration", f.timeout)
+		}
+		httpClient, err := adminclient.NewHTTPClientForRole(f.certificateDirectory, role)
+		if err != nil {
+			return err
+		}
+		baseURL := adminclient.GetBaseURL(f.endpoint, f.certificateDirectory)
+		f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL)
+		f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL)
+		return nil
+	}
+	return f
+}
+
+// callEndpoint makes one call within the --timeout.
+func callEndpoint[Request, Response any](ctx context.Context, f *endpointFlags,
+	method func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.timeout)
+	defer cancel()
+	response, err := method(ctx, connect.NewRequest(request))
+	switch {
+	case err == nil:
+		return response.Msg, nil
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return nil, fmt.Errorf("connection to %s refused; start a cluster with `zephyr dev`, or set --endpoint", f.endpoint)
+	case connect.IsWireError(err) || ctx.Err() != nil:
+		return nil, err
+	default:
+		return nil, fmt.Errorf("%s did not answer as a cache's HTTP port; check --endpoint and --certs-dir: %s", f.endpoint, err.Error())
+	}
+}
+
+// parseObjectName splits BUCKET/KEY at the first slash.
+func parseObjectName(name string) (bucket, key string, err error) {
+	bucket, key, hasSlash := strings.Cut(name, "/")
+	if !hasSlash {
+		return "", "", newUsageError("the argument is %q, expected BUCKET/KEY", name)
+	}
+	if err := errors.Join(keys.ValidateBucket(bucket), keys.ValidateKey(key)); err != nil {
+		return "", "", usageError{err}
+	}
+	return bucket, key, nil
+}

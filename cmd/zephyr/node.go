@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/node"
+)
+
+const signalHelp = `
+
+SIGTERM or SIGINT hands off the node's work and stops it; a second signal skips
+the hand-off. SIGHUP reloads the certificates.`
+
+func newStoreCommand() *cobra.Command {
+	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_STORE, 7410)
+	command.Short = "Run a store, which holds range replicas on disk"
+	command.Long = `Run a store, which holds range replicas on disk.
+
+The first stores of a cell wait for "zephyr init". Later ones register through
+--join.` + signalHelp
+	flags := command.Flags()
+	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 512MiB)")
+	flags.BoolVar(&config.Store.DisableLoadSplits, "no-load-splits", false, "split ranges only by size and by command")
+	flags.DurationVar(&config.Store.DeadTimeout, "dead-timeout", 0, "silence after which a store's replicas are rebuilt elsewhere (default DEADTIMEOUT)")
+	return command
+}
+
+func newWitnessCommand() *cobra.Command {
+	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_WITNESS, 7420)
+	command.Short = "Run a witness, which tells caches whether an entry is fresh"
+	command.Long = command.Short + ".\n\nIts data directory holds only its ID." + signalHelp
+	command.Flags().Var((*positiveCount)(&config.Witness.MaxSlotsPerRange), "slots-per-range",
+		"limit on the table of one range; fewer slots cost cache hits (default: only --memory)")
+	return command
+}
+
+func newCacheCommand() *cobra.Command {
+	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_CACHE, 7400)
+	command.Short = "Run a cache, which serves clients"
+	command.Long = command.Short + "." + signalHelp
+	flags := command.Flags()
+	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: the usable CPUs)")
+	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
+	return command
+}
+
+// newNodeCommand returns a command with the flags that all roles share. The native port defaults
+// to the one after httpPort.
+func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Config) {
+	config := &node.Config{Role: role}
+	command := &cobra.Command{Use: member.FormatRole(role), Args: cobra.NoArgs}
+	flags := command.Flags()
+	flags.SortFlags = false
+	if role != wire.NodeRole_NODE_ROLE_CACHE {
+		flags.StringVar(&config.DataDirectory, "data-dir", "", "data `DIR` (required)")
+	}
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "native `HOST:PORT,...` of any stores of the cluster")
+	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprintf("127.0.0.1:%d", httpPort+1), "`HOST:PORT` of the native protocol")
+	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`HOST:PORT` at which others reach --listen (default: --listen)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", fmt.Sprintf("127.0.0.1:%d", httpPort), "`HOST:PORT` of the HTTP server")
+	flags.StringVar(&config.CertificateDirectory, "certs-dir", "", "use mutual TLS with ca.crt, node.crt and node.key in `DIR`")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow plaintext on addresses other than loopback")
+	flags.Uint32Var(&config.Cell, "cell", 1, "number of the node's cell")
+	flags.StringVar(&config.Name, "name", "", "name in status and logs (default: ROLE@ADDRESS)")
+	flags.StringVar(&config.Zone, "zone", "", "failure zone; a range is spread over zones")
+	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for tables and caches (default: half of the machine's or cgroup's)")
+	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")
+	var logLevel slog.Level
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")
+	logFormat := flags.String("log-format", "text", "`FORMAT`: text or json")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		switch options := (&slog.HandlerOptions{Level: logLevel}); *logFormat {
+		case "text":
+			config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+		case "json":
+			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+		default:
+			return newUsageError("--log-format is %q, expected text or json", *logFormat)
+		}
+		if err := config.Validate(); err != nil {
+			return usageError{err}
+		}
+		return runNode(command.Context(), *config)
+	}
+	return command, config
+}
+
+// runNode serves until ctx ends, which the first SIGINT or SIGTERM causes.
+func runNode(ctx context.Context, config node.Config) error {
+	reloadSignals, stopSignals := make(chan os.Signal, 1), make(chan os.Signal, 2)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	signal.Notify(stopSignals, syscall.SIGINT, syscall.SIGTERM)
+	drainContext, skipDrain := context.WithCancel(context.WithoutCancel(ctx))
+	defer skipDrain()
+	go func() {
+		<-stopSignals
+		<-stopSignals
+		skipDrain()
+	}()
+
+	running, err := node.Start(config)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-reloadSignals:
+			running.ReloadCertificates()
+		case err := <-running.FatalErrors():
+			return err
+		case <-ctx.Done():
+			return running.Shutdown(drainContext)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/certs"
+)
+
+const drainPollInterval = 500 * time.Millisecond
+
+func newSplitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "split BUCKET/KEY", Short: "Start a new range at a key", Args: cobra.ExactArgs(1)}
+	endpoint := addEndpointFlags(command, 30*time.Second, certs.RoleAdmin)
+
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		request := &zephyrv1.SplitRequest{}
+		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
+			return err
+		}
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Split, request)
+		if err != nil {
+			return err
+		}
+		if endpoint.isJSON {
+			return printJSON(command.OutOrStdout(), response)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "range %d starts at %s\n", response.RangeId, quoteIfUnsafe(arguments[0]))
+		return nil
+	}
+	return command
+}
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Move all ranges off a node",
+		Long: `Move all ranges off a store or witness, and wait until it is empty. NODE is a
+name or a native address. The cell needs enough other nodes to take the ranges.
+
+Interrupting the command does not stop the drain; --cancel does.`,
+		Args: cobra.ExactArgs(1),
+	}
+	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleAdmin)
+	request := &zephyrv1.DrainRequest{}
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "return the node to service")
+	skipsWait := command.Flags().Bool("no-wait", false, "start the drain and return")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request.Node = arguments[0]
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Drain, request)
+		if err == nil && !request.Cancel && !*skipsWait {
+			response, err = waitUntilDrained(command, endpoint, request, response)
+		}
+		switch {
+		case err != nil:
+			return err
+		case endpoint.isJSON:
+			return printJSON(command.OutOrStdout(), response)
+		case request.Cancel:
+			fmt.Fprintf(command.OutOrStdout(), "%s is back in service\n", request.Node)
+		case response.RemainingRangeCount == 0:
+			fmt.Fprintf(command.OutOrStdout(), "%s is drained\n", request.Node)
+		default:
+			fmt.Fprintf(command.OutOrStdout(), "%s is draining: %d ranges remain\n", request.Node, response.RemainingRangeCount)
+		}
+		return nil
+	}
+	return command
+}
+
+func waitUntilDrained(command *cobra.Command, endpoint *endpointFlags, request *zephyrv1.DrainRequest, latest *zephyrv1.DrainResponse) (*zephyrv1.DrainResponse, error) {
+	for printedCount := uint32(0); latest.RemainingRangeCount > 0; {
+		if printedCount != latest.RemainingRangeCount {
+			printedCount = latest.RemainingRangeCount
+			fmt.Fprintf(command.ErrOrStderr(), "%d ranges remain\n", printedCount)
+		}
+		select {
+		case <-command.Context().Done():
+			return nil, errors.New("interrupted; the drain continues")
+		case <-time.After(drainPollInterval):
+		}
+		// The controller itself moves if it runs on the drained store.
+		switch response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Drain, request); {
+		case err == nil:
+			latest = response
+		case !isRetryable(err):
+			return nil, err
+		}
+	}
+	return latest, nil
+}
+
+func isRetryable(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+}
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover RANGE_ID",
+		Short: "Rebuild a range whose majority is gone for good (can lose data)",
+		Long: `Rebuild a range from its most recent surviving replica, as a last resort.
+
+Acknowledged writes that had not reached that replica are lost, and objects that
+were deleted may return. If the missing stores can come back with their disks,
+restart them instead.
+
+The command prints its plan, and then asks for the range ID as confirmation.`,
+		Args: cobra.ExactArgs(1),
+	}
+	endpoint := addEndpointFlags(command, time.Minute, certs.RoleAdmin)
+	request := &zephyrv1.RecoverRequest{}
+	command.Flags().Uint32Var(&request.Cell, "cell", 0, "the range's cell (default: as in \"zephyr ranges\")")
+	isConfirmed := command.Flags().Bool("accept-data-loss", false, "do not ask for confirmation")
+
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.RangeId, err = strconv.ParseUint(arguments[0], 10, 64); err != nil {
+			return newUsageError("RANGE_ID is %q, expected an ID from \"zephyr ranges\"", arguments[0])
+		}
+		if request.Cell == 0 {
+			if request.Cell, err = findCell(command.Context(), endpoint, request.RangeId); err != nil {
+				return err
+			}
+		}
+		plan, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Recover, request)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(command.ErrOrStderr(), escapeMessage(plan.Description))
+		if !*isConfirmed && !readConfirmation(command, arguments[0]) {
+			return errors.New("not confirmed; nothing changed")
+		}
+		request.Confirm = true
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Recover, request)
+		if err != nil {
+			return err
+		}
+		if endpoint.isJSON {
+			return printJSON(command.OutOrStdout(), response)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "recovered range %d as range %d\n", request.RangeId, response.NewRangeId)
+		return nil
+	}
+	return command
+}
+
+func findCell(ctx context.Context, endpoint *endpointFlags, rangeID uint64) (uint32, error) {
+	response, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true})
+	if err != nil {
+		return 0, err
+	}
+	index := slices.IndexFunc(response.Ranges, func(r *zephyrv1.RangeStatus) bool { return r.Id == rangeID })
+	if index < 0 {
+		return 0, connect.NewError(connect.CodeNotFound, fmt.Errorf("no range has ID %d", rangeID))
+	}
+	return response.Ranges[index].Cell, nil
+}
+
+func readConfirmation(command *cobra.Command, rangeID string) bool {
+	fmt.Fprintf(command.ErrOrStderr(), "This can lose acknowledged writes and cannot be undone. Type %s to continue: ", rangeID)
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // An error leaves the line incomplete.
+		lines <- line
+	}()
+	select {
+	case line := <-lines:
+		return strings.TrimSpace(line) == rangeID
+	case <-command.Context().Done():
+		return false
+	}
+}
