@@ -1,0 +1,200 @@
+// Package bench runs a workload against a cluster: preload, warm-up, measurement with faults, and
+// read-back. docs/benchmark.md describes what it measures and checks.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/bench/checker"
+	"github.com/zephyrline/zephyr/internal/bench/driver"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+// markerLeadTime is how long before a common start time the generators stop reading the cluster's
+// markers and begin to write them.
+const markerLeadTime = time.Second
+
+// Options configures a benchmark.
+type Options struct {
+	Workload *workload.Workload
+	Limits   report.Limits
+	// FindMax searches for the highest rate that meets Limits.
+	FindMax bool
+
+	// Exactly one of Local, Endpoints and Target names the system under test.
+	Local *localcluster.Options
+	// TemplateDirectory, if set, is copied to the local cluster's directory before it starts.
+	TemplateDirectory string
+	// Endpoints are the HTTP addresses of caches. An empty CertificateDirectory means plaintext.
+	Endpoints            []string
+	CertificateDirectory string
+	Target               target.Target
+	// ServerCoreCount is the number of cores that the servers may use, or 0 if unknown.
+	ServerCoreCount int
+
+	// PreloadOnly ends the benchmark after the preload, without a measurement.
+	PreloadOnly  bool
+	SkipPreload  bool
+	SkipReadBack bool
+
+	// Share is this generator's part of the run. With several generators, StartAt is the common
+	// start of the warm-up. The zero time means as soon as possible.
+	Share   keyspace.Share
+	StartAt time.Time
+	// ThreadCount and Timeout are those of driver.Config.
+	ThreadCount int
+	Timeout     time.Duration
+	// Progress must be safe for concurrent use.
+	Progress io.Writer
+}
+
+// benchmark is the state that the phases and trials of a run share.
+type benchmark struct {
+	*Options
+	cluster cluster
+	dataset keyspace.Dataset
+	driver  *driver.Driver
+	checker *checker.Checker
+
+	preloadDuration time.Duration
+	checkedCount    uint64
+}
+
+// Run runs the benchmark. Wrong answers and missed limits are part of the measurement, not
+// errors. With PreloadOnly the measurement is nil.
+func Run(ctx context.Context, options Options) (measurement *report.Measurement, err error) {
+	b := &benchmark{Options: &options}
+	if b.dataset, err = b.Workload.NewDataset(); err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(newBallast(b.Workload.GetTotalRate() / float64(b.Share.Count)))
+	defer func() {
+		b.disconnect()
+		err = errors.Join(err, b.cluster.close())
+	}()
+	if err := b.cluster.open(ctx, b.Options); err != nil {
+		return nil, err
+	}
+	if err := b.connect(ctx); err != nil {
+		return nil, err
+	}
+	if !b.SkipPreload {
+		if err := b.preload(ctx); err != nil || b.PreloadOnly {
+			return nil, err
+		}
+	}
+	if err := b.prepareChecker(ctx); err != nil {
+		return nil, err
+	}
+	if b.FindMax {
+		measurement, err = findMaxRate(b.Workload, b.Progress, func(load *workload.Workload) (*report.Measurement, error) {
+			return b.runTrial(ctx, load)
+		})
+	} else {
+		measurement, err = b.runTrial(ctx, b.Workload)
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.finishChecking(ctx, measurement)
+	return measurement, context.Cause(ctx)
+}
+
+func (b *benchmark) connect(ctx context.Context) (err error) {
+	b.driver, err = driver.New(ctx, driver.Config{
+		Target: b.cluster.target, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
+		ThreadCount: b.ThreadCount, Timeout: b.Timeout, Progress: b.Progress,
+	})
+	return err
+}
+
+func (b *benchmark) disconnect() {
+	if b.driver != nil {
+		b.driver.Close()
+		b.driver = nil
+	}
+}
+
+func (b *benchmark) preload(ctx context.Context) error {
+	if !b.StartAt.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, b.StartAt.Add(-markerLeadTime), errors.New("not finished by the start time"))
+		defer cancel()
+	}
+	startedAt := time.Now()
+	if err := b.driver.Preload(ctx); err != nil {
+		return err
+	}
+	b.preloadDuration = time.Since(startedAt)
+	if b.cluster.local == nil || b.PreloadOnly {
+		return nil
+	}
+	b.disconnect()
+	if err := b.cluster.emptyCaches(ctx); err != nil {
+		return fmt.Errorf("restart the caches: %w", err)
+	}
+	return b.connect(ctx)
+}
+
+// prepareChecker waits for the whole preload, and finds out what else the cluster may hold.
+func (b *benchmark) prepareChecker(ctx context.Context) error {
+	for {
+		isPreloaded, err := b.driver.IsPreloaded()
+		if err != nil {
+			return err
+		}
+		if isPreloaded {
+			break
+		}
+		if time.Until(b.StartAt) < 2*markerLeadTime {
+			return errors.New("the cluster does not hold the complete preload of this workload, seed and key scale")
+		}
+		if err := driver.SleepUntil(ctx, time.Now().Add(markerLeadTime)); err != nil {
+			return err
+		}
+	}
+	isDirty, err := b.driver.IsDirty()
+	if err != nil {
+		return err
+	}
+	if isDirty {
+		fmt.Fprintln(b.Progress, "an earlier run wrote to this cluster, so some keys are checked only from their first write on")
+	}
+	b.checker = checker.New(checker.Config{
+		Dataset: b.dataset, Share: b.Share,
+		HasLeftovers: isDirty, IsPreloadModified: isDirty && (b.SkipPreload || b.Share.Count > 1),
+		OnViolation: func(description string) { fmt.Fprintf(b.Progress, "VIOLATION %s\n", description) },
+	})
+	if !b.StartAt.IsZero() {
+		if lateness := time.Since(b.StartAt); lateness > 0 {
+			return fmt.Errorf("the generator was ready %v after the start time", lateness.Round(time.Millisecond))
+		}
+		if err := driver.SleepUntil(ctx, b.StartAt.Add(-markerLeadTime/2)); err != nil {
+			return err
+		}
+	}
+	return b.driver.MarkDirty()
+}
+
+// finishChecking reads the keys back, and adds the outcome of all trials' checks to measurement.
+func (b *benchmark) finishChecking(ctx context.Context, measurement *report.Measurement) {
+	check := &measurement.Check
+	if !b.SkipReadBack {
+		var err error
+		if check.ReadBackKeyCount, check.AddedKeyCount, err = b.driver.ReadBack(ctx, b.checker); err != nil {
+			measurement.Failures = append(measurement.Failures, err.Error())
+		}
+	}
+	check.OperationCount = b.checkedCount + check.ReadBackKeyCount
+	check.ViolationCounts, check.ViolationExamples = b.checker.GetViolations()
+	measurement.Failures = append(measurement.Failures, b.cluster.getCrashes()...)
+}

@@ -1,0 +1,191 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+)
+
+// script drives a checker through one interleaving on one preloaded key.
+type script struct {
+	*Checker
+	key keyspace.Key
+}
+
+func newScript(t testing.TB, template string, keyCount uint64) script {
+	parsed, err := keyspace.ParseTemplate(template)
+	require.NoError(t, err)
+	space := keyspace.NewSpace(keyspace.Config{Name: "test", Template: parsed, AccountCount: 1, PreloadKeyCount: keyCount, UserMetadataBytes: 32})
+	return script{New(Config{Dataset: keyspace.Dataset{space}, Share: keyspace.Share{Count: 1}}), space.GetAccount(0).GetKey(0)}
+}
+
+func newObject(write keyspace.Write, version uint64) *zephyrv1.Object {
+	request := write.NewRequest()
+	return &zephyrv1.Object{
+		Key: request.Key, Version: version, Size: request.Size,
+		Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
+	}
+}
+
+func encodeValue(write keyspace.Write, version uint64) []byte {
+	value, _ := newObject(write, version).MarshalVT()
+	return value
+}
+
+func (s script) get(value []byte) { s.EndRead(s.BeginRead(s.key), value) }
+
+func (s script) beginPut() Put { return s.BeginPut(s.key, 0, nil) }
+
+// put completes a put and returns its value.
+func (s script) put(outcome Outcome, version uint64) []byte {
+	put := s.beginPut()
+	s.EndPut(put, outcome, version)
+	return encodeValue(put.Write, version)
+}
+
+func (s script) delete(outcome Outcome) { s.EndDelete(s.BeginDelete(s.key), outcome) }
+
+// beginUpdate reads value and starts a conditional put on its version.
+func (s script) beginUpdate(value []byte) Put {
+	read := s.BeginRead(s.key)
+	return s.BeginPut(s.key, 0, NewUpdateRace(read, s.EndRead(read, value), 1))
+}
+
+func TestInterleavings(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		expected Kind
+		run      func(s script)
+	}{
+		{"read that overlaps a put may return the old value", noViolation, func(s script) {
+			read := s.BeginRead(s.key)
+			s.put(OutcomeApplied, 5)
+			s.EndRead(read, encodeValue(s.key.GetPreloadWrite(), 1))
+		}},
+		{"preloaded value after an acknowledged put", KindStaleValue, func(s script) {
+			s.put(OutcomeApplied, 5)
+			s.get(encodeValue(s.key.GetPreloadWrite(), 1))
+		}},
+		{"concurrent puts are ordered by version", KindStaleValue, func(s script) {
+			first := s.beginPut()
+			s.put(OutcomeApplied, 6)
+			s.EndPut(first, OutcomeApplied, 5)
+			s.get(encodeValue(first.Write, 5))
+		}},
+		{"old value after a read saw a pending put", KindStaleValue, func(s script) {
+			old := s.put(OutcomeApplied, 5)
+			s.get(encodeValue(s.beginPut().Write, 6))
+			s.get(old)
+		}},
+		{"put that overlaps a delete may follow it", noViolation, func(s script) {
+			deletion := s.BeginDelete(s.key)
+			value := s.put(OutcomeApplied, 5)
+			s.EndDelete(deletion, OutcomeApplied)
+			s.get(value)
+		}},
+		{"put that overlaps a delete may precede it", noViolation, func(s script) {
+			put := s.beginPut()
+			s.delete(OutcomeApplied)
+			s.EndPut(put, OutcomeApplied, 5)
+			s.get(nil)
+		}},
+		{"put after a delete must be visible", KindMissingKey, func(s script) {
+			s.delete(OutcomeApplied)
+			s.put(OutcomeApplied, 5)
+			s.get(nil)
+		}},
+		{"timed-out put may apply after later writes", noViolation, func(s script) {
+			late := s.put(OutcomeUnknown, 9)
+			s.put(OutcomeApplied, 5)
+			s.delete(OutcomeApplied)
+			s.get(late)
+		}},
+		{"timed-out delete may apply after a later put", noViolation, func(s script) {
+			s.delete(OutcomeUnknown)
+			s.put(OutcomeApplied, 5)
+			s.get(nil)
+		}},
+		{"refused put must not be visible", KindPhantomValue, func(s script) {
+			s.get(s.put(OutcomeRefused, 5))
+		}},
+		{"put applied twice", KindPhantomValue, func(s script) {
+			put := s.beginPut()
+			s.EndPut(put, OutcomeApplied, 5)
+			s.get(encodeValue(put.Write, 7))
+		}},
+		{"separate races on one version both win", KindCondition, func(s script) {
+			value := s.put(OutcomeApplied, 5)
+			first, second := s.beginUpdate(value), s.beginUpdate(value)
+			s.EndPut(second, OutcomeApplied, 7)
+			s.EndPut(first, OutcomeApplied, 6)
+		}},
+		{"race may lose to a pending delete", noViolation, func(s script) {
+			value := s.put(OutcomeApplied, 5)
+			s.BeginDelete(s.key)
+			s.EndPut(s.beginUpdate(value), OutcomeConditionFailed, 0)
+		}},
+		{"truncated value", KindCorruptValue, func(s script) {
+			value := s.put(OutcomeApplied, 5)
+			s.get(value[:len(value)-1])
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScript(t, "{seq:4}", 1)
+			test.run(s)
+			counts, examples := s.GetViolations()
+			require.Equal(t, string(test.expected), strings.Join(slices.Collect(maps.Keys(counts)), ","), examples)
+		})
+	}
+}
+
+// listPreloaded returns a function that checks the first page of the directory of s.key.
+func (s script) listPreloaded(depth, maxKeys int) func() {
+	directory := s.key.GetDirectory(depth)
+	var numbers []uint32
+	directory.Visit(1<<32, func(number uint32) { numbers = append(numbers, number) })
+	slices.SortFunc(numbers, directory.Compare)
+	page := &zephyrv1.ListResponse{}
+	for _, number := range numbers[:maxKeys] {
+		page.Objects = append(page.Objects, newObject(s.key.GetKey(number).GetPreloadWrite(), 1))
+	}
+	encoded, _ := page.MarshalVT()
+	request, pages := &zephyrv1.ListRequest{Prefix: directory.Prefix, Delimiter: "/", MaxKeys: int32(maxKeys)}, s.NewPageChecker()
+	return func() { pages.EndPage(s.BeginList(directory, request), encoded, len(numbers) == maxKeys) }
+}
+
+func TestReadingStoresNothing(t *testing.T) {
+	s := newScript(t, "media/{hex:2}/{uuid}", 5_000_000)
+	s.listPreloaded(2, 100)()
+	s.get(encodeValue(s.key.GetPreloadWrite(), 1))
+	_, examples := s.GetViolations()
+	require.Empty(t, examples)
+	require.Empty(t, slices.Collect(s.GetWrittenKeys(keyspace.Share{Count: 1})))
+}
+
+func BenchmarkPage(b *testing.B) {
+	for name, checkPage := range map[string]func(){
+		"1000 of 1000": newScript(b, "warehouse/db/events/dt={div:1000:6}/part-{seq:9}-{uuid}.parquet", 500_000).listPreloaded(4, 1000),
+		"100 of 2700":  newScript(b, "media/{hex:2}/{uuid}.jpg", 700_000).listPreloaded(2, 100),
+		"100 of 6250":  newScript(b, "logs/{div:100000:5}/host-{mod:16:2}/{seq:12}.gz", 400_000).listPreloaded(3, 100),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				checkPage()
+			}
+		})
+	}
+}
+
+func BenchmarkGet(b *testing.B) {
+	s := newScript(b, "media/{hex:2}/{uuid}.jpg", 1)
+	value := encodeValue(s.key.GetPreloadWrite(), 1)
+	for b.Loop() {
+		s.get(value)
+	}
+}

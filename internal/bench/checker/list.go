@@ -1,0 +1,219 @@
+package checker
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+)
+
+// maxCandidateCount bounds the keys that are examined for omission from one page.
+const maxCandidateCount = 8192
+
+// item is an object or a common prefix of a page.
+type item struct {
+	text []byte
+	// number is valid if the item is an object with an identified value.
+	number    uint32
+	hasNumber bool
+}
+
+// Listing is a LIST in flight, of one or more pages. It belongs to one goroutine.
+type Listing struct {
+	directory         keyspace.Directory
+	prefix, delimiter []byte
+	maxItemCount      int
+	// anchorBefore is the state of the directory's anchor before the first page.
+	anchorBefore keyState
+	// startedAt and pageStartedAt are values of table.clock for the first and the current page.
+	startedAt, pageStartedAt uint32
+	// last is the highest item so far, or start_after.
+	last item
+}
+
+// BeginList must be called before request, the first page of a LIST of directory, is sent.
+func (c *Checker) BeginList(directory keyspace.Directory, request *zephyrv1.ListRequest) *Listing {
+	now := c.table.clock.Add(1)
+	return &Listing{
+		directory: directory, prefix: []byte(request.Prefix), delimiter: []byte(request.Delimiter),
+		maxItemCount: int(request.MaxKeys), last: item{text: []byte(request.StartAfter)},
+		anchorBefore: c.table.get(directory.Anchor.GetID()), startedAt: now, pageStartedAt: now,
+	}
+}
+
+// getItemText returns the item that represents key: its common prefix if it has one, or itself.
+// key starts with the listing's prefix.
+func (l *Listing) getItemText(key []byte) (text []byte, isCommonPrefix bool) {
+	if len(l.delimiter) > 0 {
+		if index := bytes.Index(key[len(l.prefix):], l.delimiter); index >= 0 {
+			return key[:len(l.prefix)+index+len(l.delimiter)], true
+		}
+	}
+	return key, false
+}
+
+// PageChecker checks LIST pages. It holds reusable buffers, so it belongs to one goroutine.
+type PageChecker struct {
+	checker *Checker
+	keyText []byte
+
+	// The fields below describe the current page.
+	listing *Listing
+	// numbers are those of the identified objects.
+	numbers        map[uint32]struct{}
+	objectCount    int
+	lastObject     item
+	commonPrefixes [][]byte
+	// isPrefixBacked has one entry for each common prefix: a key under it may exist.
+	isPrefixBacked []bool
+}
+
+// NewPageChecker returns a page checker for one goroutine.
+func (c *Checker) NewPageChecker() *PageChecker {
+	return &PageChecker{checker: c, numbers: make(map[uint32]struct{})}
+}
+
+// EndPage checks one page, an encoded zephyr.v1.ListResponse, and returns its number of items.
+// It must be called before the next page is requested.
+func (p *PageChecker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemCount int) {
+	clear(p.numbers)
+	p.listing, p.objectCount, p.lastObject, p.commonPrefixes = listing, 0, listing.last, p.commonPrefixes[:0]
+	if err := p.checkItems(page); err != nil {
+		p.reportShape(err)
+		return p.objectCount + len(p.commonPrefixes)
+	}
+	last := p.lastObject
+	if count := len(p.commonPrefixes); count > 0 && bytes.Compare(p.commonPrefixes[count-1], last.text) > 0 {
+		last = item{text: p.commonPrefixes[count-1]}
+	}
+	if isLastPage {
+		p.checkCompleteness(nil)
+	} else {
+		p.checkCompleteness(&last)
+		listing.last = last
+		listing.pageStartedAt = p.checker.table.clock.Add(1)
+	}
+	return p.objectCount + len(p.commonPrefixes)
+}
+
+func (p *PageChecker) reportShape(err error) {
+	p.checker.report(KindListShape, "List of %s/%s with delimiter %q: %v",
+		p.listing.directory.Anchor.GetBucket(), p.listing.prefix, p.listing.delimiter, err)
+}
+
+// checkItems checks the items that the page contains. It returns an error if their shape is wrong.
+func (p *PageChecker) checkItems(page []byte) error {
+	lastPrefix := p.listing.last.text
+	reader := fieldReader{rest: page}
+	for reader.readNext() {
+		switch reader.number {
+		case pageObjectField:
+			if err := p.checkObject(reader.data); err != nil {
+				return err
+			}
+		case pageCommonPrefixField:
+			if err := p.checkItemText(reader.data, lastPrefix, true); err != nil {
+				return err
+			}
+			lastPrefix = reader.data
+			p.commonPrefixes = append(p.commonPrefixes, reader.data)
+		}
+	}
+	if reader.isMalformed {
+		return fmt.Errorf("page is malformed at byte %d", len(page)-len(reader.rest))
+	}
+	if count := p.objectCount + len(p.commonPrefixes); count > p.listing.maxItemCount {
+		return fmt.Errorf("page has %d items, but max_keys is %d", count, p.listing.maxItemCount)
+	}
+	return nil
+}
+
+func (p *PageChecker) checkItemText(text, previous []byte, isCommonPrefix bool) error {
+	if !bytes.HasPrefix(text, p.listing.prefix) {
+		return fmt.Errorf("item %q is outside the prefix", text)
+	}
+	if bytes.Compare(text, previous) <= 0 {
+		return fmt.Errorf("item %q follows %q", text, previous)
+	}
+	if expected, hasDelimiter := p.listing.getItemText(text); hasDelimiter != isCommonPrefix || len(expected) != len(text) {
+		return fmt.Errorf("item %q is not grouped by the delimiter", text)
+	}
+	return nil
+}
+
+func (p *PageChecker) checkObject(encoded []byte) error {
+	text, seen := decodeObject(p.listing.directory.Anchor.Account, encoded)
+	if err := p.checkItemText(text, p.lastObject.text, false); err != nil {
+		return err
+	}
+	key := seen.write.Key
+	if seen.isIdentified {
+		p.keyText = key.AppendText(p.keyText[:0])
+		seen.isIdentified = bytes.Equal(p.keyText, text)
+	}
+	p.objectCount++
+	p.lastObject = item{text: text, number: key.Number, hasNumber: seen.isIdentified}
+	if seen.isIdentified {
+		p.numbers[key.Number] = struct{}{}
+		h := p.getHistory(key, p.listing.pageStartedAt)
+		p.checker.checkValue("List", &h, &seen)
+	} else if !p.checker.config.HasLeftovers {
+		p.checker.report(KindCorruptValue, "List returned an object for %s/%s that no put to that key produces",
+			p.listing.directory.Anchor.GetBucket(), text)
+	}
+	return nil
+}
+
+// getHistory returns the history of key since table.clock reached startedAt.
+func (p *PageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
+	h := history{key: key, after: p.checker.table.get(key.GetID())}
+	switch {
+	case h.after.changedAt < startedAt:
+		h.before = h.after
+	case key == p.listing.directory.Anchor:
+		h.before = p.listing.anchorBefore
+	default:
+		h.before = unknownState
+	}
+	return h
+}
+
+// checkCompleteness checks the page against the directory's keys above the previous page and up
+// to last, which is nil for the end of the directory.
+func (p *PageChecker) checkCompleteness(last *item) {
+	p.isPrefixBacked = append(p.isPrefixBacked[:0], make([]bool, len(p.commonPrefixes))...)
+	directory, first := &p.listing.directory, &p.listing.last
+	isComplete := directory.Visit(maxCandidateCount, func(number uint32) {
+		if _, isListed := p.numbers[number]; isListed ||
+			last != nil && last.hasNumber && directory.Compare(number, last.number) > 0 ||
+			first.hasNumber && directory.Compare(number, first.number) <= 0 {
+			return
+		}
+		p.checkUnlistedKey(directory.Anchor.GetKey(number), last)
+	})
+	config := &p.checker.config
+	if index := slices.Index(p.isPrefixBacked, false); index >= 0 && isComplete && config.Share.Count == 1 && !config.HasLeftovers {
+		p.reportShape(fmt.Errorf("no key exists under common prefix %q", p.commonPrefixes[index]))
+	}
+}
+
+// checkUnlistedKey checks a key of the directory that is not among the page's objects.
+func (p *PageChecker) checkUnlistedKey(key keyspace.Key, last *item) {
+	p.keyText = key.AppendText(p.keyText[:0])
+	text, _ := p.listing.getItemText(p.keyText)
+	if bytes.Compare(text, p.listing.last.text) <= 0 || last != nil && bytes.Compare(text, last.text) > 0 {
+		return
+	}
+	// An earlier page may have passed the key's position, so the history starts with the listing.
+	if index, isListed := slices.BinarySearchFunc(p.commonPrefixes, text, bytes.Compare); isListed {
+		if !p.isPrefixBacked[index] {
+			h := p.getHistory(key, p.listing.startedAt)
+			p.isPrefixBacked[index] = p.checker.mayExist(&h)
+		}
+	} else if h := p.getHistory(key, p.listing.startedAt); !p.checker.mayBeAbsent(&h) {
+		p.checker.report(KindMissingKey, "List of prefix %q with delimiter %q after %q omitted %s; state before %+v, after %+v",
+			p.listing.prefix, p.listing.delimiter, p.listing.last.text, key, h.before, h.after)
+	}
+}

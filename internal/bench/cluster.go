@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/adminclient"
+	"github.com/zephyrline/zephyr/internal/bench/monitor"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+const restartTimeout = time.Minute
+
+// cluster is the system under test.
+type cluster struct {
+	target target.Target
+	// admin and monitor are nil if this process does not observe the servers.
+	admin   *monitor.Admin
+	monitor *monitor.Monitor
+	// local is nil unless this process started the cluster.
+	local *localcluster.Cluster
+	// temporaryDirectory, if set, is removed by close.
+	temporaryDirectory string
+
+	mutex sync.Mutex
+	// crashes describes the local nodes that exited by themselves.
+	crashes []string
+}
+
+// open starts the local cluster or connects to the remote one. The caller must call close, also
+// after an error.
+func (c *cluster) open(ctx context.Context, options *Options) (err error) {
+	endpoints, certificateDirectory := options.Endpoints, options.CertificateDirectory
+	if options.Local != nil {
+		if err := c.startLocal(ctx, options); err != nil {
+			return err
+		}
+		endpoints, certificateDirectory = c.local.Endpoints(), c.local.CertificateDirectory()
+	}
+	if c.target = options.Target; c.target != nil {
+		return nil
+	}
+	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
+	if err != nil {
+		return err
+	}
+	if c.target, err = target.NewNative(ctx, endpoints, credentials); err != nil || options.Share.Index > 0 {
+		return err
+	}
+	if err := c.openMonitor(ctx, endpoints, certificateDirectory); err != nil {
+		if c.local != nil {
+			return err
+		}
+		fmt.Fprintf(options.Progress, "the result will have no server figures: %v\n", err)
+	}
+	return nil
+}
+
+func (c *cluster) openMonitor(ctx context.Context, endpoints []string, certificateDirectory string) (err error) {
+	if c.admin, err = monitor.NewAdmin(endpoints, certificateDirectory); err != nil {
+		return err
+	}
+	var nodes []monitor.Node
+	if c.local != nil {
+		for _, node := range c.local.Nodes() {
+			nodes = append(nodes, monitor.Node{Role: node.Role, HTTPAddress: node.HTTPAddress})
+		}
+	} else if nodes, err = c.admin.ListNodes(ctx); err != nil {
+		return err
+	}
+	c.monitor, err = monitor.New(c.admin, nodes, certificateDirectory)
+	return err
+}
+
+func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) {
+	local := *options.Local
+	if local.Directory == "" {
+		if local.Directory, err = os.MkdirTemp("", "zephyr-bench-"); err != nil {
+			return err
+		}
+		c.temporaryDirectory = local.Directory
+	}
+	if options.TemplateDirectory != "" {
+		if err := copyDirectory(local.Directory, options.TemplateDirectory); err != nil {
+			return fmt.Errorf("copy %s: %w", options.TemplateDirectory, err)
+		}
+	}
+	local.TLS, local.EnableFaults = true, len(options.Workload.Faults) > 0
+	if local.CacheEntries == 0 {
+		local.CacheEntries = options.Workload.CountPreloadedKeys() / 2
+	}
+	local.OnExit = func(node localcluster.Node, err error) {
+		crash := fmt.Sprintf("%s exited by itself: %v", node.Name, err)
+		fmt.Fprintln(options.Progress, crash)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.crashes = append(c.crashes, crash)
+	}
+	fmt.Fprintf(options.Progress, "starting a cluster in %s\n", local.Directory)
+	if c.local, err = localcluster.Start(ctx, local); err != nil || len(local.ServerCPUs) == 0 {
+		return err
+	}
+	return avoidCPUs(local.ServerCPUs)
+}
+
+// copyDirectory copies the files of source into destination and keeps private keys private.
+func copyDirectory(destination, source string) error {
+	if err := os.MkdirAll(destination, 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Chmod(destination, 0o700), os.CopyFS(destination, os.DirFS(source))); err != nil {
+		return err
+	}
+	// Writing the copy back during the run would delay the stores' fsyncs.
+	directory, err := os.Open(destination)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
+}
+
+// emptyCaches restarts the caches of the local cluster.
+func (c *cluster) emptyCaches(ctx context.Context) error {
+	var group errgroup.Group
+	for _, node := range c.local.Nodes() {
+		if node.Role == localcluster.RoleCache {
+			group.Go(func() error { return c.local.Restart(ctx, node.Name) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, restartTimeout)
+	defer cancel()
+	return c.local.WaitUntilServing(ctx)
+}
+
+func (c *cluster) getCrashes() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.crashes)
+}
+
+func (c *cluster) close() (err error) {
+	if c.local != nil {
+		err = c.local.Stop()
+	}
+	if c.temporaryDirectory != "" {
+		err = errors.Join(err, os.RemoveAll(c.temporaryDirectory))
+	}
+	return err
+}

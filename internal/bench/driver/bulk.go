@@ -1,0 +1,210 @@
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	mathrand "math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/bench/checker"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+)
+
+const (
+	bulkBatchSize = 256
+	// preloadWindow and readBackWindow are the requests in flight, of all workers together.
+	preloadWindow  = 32768
+	readBackWindow = 8192
+	// bulkRetryLimit ends retries within the service's deduplication window.
+	bulkRetryLimit = 25 * time.Second
+	bulkRetryDelay = 20 * time.Millisecond
+	// sampledKeyCount is the number of random preloaded keys that the read-back adds.
+	sampledKeyCount = 100_000
+)
+
+// bulkJob is one request for each of many keys, in a closed loop.
+type bulkJob struct {
+	name   string
+	window int
+	// getKeys returns the keys of one worker.
+	getKeys func(workerIndex int) iter.Seq[keyspace.Key]
+	// send makes one attempt on the client's loop. firstSentAt is the same for all attempts.
+	send func(client target.Client, key keyspace.Key, firstSentAt *timestamppb.Timestamp, done func(*wire.Error))
+
+	completedCount atomic.Uint64
+}
+
+// Preload stores this generator's part of the preloaded keys.
+func (d *Driver) Preload(ctx context.Context) error {
+	// Retries are deduplicated. Otherwise a late first attempt could undo a write of the run.
+	requestID := rand.Text()
+	share, workerCount := d.config.Share, len(d.workers)
+	if err := d.beginPreload(); err != nil {
+		return err
+	}
+	err := d.runBulkJob(ctx, &bulkJob{
+		name: "preload", window: preloadWindow,
+		getKeys: func(workerIndex int) iter.Seq[keyspace.Key] {
+			return d.config.Dataset.GetPreloadedKeys(share, keyspace.Share{Index: workerIndex, Count: workerCount})
+		},
+		send: func(client target.Client, key keyspace.Key, firstSentAt *timestamppb.Timestamp, done func(*wire.Error)) {
+			request := key.GetPreloadWrite().NewRequest()
+			request.RequestId, request.FirstSentAt = requestID, firstSentAt
+			client.Put(request, bulkRetryLimit, func(_ *wire.WriteReply, failure *wire.Error) { done(failure) })
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return d.endPreload()
+}
+
+// ReadBack checks every key that the run wrote, and a sample of the preloaded keys. It returns
+// the number of keys that it read, and by how many keys the run has grown the dataset.
+func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCount uint64, addedKeyCount int64, err error) {
+	var growth atomic.Int64
+	newJob := func(name string, getKeys func(int) iter.Seq[keyspace.Key]) *bulkJob {
+		send := func(client target.Client, key keyspace.Key, _ *timestamppb.Timestamp, done func(*wire.Error)) {
+			read := check.BeginRead(key)
+			request := &zephyrv1.GetRequest{Bucket: key.GetBucket(), Key: key.GetText()}
+			client.Get(request, d.config.Timeout, func(reply *wire.GetReply, failure *wire.Error) {
+				if failure == nil {
+					exists := check.EndRead(read, reply.GetValue()) != 0
+					if exists && !key.IsPreloaded() {
+						growth.Add(1)
+					} else if !exists && key.IsPreloaded() {
+						growth.Add(-1)
+					}
+				}
+				done(failure)
+			})
+		}
+		return &bulkJob{name: name, window: readBackWindow, getKeys: getKeys, send: send}
+	}
+	written := newJob("read-back of written keys", func(workerIndex int) iter.Seq[keyspace.Key] {
+		return check.GetWrittenKeys(keyspace.Share{Index: workerIndex, Count: len(d.workers)})
+	})
+	sampled := newJob("read-back of sampled keys", d.samplePreloadedKeys)
+	err = d.runBulkJob(ctx, written)
+	if addedKeyCount = growth.Load(); err == nil {
+		err = d.runBulkJob(ctx, sampled)
+	}
+	return written.completedCount.Load() + sampled.completedCount.Load(), addedKeyCount, err
+}
+
+func (d *Driver) samplePreloadedKeys(workerIndex int) iter.Seq[keyspace.Key] {
+	return func(yield func(keyspace.Key) bool) {
+		random := mathrand.New(mathrand.NewPCG(^d.config.Workload.Seed, d.getStreamID(workerIndex)))
+		total := max(sampledKeyCount, d.config.Dataset.CountPreloadedKeys())
+		for _, space := range d.config.Dataset {
+			for range space.PreloadKeyCount * sampledKeyCount / total / uint64(len(d.workers)*d.config.Share.Count) {
+				account := space.SampleAccount(random)
+				if !yield(account.GetKey(random.Uint32N(max(1, account.GetPreloadedCount())))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (d *Driver) runBulkJob(ctx context.Context, job *bulkJob) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for index, w := range d.workers {
+		batchCount := max(2, job.window/bulkBatchSize/len(d.workers))
+		group.Go(func() error { return job.runWorker(groupContext, w, job.getKeys(index), batchCount) })
+	}
+	result := make(chan error)
+	go func() { result <- group.Wait() }()
+
+	startedAt, ticks := time.Now(), time.Tick(2*time.Second)
+	for {
+		select {
+		case <-ticks:
+			count := job.completedCount.Load()
+			fmt.Fprintf(d.config.Progress, "%s: %d keys, %.0f per second\n", job.name, count, float64(count)/time.Since(startedAt).Seconds())
+		case err := <-result:
+			if err != nil {
+				return fmt.Errorf("%s: %w", job.name, err)
+			}
+			fmt.Fprintf(d.config.Progress, "%s: %d keys in %.1f s\n", job.name, job.completedCount.Load(), time.Since(startedAt).Seconds())
+			return nil
+		}
+	}
+}
+
+// runWorker sends keys through w in batches, at most maxBatchCount at a time.
+func (job *bulkJob) runWorker(ctx context.Context, w *worker, keys iter.Seq[keyspace.Key], maxBatchCount int) error {
+	results, batchCount := make(chan error, maxBatchCount), 0
+	waitUntilBelow := func(limit int) (err error) {
+		for ; batchCount >= limit && err == nil; batchCount-- {
+			select {
+			case err = <-results:
+			case <-ctx.Done():
+				err = context.Cause(ctx)
+			}
+		}
+		return err
+	}
+	var batch []keyspace.Key
+	postBatch := func() {
+		keys := batch
+		w.loop.Post(func() { job.sendBatch(w, keys, results) })
+		batch = make([]keyspace.Key, 0, bulkBatchSize)
+		batchCount++
+	}
+	for key := range keys {
+		if batch = append(batch, key); len(batch) == bulkBatchSize {
+			postBatch()
+			if err := waitUntilBelow(maxBatchCount); err != nil {
+				return err
+			}
+		}
+	}
+	if len(batch) > 0 {
+		postBatch()
+	}
+	return waitUntilBelow(1)
+}
+
+// sendBatch runs on the worker's loop, and sends one result when every key has succeeded or has
+// failed for good. The whole batch uses one client, so that it travels in few socket writes.
+func (job *bulkJob) sendBatch(w *worker, keys []keyspace.Key, results chan<- error) {
+	client := w.clients[0]
+	firstSentAt, deadline := timestamppb.Now(), w.loop.Now()+bulkRetryLimit
+	remainingCount := len(keys)
+	var batchError error
+	var attempt func(key keyspace.Key)
+	attempt = func(key keyspace.Key) {
+		job.send(client, key, firstSentAt, func(failure *wire.Error) {
+			if failure != nil && isRetryable(failure.Code) && w.loop.Now() < deadline {
+				w.loop.After(bulkRetryDelay+time.Duration(w.loop.Rand().Int64N(int64(bulkRetryDelay))), func() { attempt(key) })
+				return
+			}
+			if failure != nil {
+				batchError = fmt.Errorf("%s: %s: %s", key, formatCode(failure.Code), failure.Message)
+			}
+			if remainingCount--; remainingCount == 0 {
+				if batchError == nil {
+					job.completedCount.Add(uint64(len(keys)))
+				}
+				results <- batchError
+			}
+		})
+	}
+	for _, key := range keys {
+		attempt(key)
+	}
+}
+
+func isRetryable(code wire.Code) bool {
+	return code == wire.Code_CODE_RESOURCE_EXHAUSTED || code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_DEADLINE_EXCEEDED
+}

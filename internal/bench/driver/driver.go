@@ -1,0 +1,142 @@
+// Package driver is the load generator: it preloads a target, offers it a workload in an open
+// loop, and reads the written keys back. Every answer goes through the checker.
+//
+// The clients are divided among a few workers, each an event loop. A worker draws its own Poisson
+// arrivals and sends each operation through a random one of its clients. Workers share only the
+// checker, the accounts' key counters and, once per second, the recorded counts.
+package driver
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
+	"github.com/zephyrline/zephyr/internal/transport"
+)
+
+const connectTimeout = 30 * time.Second
+
+// Config configures a Driver.
+type Config struct {
+	Target   target.Target
+	Workload *workload.Workload
+	Dataset  keyspace.Dataset
+	// Share is this process's part of the clients, the rates, the preload and the written keys.
+	Share keyspace.Share
+	// ThreadCount limits the number of workers. 0 leaves a quarter of the CPUs to the runtime.
+	ThreadCount int
+	// Timeout is the time limit of one operation, retries included.
+	Timeout time.Duration
+	// Progress receives about one line per second.
+	Progress io.Writer
+}
+
+// Driver holds the clients of one generator process. Its methods must not be called concurrently.
+type Driver struct {
+	config  Config
+	classes []*class
+	workers []*worker
+}
+
+// worker is one loop and its clients. Its fields belong to that loop.
+type worker struct {
+	loop    *transport.Loop
+	clients []target.Client
+	random  *rand.Rand
+}
+
+// class is a tenant class with the state that outlasts a trial.
+type class struct {
+	*workload.Tenant
+	index                   int
+	space                   *keyspace.Space
+	mix                     mixSampler
+	readPicker, writePicker *keyPicker
+}
+
+// New returns a driver once all its clients have connected.
+func New(ctx context.Context, config Config) (*Driver, error) {
+	d := &Driver{config: config}
+	// Read-after-write and races need several clients on one worker.
+	minClientsPerWorker := 2
+	for index := range config.Workload.Tenants {
+		tenant := &config.Workload.Tenants[index]
+		space := config.Dataset.FindSpace(tenant.GetSpaceName())
+		d.classes = append(d.classes, &class{
+			Tenant: tenant, index: index, space: space, mix: newMixSampler(tenant.Mix),
+			readPicker:  newKeyPicker(tenant.ReadPopularity, space),
+			writePicker: newKeyPicker(tenant.WritePopularity, space),
+		})
+		minClientsPerWorker = max(minClientsPerWorker, tenant.ContenderCount)
+	}
+	clientCount := max(1, config.Share.GetSize(config.Workload.ClientCount))
+	workerCount := config.ThreadCount
+	if workerCount == 0 {
+		workerCount = runtime.GOMAXPROCS(0) * 3 / 4
+	}
+	workerCount = max(1, min(workerCount, clientCount/minClientsPerWorker))
+	for index := range workerCount {
+		if err := d.addWorker(ctx, keyspace.Share{Index: index, Count: workerCount}.GetSize(clientCount)); err != nil {
+			d.Close()
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+// getStreamID separates the random sequences of all workers of all generators.
+func (d *Driver) getStreamID(workerIndex int) uint64 {
+	return uint64(d.config.Share.Index)<<32 | uint64(workerIndex)
+}
+
+func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
+	loop, err := d.config.Target.NewLoop()
+	if err != nil {
+		return err
+	}
+	w := &worker{loop: loop, random: rand.New(rand.NewPCG(d.config.Workload.Seed, d.getStreamID(len(d.workers))))}
+	d.workers = append(d.workers, w)
+	loop.Run(func() {
+		for range clientCount {
+			w.clients = append(w.clients, d.config.Target.NewClient(loop))
+		}
+	})
+	for deadline := time.Now().Add(connectTimeout); time.Now().Before(deadline); {
+		isReady := true
+		loop.Run(func() {
+			for _, client := range w.clients {
+				isReady = isReady && client.IsReady()
+			}
+		})
+		if isReady {
+			return nil
+		}
+		if err := SleepUntil(ctx, time.Now().Add(5*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("clients did not connect within %v", connectTimeout)
+}
+
+// Close closes all connections.
+func (d *Driver) Close() {
+	for _, w := range d.workers {
+		w.loop.Close()
+	}
+}
+
+// SleepUntil returns nil at deadline, or the cause if ctx is cancelled earlier.
+func SleepUntil(ctx context.Context, deadline time.Time) error {
+	select {
+	case <-time.After(time.Until(deadline)):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,102 @@
+package driver
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+)
+
+// Markers are objects in which a cluster remembers what the benchmark has done to it. They tell
+// the checker what it may assume about keys that the run has not written yet.
+const (
+	markerBucket = "zephyr-bench"
+	// dirtyMarker exists if the buckets may hold anything but one preload.
+	dirtyMarker = "dirty"
+	// datasetMarker has the digest of the latest preload that started as its checksum.
+	datasetMarker = "dataset"
+	// preloadMarker, followed by a generator's index, says that its part of the preload is
+	// complete. The checksum is the dataset's digest, and the size is the number of parts.
+	preloadMarker = "preload/"
+)
+
+// IsDirty reports whether an earlier run or another dataset has written to the cluster.
+func (d *Driver) IsDirty() (bool, error) {
+	marker, err := d.readMarker(dirtyMarker)
+	return marker != nil, err
+}
+
+// MarkDirty must precede the first write of a run.
+func (d *Driver) MarkDirty() error { return d.writeMarker(&zephyrv1.PutRequest{Key: dirtyMarker}) }
+
+// beginPreload marks the cluster as dirty if it has seen the preload of another dataset.
+func (d *Driver) beginPreload() error {
+	digest := d.config.Workload.GetDatasetDigest()
+	marker, err := d.readMarker(datasetMarker)
+	if err == nil && marker != nil && !bytes.Equal(marker.Checksum, digest) {
+		err = d.MarkDirty()
+	}
+	if err != nil {
+		return err
+	}
+	return d.writeMarker(&zephyrv1.PutRequest{Key: datasetMarker, Checksum: digest})
+}
+
+// endPreload records that this generator's part of the preload is complete.
+func (d *Driver) endPreload() error {
+	return d.writeMarker(&zephyrv1.PutRequest{
+		Key:      preloadMarker + strconv.Itoa(d.config.Share.Index),
+		Checksum: d.config.Workload.GetDatasetDigest(), Size: uint64(d.config.Share.Count),
+	})
+}
+
+// IsPreloaded reports whether every part of the workload's preload is complete.
+func (d *Driver) IsPreloaded() (bool, error) {
+	digest := d.config.Workload.GetDatasetDigest()
+	for index, partCount := 0, 1; index < partCount; index++ {
+		marker, err := d.readMarker(preloadMarker + strconv.Itoa(index))
+		if index == 0 {
+			partCount = int(marker.GetSize())
+		}
+		if marker == nil || !bytes.Equal(marker.Checksum, digest) || int(marker.Size) != partCount {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// readMarker returns nil if the marker does not exist.
+func (d *Driver) readMarker(key string) (*zephyrv1.Object, error) {
+	var value []byte
+	err := d.call("read marker "+key, func(client target.Client, done func(*wire.Error)) {
+		client.Get(&zephyrv1.GetRequest{Bucket: markerBucket, Key: key}, bulkRetryLimit, func(reply *wire.GetReply, failure *wire.Error) {
+			value = reply.GetValue()
+			done(failure)
+		})
+	})
+	if len(value) == 0 {
+		return nil, err
+	}
+	marker := &zephyrv1.Object{}
+	return marker, marker.UnmarshalVT(value)
+}
+
+func (d *Driver) writeMarker(request *zephyrv1.PutRequest) error {
+	request.Bucket = markerBucket
+	return d.call("write marker "+request.Key, func(client target.Client, done func(*wire.Error)) {
+		client.Put(request, bulkRetryLimit, func(_ *wire.WriteReply, failure *wire.Error) { done(failure) })
+	})
+}
+
+// call runs send on the loop of one client and waits for its outcome.
+func (d *Driver) call(description string, send func(client target.Client, done func(*wire.Error))) error {
+	w, outcome := d.workers[0], make(chan *wire.Error, 1)
+	w.loop.Post(func() { send(w.clients[0], func(failure *wire.Error) { outcome <- failure }) })
+	if failure := <-outcome; failure != nil {
+		return fmt.Errorf("%s: %s: %s", description, formatCode(failure.Code), failure.Message)
+	}
+	return nil
+}

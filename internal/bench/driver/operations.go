@@ -1,0 +1,254 @@
+package driver
+
+import (
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/bench/checker"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
+)
+
+// nextKeyInterval is the number of get_missing operations for each one that asks for the next key
+// to be created.
+const nextKeyInterval = 10
+
+// operation is what every request has.
+type operation struct {
+	class *class
+	// scheduledAt is the time from which the latency counts.
+	scheduledAt time.Duration
+	clientIndex int
+}
+
+func getKind(name workload.Operation) report.Kind {
+	switch name {
+	case workload.OperationGet, workload.OperationGetMissing:
+		return report.KindGet
+	case workload.OperationList:
+		return report.KindList
+	default:
+		return report.KindWrite
+	}
+}
+
+func (g *generator) startOperation(o operation, name workload.Operation) {
+	switch name {
+	case workload.OperationGet:
+		g.sendGet(o, g.pickKey(o, o.class.readPicker), nil)
+	case workload.OperationGetMissing:
+		g.sendMissingGet(o)
+	case workload.OperationList:
+		g.sendList(o, g.pickKey(o, o.class.readPicker))
+	default:
+		// Each key has one writing generator. All generators draw writes at the rate of the whole
+		// run and keep those that they own, so together they produce the workload's distribution.
+		for range g.share.Count {
+			if key := g.pickWrittenKey(o, name); g.share.Owns(key) {
+				g.startWrite(o, name, key)
+			}
+		}
+	}
+}
+
+func (g *generator) pickKey(o operation, picker *keyPicker) keyspace.Key {
+	return picker.pickKey(g.random, o.class.space.SampleAccount(g.random), o.scheduledAt)
+}
+
+func (g *generator) pickWrittenKey(o operation, name workload.Operation) keyspace.Key {
+	if name == workload.OperationPutNew || name == workload.OperationPutIfAbsent {
+		return o.class.space.SampleAccount(g.random).AllocateKey()
+	}
+	return g.pickKey(o, o.class.writePicker)
+}
+
+func (g *generator) startWrite(o operation, name workload.Operation, key keyspace.Key) {
+	switch name {
+	case workload.OperationDelete:
+		g.sendDelete(o, key)
+	case workload.OperationPutIfAbsent:
+		read := g.checker.BeginRead(key)
+		g.sendRace(o, key, checker.NewCreationRace(read, o.class.ContenderCount))
+	case workload.OperationPutIfVersion:
+		g.sendGet(o, key, func(read checker.Read, version uint64) {
+			o.scheduledAt = g.readClock()
+			g.sendRace(o, key, checker.NewUpdateRace(read, version, o.class.ContenderCount))
+		})
+	default:
+		g.sendPut(o, key, nil)
+	}
+}
+
+// beginRequest returns the time that is left for o.
+func (g *generator) beginRequest(o operation) time.Duration {
+	g.inFlightCount++
+	return max(time.Millisecond, o.scheduledAt+g.timeout-g.readClock())
+}
+
+// endRequest counts a request and reports whether it has an answer.
+func (g *generator) endRequest(o operation, kind report.Kind, failure *wire.Error, isCacheHit bool) bool {
+	g.inFlightCount--
+	if failure != nil && failure.Code != wire.Code_CODE_FAILED_PRECONDITION {
+		g.recorder.recordError(o, kind, g.readClock(), formatCode(failure.Code))
+		return false
+	}
+	g.checkedCount++
+	g.recorder.recordSuccess(o, kind, g.readClock(), isCacheHit)
+	return true
+}
+
+func formatCode(code wire.Code) string {
+	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
+}
+
+// sendGet reads key. then, unless nil, receives the version that was read, or 0 for no object.
+func (g *generator) sendGet(o operation, key keyspace.Key, then func(read checker.Read, version uint64)) {
+	read := g.checker.BeginRead(key)
+	g.getRequest.Bucket, g.getRequest.Key = key.GetBucket(), key.GetText()
+	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
+		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
+			if version := g.checker.EndRead(read, reply.GetValue()); then != nil {
+				then(read, version)
+			}
+		}
+	})
+}
+
+// sendMissingGet reads a key that is new each time and sorts next to a random stored key, so that
+// neither a cache nor a store finds it cheaper than a real miss.
+func (g *generator) sendMissingGet(o operation) {
+	account := o.class.space.SampleAccount(g.random)
+	if g.random.IntN(nextKeyInterval) == 0 {
+		g.sendGet(o, account.GetNextKey(), nil)
+		return
+	}
+	var scratch [128]byte
+	text := account.GetKey(g.random.Uint32N(account.GetKeyCount())).AppendText(scratch[:0])
+	bucket, key := account.GetBucket(), string(strconv.AppendUint(append(text, '~'), uint64(g.random.Uint32()), 36))
+	g.getRequest.Bucket, g.getRequest.Key = bucket, key
+	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
+		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
+			g.checker.CheckNeverWritten(bucket, key, reply.GetValue())
+		}
+	})
+}
+
+func (g *generator) sendRace(o operation, key keyspace.Key, race *checker.Race) {
+	for range o.class.ContenderCount {
+		g.sendPut(o, key, race)
+		o.clientIndex = (o.clientIndex + 1) % len(g.clients)
+	}
+}
+
+// sendPut writes key, with the condition of race unless that is nil.
+func (g *generator) sendPut(o operation, key keyspace.Key, race *checker.Race) {
+	put := g.checker.BeginPut(key, o.class.UserMetadataBytes, race)
+	request := put.Write.NewRequest()
+	if race != nil && race.IfVersion == 0 {
+		request.IfAbsent = true
+	} else if race != nil {
+		request.IfVersion = &race.IfVersion
+	}
+	g.clients[o.clientIndex].Put(request, g.beginRequest(o), func(reply *wire.WriteReply, failure *wire.Error) {
+		g.endRequest(o, report.KindWrite, failure, false)
+		g.checker.EndPut(put, getOutcome(failure), reply.GetVersion())
+		if failure == nil {
+			g.followWrite(o, key)
+		}
+	})
+}
+
+func (g *generator) sendDelete(o operation, key keyspace.Key) {
+	deletion := g.checker.BeginDelete(key)
+	request := &zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: key.GetText()}
+	g.clients[o.clientIndex].Delete(request, g.beginRequest(o), func(_ *wire.WriteReply, failure *wire.Error) {
+		g.endRequest(o, report.KindWrite, failure, false)
+		g.checker.EndDelete(deletion, getOutcome(failure))
+		if failure == nil {
+			g.followWrite(o, key)
+		}
+	})
+}
+
+func getOutcome(failure *wire.Error) checker.Outcome {
+	switch {
+	case failure == nil:
+		return checker.OutcomeApplied
+	case failure.Code == wire.Code_CODE_FAILED_PRECONDITION:
+		return checker.OutcomeConditionFailed
+	case failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED:
+		return checker.OutcomeRefused
+	default:
+		return checker.OutcomeUnknown
+	}
+}
+
+// followWrite has another client read or list a key whose write was just acknowledged.
+func (g *generator) followWrite(o operation, key keyspace.Key) {
+	shouldRead, shouldList := g.random.Float64() < o.class.ReadAfterWrite, g.random.Float64() < o.class.ListAfterWrite
+	if !shouldRead && !shouldList {
+		return
+	}
+	o.scheduledAt = g.readClock()
+	if count := len(g.clients); count > 1 {
+		o.clientIndex = (o.clientIndex + 1 + g.random.IntN(count-1)) % count
+	}
+	if shouldRead {
+		g.sendGet(o, key, nil)
+	}
+	if shouldList {
+		g.sendCoveringList(o, key)
+	}
+}
+
+func newListRequest(shape *workload.List, directory *keyspace.Directory) *zephyrv1.ListRequest {
+	return &zephyrv1.ListRequest{
+		Bucket: directory.Anchor.GetBucket(), Prefix: directory.Prefix,
+		Delimiter: shape.Delimiter, MaxKeys: int32(shape.MaxKeys),
+	}
+}
+
+// sendList lists the directory of key from its start.
+func (g *generator) sendList(o operation, key keyspace.Key) {
+	directory := key.GetDirectory(o.class.List.PrefixDepth)
+	request := newListRequest(&o.class.List, &directory)
+	pageCount := 0
+	g.sendPage(o, request, g.checker.BeginList(directory, request), func(int) bool {
+		pageCount++
+		return pageCount < o.class.List.MaxPages
+	})
+}
+
+// sendCoveringList lists the directory of key from just before key, until a page has an item.
+func (g *generator) sendCoveringList(o operation, key keyspace.Key) {
+	directory, text := key.GetDirectory(o.class.List.PrefixDepth), key.GetText()
+	request := newListRequest(&o.class.List, &directory)
+	lastRune, length := utf8.DecodeLastRuneInString(text)
+	request.StartAfter = text[:len(text)-length]
+	if utf8.ValidRune(lastRune - 1) {
+		request.StartAfter += string(lastRune-1) + string(utf8.MaxRune)
+	}
+	if strings.Contains(text[len(directory.Prefix):], request.Delimiter) {
+		request.Delimiter = "" // A common prefix would hide the key.
+	}
+	g.sendPage(o, request, g.checker.BeginList(directory, request), func(itemCount int) bool { return itemCount == 0 })
+}
+
+// sendPage requests pages for as long as there are more and needsMore returns true.
+func (g *generator) sendPage(o operation, request *zephyrv1.ListRequest, listing *checker.Listing, needsMore func(itemCount int) bool) {
+	g.clients[o.clientIndex].List(request, g.beginRequest(o), func(reply *wire.ListReply, failure *wire.Error) {
+		if !g.endRequest(o, report.KindList, failure, false) {
+			return
+		}
+		request.PageToken = reply.GetNextPageToken()
+		itemCount := g.pageChecker.EndPage(listing, reply.GetItems(), request.PageToken == "")
+		if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
+			g.sendPage(o, request, listing, needsMore)
+		}
+	})
+}

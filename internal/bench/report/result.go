@@ -1,0 +1,251 @@
+package report
+
+import (
+	"math"
+)
+
+// Result is the summary that `zephyr bench --json` prints. docs/benchmark.md defines its fields.
+type Result struct {
+	Workload        string  `json:"workload"`
+	Seed            uint64  `json:"seed"`
+	DurationSeconds float64 `json:"duration_s"`
+	ClientCount     int     `json:"clients"`
+	GeneratorCount  int     `json:"generators"`
+	PreloadKeyCount int64   `json:"preload_keys"`
+	PreloadSeconds  float64 `json:"preload_s"`
+
+	OfferedRate  float64           `json:"offered_ops"`
+	Goodput      float64           `json:"goodput_ops"`
+	MeetsLimits  bool              `json:"meets_limits"`
+	Limits       Limits            `json:"limits"`
+	LimitMisses  []string          `json:"limit_misses"`
+	ErrorCounts  map[string]uint64 `json:"error_counts"`
+	Failures     []string          `json:"failures,omitempty"`
+	CacheHitRate float64           `json:"cache_hit_rate"`
+
+	ViolationCount    uint64            `json:"violations"`
+	ViolationCounts   map[string]uint64 `json:"violation_counts"`
+	ViolationExamples []string          `json:"violation_examples,omitempty"`
+	CheckedCount      uint64            `json:"checked_ops"`
+	ReadBackKeyCount  uint64            `json:"read_back_keys"`
+
+	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_op"`
+	SendDelayP99          float64 `json:"send_delay_p99_ms"`
+	ServerResult
+
+	Classes  map[string]ByKind[TotalResult] `json:"classes"`
+	Faults   []FaultResult                  `json:"faults,omitempty"`
+	Trials   []Trial                        `json:"trials,omitempty"`
+	Timeline []SecondResult                 `json:"timeline"`
+}
+
+// ServerResult is the cost of the run at the servers.
+type ServerResult struct {
+	CoreCount             float64            `json:"server_cores"`
+	UsedCoreCount         float64            `json:"server_cores_used"`
+	GoodputPerCore        float64            `json:"goodput_ops_per_core"`
+	CPUMicroseconds       float64            `json:"server_cpu_us_per_op"`
+	CPUMicrosecondsByRole map[string]float64 `json:"server_cpu_us_per_op_by_role"`
+	MessagesPerOperation  float64            `json:"messages_per_op"`
+	WritesPerOperation    float64            `json:"socket_writes_per_op"`
+	DiskBytesPerKey       float64            `json:"disk_bytes_per_key"`
+	MemoryBytesPerKey     float64            `json:"memory_bytes_per_key"`
+	ResidentBytesByRole   map[string]float64 `json:"resident_bytes_by_role"`
+	ElectionCount         int                `json:"elections"`
+	// CompactionDebtBytes is the mean over each third of the run.
+	CompactionDebtBytes [3]float64 `json:"compaction_debt_bytes"`
+}
+
+// ByKind holds the results of one class.
+type ByKind[T any] struct {
+	Get          T       `json:"get"`
+	List         T       `json:"list"`
+	Write        T       `json:"write"`
+	CacheHitRate float64 `json:"cache_hit_rate"`
+}
+
+// TotalResult describes one kind of operation over the whole run.
+type TotalResult struct {
+	OK     uint64  `json:"ok"`
+	Errors uint64  `json:"errors"`
+	P50    float64 `json:"p50_ms"`
+	P99    float64 `json:"p99_ms"`
+	P999   float64 `json:"p999_ms"`
+	Max    float64 `json:"max_ms"`
+}
+
+// IntervalResult describes one kind of operation in one second.
+type IntervalResult struct {
+	OK     uint64  `json:"ok"`
+	Errors uint64  `json:"errors"`
+	P99    float64 `json:"p99_ms"`
+}
+
+// SecondResult is a row of the timeline.
+type SecondResult struct {
+	Second              int                          `json:"second"`
+	CacheHitRate        float64                      `json:"cache_hit_rate"`
+	ElectionCount       int                          `json:"elections"`
+	UsedCoreCount       float64                      `json:"server_cores_used"`
+	CompactionDebtBytes float64                      `json:"compaction_debt_bytes"`
+	Classes             map[string]ClassSecondResult `json:"classes"`
+}
+
+// ClassSecondResult describes one class in one second.
+type ClassSecondResult struct {
+	ByKind[IntervalResult]
+	Placement
+}
+
+// FaultResult describes the seconds from a fault to the next fault or the end of the run.
+type FaultResult struct {
+	FaultEvent
+	ErrorCount uint64 `json:"errors"`
+	// The slowest operations that succeeded. Load is open loop and clients retry, so these are
+	// the lengths of the outages, up to the timeout.
+	MaxReadMilliseconds  float64 `json:"max_get_ms"`
+	MaxWriteMilliseconds float64 `json:"max_write_ms"`
+	// RecoverySeconds ends with the last second that missed the limits.
+	RecoverySeconds float64 `json:"recovery_s"`
+}
+
+// Summarize computes the result.
+func (m *Measurement) Summarize() *Result {
+	load, classNames := m.Workload, m.Workload.GetClassNames()
+	result := &Result{
+		Workload: load.Name, Seed: load.Seed, DurationSeconds: float64(load.Duration),
+		ClientCount: load.ClientCount, GeneratorCount: len(m.GeneratorIndexes),
+		PreloadKeyCount: load.CountPreloadedKeys(), PreloadSeconds: round(m.PreloadSeconds),
+		OfferedRate: math.Round(load.GetTotalRate()),
+		Limits:      m.Limits, LimitMisses: m.Limits.findMisses(classNames, m.Traffic.Totals),
+		ErrorCounts: m.Traffic.ErrorCounts, Failures: m.Failures,
+		CacheHitRate:    round(m.Traffic.Totals.Sum().GetHitRate()),
+		ViolationCounts: m.Check.ViolationCounts, ViolationExamples: m.Check.ViolationExamples,
+		CheckedCount: m.Check.OperationCount, ReadBackKeyCount: m.Check.ReadBackKeyCount,
+		SendDelayP99: m.Traffic.SendDelay.GetMilliseconds(0.99),
+		Classes:      make(map[string]ByKind[TotalResult]), Trials: m.Trials,
+	}
+	for _, count := range m.Check.ViolationCounts {
+		result.ViolationCount += count
+	}
+	result.MeetsLimits = len(result.LimitMisses) == 0 && result.ViolationCount == 0 && len(m.Failures) == 0
+	for class, name := range classNames {
+		result.Classes[name] = summarizeClass(&m.Traffic.Totals[class], summarizeTotal)
+	}
+	var completedCount float64
+	for second, row := range m.Traffic.Seconds {
+		okCount, _ := row.Sum().CountOperations()
+		completedCount += float64(okCount)
+		result.Timeline = append(result.Timeline, m.summarizeSecond(second, classNames))
+	}
+	result.Goodput = math.Round(divide(completedCount, result.DurationSeconds))
+	result.ClientCPUMicroseconds = round(divide(1e6*m.ClientCPUSeconds, completedCount))
+	if m.Server != nil {
+		result.ServerResult = m.summarizeServer(completedCount)
+	}
+	for _, event := range m.Faults {
+		result.Faults = append(result.Faults, m.summarizeFault(event, classNames))
+	}
+	return result
+}
+
+func summarizeClass[T any](tally *ClassTally, summarize func(*Tally) T) ByKind[T] {
+	return ByKind[T]{
+		Get: summarize(&tally.Kinds[KindGet]), List: summarize(&tally.Kinds[KindList]),
+		Write: summarize(&tally.Kinds[KindWrite]), CacheHitRate: round(tally.GetHitRate()),
+	}
+}
+
+func summarizeTotal(t *Tally) TotalResult {
+	return TotalResult{
+		OK: t.OK, Errors: t.Errors, P50: t.Latency.GetMilliseconds(0.5), P99: t.Latency.GetMilliseconds(0.99),
+		P999: t.Latency.GetMilliseconds(0.999), Max: t.Latency.GetMilliseconds(1),
+	}
+}
+
+func summarizeInterval(t *Tally) IntervalResult {
+	return IntervalResult{OK: t.OK, Errors: t.Errors, P99: t.Latency.GetMilliseconds(0.99)}
+}
+
+func (m *Measurement) summarizeSecond(second int, classNames []string) SecondResult {
+	var server ServerSecond
+	if m.Server != nil && second < len(m.Server.Seconds) {
+		server = m.Server.Seconds[second]
+	}
+	row := m.Traffic.Seconds[second]
+	result := SecondResult{
+		Second: second, CacheHitRate: round(row.Sum().GetHitRate()), ElectionCount: server.ElectionCount,
+		UsedCoreCount: round(server.CPUSeconds), CompactionDebtBytes: server.CompactionDebtBytes,
+		Classes: make(map[string]ClassSecondResult),
+	}
+	for class, name := range classNames {
+		classResult := ClassSecondResult{ByKind: summarizeClass(&row[class], summarizeInterval)}
+		if class < len(server.Placements) {
+			classResult.Placement = server.Placements[class]
+		}
+		result.Classes[name] = classResult
+	}
+	return result
+}
+
+func (m *Measurement) summarizeServer(completedCount float64) ServerResult {
+	server, duration := m.Server, float64(m.Workload.Duration)
+	keyCount := float64(m.Workload.CountPreloadedKeys() + m.Check.AddedKeyCount)
+	result := ServerResult{
+		CoreCount: float64(server.CoreCount), UsedCoreCount: round(divide(server.CPUSeconds, duration)),
+		CPUMicroseconds:       round(divide(1e6*server.CPUSeconds, completedCount)),
+		CPUMicrosecondsByRole: make(map[string]float64),
+		MessagesPerOperation:  round(divide(server.MessageCount, completedCount)),
+		WritesPerOperation:    round(divide(server.SocketWriteCount, completedCount)),
+		DiskBytesPerKey:       round(divide(server.ReplicaBytes, keyCount)),
+		ResidentBytesByRole:   server.ResidentBytesByRole,
+	}
+	if result.CoreCount == 0 {
+		result.CoreCount = result.UsedCoreCount
+	}
+	result.GoodputPerCore = math.Round(divide(completedCount, duration*result.CoreCount))
+	for role, seconds := range server.CPUSecondsByRole {
+		result.CPUMicrosecondsByRole[role] = round(divide(1e6*seconds, completedCount))
+	}
+	var residentBytes float64
+	for _, bytes := range server.ResidentBytesByRole {
+		residentBytes += bytes
+	}
+	result.MemoryBytesPerKey = round(divide(residentBytes, keyCount))
+
+	var sampleCounts [len(result.CompactionDebtBytes)]float64
+	for second, sample := range server.Seconds {
+		result.ElectionCount += sample.ElectionCount
+		third := second * len(sampleCounts) / len(server.Seconds)
+		result.CompactionDebtBytes[third] += sample.CompactionDebtBytes
+		sampleCounts[third]++
+	}
+	for third, count := range sampleCounts {
+		result.CompactionDebtBytes[third] = math.Round(divide(result.CompactionDebtBytes[third], count))
+	}
+	return result
+}
+
+func (m *Measurement) summarizeFault(event FaultEvent, classNames []string) FaultResult {
+	first, end := int(event.InjectedAt), len(m.Traffic.Seconds)
+	for _, other := range m.Faults {
+		if second := int(other.InjectedAt); second > first {
+			end = min(end, second)
+		}
+	}
+	result, sum := FaultResult{FaultEvent: event}, &ClassTally{}
+	for second := max(first, 0); second < end; second++ {
+		row := m.Traffic.Seconds[second]
+		sum.Add(row.Sum())
+		if len(m.Limits.findMisses(classNames, row)) > 0 {
+			result.RecoverySeconds = round(float64(second+1) - float64(event.InjectedAt))
+		}
+	}
+	_, result.ErrorCount = sum.CountOperations()
+	result.MaxReadMilliseconds = sum.Kinds[KindGet].Latency.GetMilliseconds(1)
+	result.MaxWriteMilliseconds = sum.Kinds[KindWrite].Latency.GetMilliseconds(1)
+	return result
+}
+
+// round keeps four decimals.
+func round(value float64) float64 { return math.Round(value*1e4) / 1e4 }

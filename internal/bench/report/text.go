@@ -1,0 +1,117 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// figure is a labelled line of the summary.
+type figure struct{ Label, Text string }
+
+// classLine is a row of the table of latencies.
+type classLine struct {
+	Class string
+	Kind  Kind
+	TotalResult
+}
+
+func (r *Result) getFigures() []figure {
+	var figures []figure
+	add := func(label, format string, arguments ...any) {
+		figures = append(figures, figure{Label: label, Text: fmt.Sprintf(format, arguments...)})
+	}
+	add("workload", "%s, seed %d, %d preloaded keys, %d clients, %g s",
+		r.Workload, r.Seed, r.PreloadKeyCount, r.ClientCount, r.DurationSeconds)
+	add("goodput", "%.0f ops/s at %.0f arrivals/s, cache hit rate %.1f%%", r.Goodput, r.OfferedRate, 100*r.CacheHitRate)
+	if len(r.LimitMisses) == 0 {
+		add("limits", "met")
+	} else {
+		add("limits", "missed: %s", strings.Join(r.LimitMisses, "; "))
+	}
+	if len(r.ErrorCounts) > 0 {
+		add("errors", "%s", formatMap(r.ErrorCounts, "%d"))
+	}
+	add("checker", "%d violations in %d operations, %d keys read back", r.ViolationCount, r.CheckedCount, r.ReadBackKeyCount)
+	if r.ViolationCount > 0 {
+		add("violations", "%s", formatMap(r.ViolationCounts, "%d"))
+	}
+	if r.CPUMicroseconds > 0 {
+		add("server", "%.0f ops/s per core on %.1f cores, %.1f of them used", r.GoodputPerCore, r.CoreCount, r.UsedCoreCount)
+		add("server CPU", "%.1f µs/op (%s)", r.CPUMicroseconds, formatMap(r.CPUMicrosecondsByRole, "%.1f"))
+		add("server traffic", "%.2f messages and %.2f socket writes per op, %d elections",
+			r.MessagesPerOperation, r.WritesPerOperation, r.ElectionCount)
+		add("storage", "%.0f disk bytes per key and replica, %.0f memory bytes per key, compaction debt %.0f, %.0f, %.0f MB",
+			r.DiskBytesPerKey, r.MemoryBytesPerKey,
+			r.CompactionDebtBytes[0]/1e6, r.CompactionDebtBytes[1]/1e6, r.CompactionDebtBytes[2]/1e6)
+	}
+	add("generator", "%.1f µs/op, send delay p99 %.2f ms", r.ClientCPUMicroseconds, r.SendDelayP99)
+	for _, fault := range r.Faults {
+		add("fault", "%s %s (%s) at %.1f s: slowest get %.0f ms, slowest write %.0f ms, %d errors, within the limits after %.1f s",
+			fault.Action, fault.Target, strings.Join(fault.Nodes, ", "), fault.InjectedAt,
+			fault.MaxReadMilliseconds, fault.MaxWriteMilliseconds, fault.ErrorCount, fault.RecoverySeconds)
+	}
+	for _, trial := range r.Trials {
+		add("trial", "%s", trial)
+	}
+	for _, failure := range r.Failures {
+		add("failure", "%s", failure)
+	}
+	return figures
+}
+
+func (t Trial) String() string {
+	verdict := "met the limits"
+	if len(t.LimitMisses) > 0 {
+		verdict = fmt.Sprintf("missed %d limits, first: %s", len(t.LimitMisses), t.LimitMisses[0])
+	}
+	return fmt.Sprintf("%.0f arrivals/s gave %.0f ops/s and %s", t.OfferedRate, t.Goodput, verdict)
+}
+
+func (r *Result) getClassLines() []classLine {
+	var lines []classLine
+	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
+		class := r.Classes[name]
+		for kind, total := range [KindCount]TotalResult{class.Get, class.List, class.Write} {
+			if total.OK+total.Errors > 0 {
+				lines = append(lines, classLine{Class: name, Kind: Kind(kind), TotalResult: total})
+			}
+		}
+	}
+	return lines
+}
+
+// WriteText writes the result for a terminal, without the timeline.
+func (r *Result) WriteText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "class\toperation\tok\terrors\tp50 ms\tp99 ms\tp99.9 ms\tmax ms")
+	for _, line := range r.getClassLines() {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n",
+			line.Class, line.Kind, line.OK, line.Errors, line.P50, line.P99, line.P999, line.Max)
+	}
+	fmt.Fprintln(table)
+	for _, figure := range r.getFigures() {
+		fmt.Fprintf(table, "%s\t%s\n", figure.Label, figure.Text)
+	}
+	return table.Flush()
+}
+
+// FormatProgress describes one second of all classes in one line.
+func (r Row) FormatProgress() string {
+	sum := r.Sum()
+	okCount, errorCount := sum.CountOperations()
+	getP99 := func(kind Kind) float64 { return sum.Kinds[kind].Latency.GetMilliseconds(0.99) }
+	return fmt.Sprintf("%8d ok %6d errors  hit rate %5.1f%%  p99 ms: get %6.1f  list %6.1f  write %6.1f",
+		okCount, errorCount, 100*sum.GetHitRate(), getP99(KindGet), getP99(KindList), getP99(KindWrite))
+}
+
+func formatMap[T any](values map[string]T, valueFormat string) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		parts = append(parts, name+" "+fmt.Sprintf(valueFormat, values[name]))
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,125 @@
+package report
+
+// Kind is a group of operations that share a latency limit.
+type Kind int
+
+// The kinds of operation.
+const (
+	KindGet Kind = iota
+	KindList
+	KindWrite
+	KindCount
+)
+
+func (k Kind) String() string { return [KindCount]string{"get", "list", "write"}[k] }
+
+// Tally counts operations of one kind.
+type Tally struct {
+	OK     uint64 `json:"ok"`
+	Errors uint64 `json:"errors"`
+	// Latency covers the operations that succeeded.
+	Latency Histogram `json:"latency"`
+}
+
+// ClassTally counts the operations of one class.
+type ClassTally struct {
+	Kinds         [KindCount]Tally `json:"kinds"`
+	CacheHitCount uint64           `json:"cache_hits"`
+}
+
+// Add adds the counts of other.
+func (c *ClassTally) Add(other *ClassTally) {
+	c.CacheHitCount += other.CacheHitCount
+	for kind := range KindCount {
+		c.Kinds[kind].OK += other.Kinds[kind].OK
+		c.Kinds[kind].Errors += other.Kinds[kind].Errors
+		c.Kinds[kind].Latency.Add(&other.Kinds[kind].Latency)
+	}
+}
+
+// Reset zeroes the counts and keeps the memory.
+func (c *ClassTally) Reset() {
+	c.CacheHitCount = 0
+	for kind := range KindCount {
+		c.Kinds[kind].OK, c.Kinds[kind].Errors = 0, 0
+		c.Kinds[kind].Latency.Reset()
+	}
+}
+
+// CountOperations returns the operations of all kinds that succeeded and that failed.
+func (c *ClassTally) CountOperations() (okCount, errorCount uint64) {
+	for kind := range KindCount {
+		okCount += c.Kinds[kind].OK
+		errorCount += c.Kinds[kind].Errors
+	}
+	return okCount, errorCount
+}
+
+// GetHitRate returns the share of point reads that were answered without asking a store.
+func (c *ClassTally) GetHitRate() float64 {
+	return divide(float64(c.CacheHitCount), float64(c.Kinds[KindGet].OK))
+}
+
+// Row has one tally for each class, in the workload's order.
+type Row []ClassTally
+
+// Add adds the counts of other, which has the same classes.
+func (r Row) Add(other Row) {
+	for class := range r {
+		r[class].Add(&other[class])
+	}
+}
+
+// Sum returns the tally of all classes together.
+func (r Row) Sum() *ClassTally {
+	sum := &ClassTally{}
+	for class := range r {
+		sum.Add(&r[class])
+	}
+	return sum
+}
+
+// Traffic is what the clients saw after the warm-up.
+type Traffic struct {
+	// Totals counts the operations that were scheduled in the measured interval, whenever they
+	// completed, so a stall at its end is not hidden.
+	Totals Row `json:"totals"`
+	// Seconds counts the operations that completed in each second of the measured interval.
+	Seconds     []Row             `json:"seconds"`
+	ErrorCounts map[string]uint64 `json:"error_counts"`
+	// SendDelay is how late the generator sent its arrivals. It is part of every latency.
+	SendDelay Histogram `json:"send_delay"`
+}
+
+// NewTraffic returns empty counts.
+func NewTraffic(classCount, secondCount int) *Traffic {
+	traffic := &Traffic{Totals: make(Row, classCount), ErrorCounts: make(map[string]uint64)}
+	for range secondCount {
+		traffic.Seconds = append(traffic.Seconds, make(Row, classCount))
+	}
+	return traffic
+}
+
+// Add adds the counts of other, which has the same classes and no more seconds.
+func (t *Traffic) Add(other *Traffic) {
+	t.Totals.Add(other.Totals)
+	for second, row := range other.Seconds {
+		t.Seconds[second].Add(row)
+	}
+	addCounts(t.ErrorCounts, other.ErrorCounts)
+	t.SendDelay.Add(&other.SendDelay)
+}
+
+func addCounts(sum, counts map[string]uint64) {
+	for name, count := range counts {
+		sum[name] += count
+	}
+}
+
+// divide returns 0 where the quotient is undefined, because JSON has no NaN.
+func divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return dividend / divisor
+}

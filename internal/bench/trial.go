@@ -1,0 +1,127 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/zephyrline/zephyr/internal/bench/driver"
+	"github.com/zephyrline/zephyr/internal/bench/faults"
+	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
+)
+
+// runTrial runs one warm-up and one measured interval of load, with its faults.
+func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*report.Measurement, error) {
+	var injector *faults.Injector
+	if len(load.Faults) > 0 {
+		injector = &faults.Injector{Cluster: b.cluster.local, Workload: load, ListRanges: b.cluster.admin.ListRanges, Progress: b.Progress}
+		if err := injector.Prepare(); err != nil {
+			return nil, fmt.Errorf("prepare faults: %w", err)
+		}
+	}
+	now, startAt := time.Now(), b.StartAt
+	if startAt.IsZero() {
+		startAt = now
+	}
+	// Adding to now keeps its monotonic reading.
+	origin := now.Add(startAt.Sub(now) + load.Warmup.ToDuration())
+	m := &report.Measurement{
+		Workload: load, Limits: b.Limits, StartedAt: startAt.UTC(), PreloadSeconds: b.preloadDuration.Seconds(),
+		GeneratorIndexes: []int{b.Share.Index}, GeneratorCount: b.Share.Count,
+	}
+	measureCPU := func(getCPUTime func() time.Duration, seconds *float64) func() error {
+		return func() error {
+			if err := driver.SleepUntil(ctx, origin); err != nil {
+				return err
+			}
+			before := getCPUTime()
+			err := driver.SleepUntil(ctx, origin.Add(load.Duration.ToDuration()))
+			*seconds = (getCPUTime() - before).Seconds()
+			return err
+		}
+	}
+
+	var group errgroup.Group
+	var localCPUSeconds float64
+	group.Go(measureCPU(getOwnCPUTime, &m.ClientCPUSeconds))
+	if b.cluster.local != nil {
+		group.Go(measureCPU(b.cluster.local.GetCPUTime, &localCPUSeconds))
+	}
+	if b.cluster.monitor != nil {
+		group.Go(func() (err error) {
+			m.Server, err = b.cluster.monitor.Observe(ctx, load, origin)
+			return err
+		})
+	}
+	if injector != nil {
+		group.Go(func() (err error) {
+			if m.Faults, err = injector.Run(ctx, origin); err != nil {
+				m.Failures = append(m.Failures, "fault "+err.Error())
+			}
+			return nil
+		})
+	}
+	group.Go(func() error {
+		traffic, checkedCount, err := b.driver.RunTrial(ctx, driver.Trial{Workload: load, Checker: b.checker, Origin: origin})
+		m.Traffic, b.checkedCount = traffic, b.checkedCount+checkedCount
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if m.Server != nil {
+		// The kernel's figure also covers the last moments of the nodes that were killed.
+		m.Server.CoreCount, m.Server.CPUSeconds = b.ServerCoreCount, cmp.Or(localCPUSeconds, m.Server.CPUSeconds)
+	}
+	return m, nil
+}
+
+const (
+	// searchStep is the factor between rates until one has met the limits and one has not.
+	searchStep = 1.5
+	// searchPrecision ends the search when the two rates are this close.
+	searchPrecision = 1.05
+	maxTrialCount   = 14
+)
+
+// findMaxRate scales all rates of load until it has bracketed the highest that meets the limits.
+// It returns the measurement at that rate, or at the lowest rate if none met them.
+func findMaxRate(load *workload.Workload, progress io.Writer, runTrial func(*workload.Workload) (*report.Measurement, error)) (*report.Measurement, error) {
+	var best *report.Measurement
+	var trials []report.Trial
+	scale, highestMet, lowestMissed := 1.0, 0.0, math.Inf(1)
+	for len(trials) < maxTrialCount && lowestMissed > highestMet*searchPrecision {
+		measurement, err := runTrial(load.WithScaledRates(scale))
+		if err != nil {
+			return nil, err
+		}
+		result := measurement.Summarize()
+		trial := report.Trial{OfferedRate: result.OfferedRate, Goodput: result.Goodput, LimitMisses: result.LimitMisses}
+		trials = append(trials, trial)
+		fmt.Fprintf(progress, "trial %d: %s\n", len(trials), trial)
+		if result.MeetsLimits || highestMet == 0 {
+			best = measurement
+		}
+		if result.MeetsLimits {
+			highestMet = scale
+		} else {
+			lowestMissed = scale
+		}
+		switch {
+		case highestMet == 0:
+			scale /= searchStep
+		case math.IsInf(lowestMissed, 1):
+			scale *= searchStep
+		default:
+			scale = math.Sqrt(highestMet * lowestMissed)
+		}
+	}
+	best.Trials = trials
+	return best, nil
+}

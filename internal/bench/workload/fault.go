@@ -1,0 +1,38 @@
+package workload
+
+import "strings"
+
+// The actions of a fault.
+const (
+	ActionKill     = "kill"
+	ActionPause    = "pause"
+	ActionIsolate  = "isolate"
+	ActionWipe     = "wipe"
+	ActionRollback = "rollback"
+)
+
+// The selectors of a fault's target. SelectorAny and SelectorAll take a role, the others a class.
+const (
+	SelectorLeader   = "leader"
+	SelectorFollower = "follower"
+	SelectorCache    = "cache"
+	SelectorWitness  = "witness"
+	SelectorAny      = "any"
+	SelectorAll      = "all"
+)
+
+// Fault is one entry of the fault schedule.
+type Fault struct {
+	At     Seconds `json:"at_s"`
+	Action string  `json:"action"`
+	// Target is SELECTOR:ARGUMENT.
+	Target string `json:"target"`
+	// For is nil if the fault lasts for the rest of the run.
+	For *Seconds `json:"for_s,omitempty"`
+}
+
+// ParseTarget returns the target's selector, and its class or role.
+func (f *Fault) ParseTarget() (selector, argument string) {
+	selector, argument, _ = strings.Cut(f.Target, ":")
+	return selector, argument
+}
