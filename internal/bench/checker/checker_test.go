@@ -155,8 +155,8 @@ func (s script) listPreloaded(depth, maxKeys int) func() {
 		page.Objects = append(page.Objects, newObject(s.key.GetKey(number).GetPreloadWrite(), 1))
 	}
 	encoded, _ := page.MarshalVT()
-	request, pages := &zephyrv1.ListRequest{Prefix: directory.Prefix, Delimiter: "/", MaxKeys: int32(maxKeys)}, s.NewPageChecker()
-	return func() { pages.EndPage(s.BeginList(directory, request), encoded, len(numbers) == maxKeys) }
+	request := &zephyrv1.ListRequest{Prefix: directory.Prefix, Delimiter: "/", MaxKeys: int32(maxKeys)}
+	return func() { s.EndPage(s.BeginList(directory, request), encoded, len(numbers) == maxKeys) }
 }
 
 func TestReadingStoresNothing(t *testing.T) {

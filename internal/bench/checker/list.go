@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
@@ -20,7 +21,7 @@ type item struct {
 	hasNumber bool
 }
 
-// Listing is a LIST in flight, of one or more pages. It belongs to one goroutine.
+// Listing is a LIST in flight, of one or more pages. It is not safe for concurrent use.
 type Listing struct {
 	directory         keyspace.Directory
 	prefix, delimiter []byte
@@ -54,13 +55,11 @@ func (l *Listing) getItemText(key []byte) (text []byte, isCommonPrefix bool) {
 	return key, false
 }
 
-// PageChecker checks LIST pages. It holds reusable buffers, so it belongs to one goroutine.
-type PageChecker struct {
+// pageChecker checks one page at a time, with reusable buffers.
+type pageChecker struct {
 	checker *Checker
-	keyText []byte
-
-	// The fields below describe the current page.
 	listing *Listing
+	keyText []byte
 	// numbers are those of the identified objects.
 	numbers        map[uint32]struct{}
 	objectCount    int
@@ -70,16 +69,16 @@ type PageChecker struct {
 	isPrefixBacked []bool
 }
 
-// NewPageChecker returns a page checker for one goroutine.
-func (c *Checker) NewPageChecker() *PageChecker {
-	return &PageChecker{checker: c, numbers: make(map[uint32]struct{})}
-}
+var pageCheckers = sync.Pool{New: func() any { return &pageChecker{numbers: make(map[uint32]struct{})} }}
 
 // EndPage checks one page, an encoded zephyr.v1.ListResponse, and returns its number of items.
 // It must be called before the next page is requested.
-func (p *PageChecker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemCount int) {
+func (c *Checker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemCount int) {
+	p := pageCheckers.Get().(*pageChecker)
+	defer pageCheckers.Put(p)
 	clear(p.numbers)
-	p.listing, p.objectCount, p.lastObject, p.commonPrefixes = listing, 0, listing.last, p.commonPrefixes[:0]
+	p.checker, p.listing = c, listing
+	p.objectCount, p.lastObject, p.commonPrefixes = 0, listing.last, p.commonPrefixes[:0]
 	if err := p.checkItems(page); err != nil {
 		p.reportShape(err)
 		return p.objectCount + len(p.commonPrefixes)
@@ -93,18 +92,18 @@ func (p *PageChecker) EndPage(listing *Listing, page []byte, isLastPage bool) (i
 	} else {
 		p.checkCompleteness(&last)
 		listing.last = last
-		listing.pageStartedAt = p.checker.table.clock.Add(1)
+		listing.pageStartedAt = c.table.clock.Add(1)
 	}
 	return p.objectCount + len(p.commonPrefixes)
 }
 
-func (p *PageChecker) reportShape(err error) {
+func (p *pageChecker) reportShape(err error) {
 	p.checker.report(KindListShape, "List of %s/%s with delimiter %q: %v",
 		p.listing.directory.Anchor.GetBucket(), p.listing.prefix, p.listing.delimiter, err)
 }
 
 // checkItems checks the items that the page contains. It returns an error if their shape is wrong.
-func (p *PageChecker) checkItems(page []byte) error {
+func (p *pageChecker) checkItems(page []byte) error {
 	lastPrefix := p.listing.last.text
 	reader := fieldReader{rest: page}
 	for reader.readNext() {
@@ -130,7 +129,7 @@ func (p *PageChecker) checkItems(page []byte) error {
 	return nil
 }
 
-func (p *PageChecker) checkItemText(text, previous []byte, isCommonPrefix bool) error {
+func (p *pageChecker) checkItemText(text, previous []byte, isCommonPrefix bool) error {
 	if !bytes.HasPrefix(text, p.listing.prefix) {
 		return fmt.Errorf("item %q is outside the prefix", text)
 	}
@@ -143,7 +142,7 @@ func (p *PageChecker) checkItemText(text, previous []byte, isCommonPrefix bool) 
 	return nil
 }
 
-func (p *PageChecker) checkObject(encoded []byte) error {
+func (p *pageChecker) checkObject(encoded []byte) error {
 	text, seen := decodeObject(p.listing.directory.Anchor.Account, encoded)
 	if err := p.checkItemText(text, p.lastObject.text, false); err != nil {
 		return err
@@ -167,7 +166,7 @@ func (p *PageChecker) checkObject(encoded []byte) error {
 }
 
 // getHistory returns the history of key since table.clock reached startedAt.
-func (p *PageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
+func (p *pageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
 	h := history{key: key, after: p.checker.table.get(key.GetID())}
 	switch {
 	case h.after.changedAt < startedAt:
@@ -182,16 +181,18 @@ func (p *PageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
 
 // checkCompleteness checks the page against the directory's keys above the previous page and up
 // to last, which is nil for the end of the directory.
-func (p *PageChecker) checkCompleteness(last *item) {
+func (p *pageChecker) checkCompleteness(last *item) {
 	p.isPrefixBacked = append(p.isPrefixBacked[:0], make([]bool, len(p.commonPrefixes))...)
 	directory, first := &p.listing.directory, &p.listing.last
 	isComplete := directory.Visit(maxCandidateCount, func(number uint32) {
-		if _, isListed := p.numbers[number]; isListed ||
-			last != nil && last.hasNumber && directory.Compare(number, last.number) > 0 ||
+		// Most keys of a large directory are outside the page, which their numbers show cheaply.
+		if last != nil && last.hasNumber && directory.Compare(number, last.number) > 0 ||
 			first.hasNumber && directory.Compare(number, first.number) <= 0 {
 			return
 		}
-		p.checkUnlistedKey(directory.Anchor.GetKey(number), last)
+		if _, isListed := p.numbers[number]; !isListed {
+			p.checkUnlistedKey(directory.Anchor.GetKey(number), last)
+		}
 	})
 	config := &p.checker.config
 	if index := slices.Index(p.isPrefixBacked, false); index >= 0 && isComplete && config.Share.Count == 1 && !config.HasLeftovers {
@@ -200,7 +201,7 @@ func (p *PageChecker) checkCompleteness(last *item) {
 }
 
 // checkUnlistedKey checks a key of the directory that is not among the page's objects.
-func (p *PageChecker) checkUnlistedKey(key keyspace.Key, last *item) {
+func (p *pageChecker) checkUnlistedKey(key keyspace.Key, last *item) {
 	p.keyText = key.AppendText(p.keyText[:0])
 	text, _ := p.listing.getItemText(p.keyText)
 	if bytes.Compare(text, p.listing.last.text) <= 0 || last != nil && bytes.Compare(text, last.text) > 0 {

@@ -246,9 +246,14 @@ func (g *generator) sendPage(o operation, request *zephyrv1.ListRequest, listing
 			return
 		}
 		request.PageToken = reply.GetNextPageToken()
-		itemCount := g.pageChecker.EndPage(listing, reply.GetItems(), request.PageToken == "")
-		if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
-			g.sendPage(o, request, listing, needsMore)
-		}
+		// Checking a full page takes half a millisecond, which would delay the loop's other requests.
+		var itemCount int
+		g.inFlightCount++
+		g.loop.Go(func() { itemCount = g.checker.EndPage(listing, reply.GetItems(), request.PageToken == "") }, func() {
+			g.inFlightCount--
+			if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
+				g.sendPage(o, request, listing, needsMore)
+			}
+		})
 	})
 }

@@ -63,13 +63,12 @@ func (d *Driver) RunTrial(ctx context.Context, trial Trial) (traffic *report.Tra
 // generator is one worker's part of a trial. Times count from the end of the warm-up.
 type generator struct {
 	*worker
-	share       keyspace.Share
-	timeout     time.Duration
-	origin      time.Time
-	checker     *checker.Checker
-	pageChecker *checker.PageChecker
-	recorder    recorder
-	onFinish    func()
+	share    keyspace.Share
+	timeout  time.Duration
+	origin   time.Time
+	checker  *checker.Checker
+	recorder recorder
+	onFinish func()
 
 	streams []stream
 	// tick is g.sendArrivals, bound once.
@@ -95,7 +94,7 @@ func (d *Driver) newGenerator(w *worker, trial Trial, results *collector) *gener
 	load := trial.Workload
 	g := &generator{
 		worker: w, share: d.config.Share, timeout: d.config.Timeout, origin: trial.Origin,
-		checker: trial.Checker, pageChecker: trial.Checker.NewPageChecker(), maxInFlight: maxInFlight / len(d.workers),
+		checker: trial.Checker, maxInFlight: maxInFlight / len(d.workers),
 		recorder: recorder{
 			collector: results, duration: load.Duration.ToDuration(),
 			totals: report.NewTraffic(len(d.classes), 0), row: make(report.Row, len(d.classes)),
