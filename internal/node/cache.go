@@ -6,6 +6,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/httpapi"
+	"github.com/zephyrline/zephyr/internal/statuspage"
 )
 
 type cacheService struct{ *cache.Cache }
@@ -24,7 +25,9 @@ func openCacheService(env *environment) (service, error) {
 		return nil, err
 	}
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
-	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(admin.NewService(loops[0], started.Link()), httpapi.WithStrictInput()))
+	adminService := admin.NewService(loops[0], started.Link())
+	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput()))
+	env.adminRoutes.Handle("GET "+statuspage.Path, statuspage.New(adminService))
 	return cacheService{started}, nil
 }
 

@@ -134,8 +134,9 @@ func (n *Node) Shutdown(ctx context.Context) error {
 	n.isDraining.Store(true)
 	drainContext, cancelDrain := context.WithTimeout(ctx, drainTimeout)
 	defer cancelDrain()
-	if err := errors.Join(n.waitOnLoop(drainContext, n.service.Drain), n.httpServer.Shutdown(drainContext)); err != nil {
-		n.logger.Warn("stopping before the drain is complete", "cause", context.Cause(drainContext))
+	err := errors.Join(n.waitOnLoop(drainContext, n.service.Drain), n.httpServer.Shutdown(drainContext))
+	if errors.Is(err, context.DeadlineExceeded) {
+		n.logger.Warn("stopping before the drain is complete", "timeout", drainTimeout)
 	}
 	n.httpServer.Close()
 

@@ -9,6 +9,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/controller"
+	"github.com/zephyrline/zephyr/internal/controller/placement"
 	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/member"
 	"github.com/zephyrline/zephyr/internal/store"
@@ -37,7 +38,8 @@ func openStoreService(env *environment) (service, error) {
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout,
-			Logger: env.logger, Metrics: env.metrics,
+			Policy:      placement.Policy{MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits},
+			Logger:      env.logger, Metrics: env.metrics,
 		}),
 		// The store reports from within its own callbacks, where it cannot be closed.
 		OnFatal: func(err error) { env.loops[0].Post(func() { s.handleFatal(err) }) },
