@@ -127,7 +127,11 @@ func (c *conn) deliverSegments() {
 			w.After(next.arrivesAt-w.now, c.deliverSegments)
 			return
 		}
-		c.inFlight = c.inFlight[1:]
+		if len(c.inFlight) == 1 {
+			c.inFlight = c.inFlight[:0] // keeps the capacity
+		} else {
+			c.inFlight = c.inFlight[1:]
+		}
 		c.inFlightBytes -= len(next.frame)
 		c.deliverSegment(next, target)
 	}

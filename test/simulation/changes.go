@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,11 +17,13 @@ import (
 // other and with the controllers' own decisions, so many are refused.
 type changer struct {
 	*Cluster
-	keys      []string
-	gap       simloop.Interval
-	changes   []func(*changer, *wire.Route)
-	drained   []*Node
-	isStopped bool
+	keys    []string
+	gap     simloop.Interval
+	changes []func(*changer, *wire.Route)
+	drained []*Node
+	// drainCallCount is the number of drain requests without a reply.
+	drainCallCount int
+	isStopped      bool
 }
 
 func newChanger(c *Cluster, userKeys []string) *changer {
@@ -53,9 +56,7 @@ func (c *changer) scheduleChange() {
 // cancelDrains returns all nodes to service, without which full replication may be impossible.
 func (c *changer) cancelDrains() error {
 	// A drain request that is still looking for the controller must not overtake its cancellation.
-	if len(c.drained) > 0 {
-		c.RunFor(operatorTimeout)
-	}
+	c.RunUntil(func() bool { return c.drainCallCount == 0 }, operatorTimeout)
 	for _, node := range c.drained {
 		err := c.WaitUntil("the end of the drain of "+node.Name, func() error {
 			if failure := c.Call(func(done func(*wire.Message)) { c.Operator.SetDraining(node, false, done) }).GetError(); failure != nil {
@@ -131,7 +132,11 @@ func (c *changer) toggleDrain(*wire.Route) {
 	if isDraining && !slices.Contains(c.drained, node) {
 		c.drained = append(c.drained, node)
 	}
-	c.Operator.SetDraining(node, isDraining, c.newReplyLogger("drain "+node.Name))
+	c.drainCallCount++
+	c.Operator.SetDraining(node, isDraining, func(reply *wire.Message) {
+		c.drainCallCount--
+		c.newReplyLogger(fmt.Sprintf("drain %s: %t", node.Name, isDraining))(reply)
+	})
 }
 
 func (c *changer) pickMembers(cell uint32, role wire.NodeRole, count int) (members []*wire.Member) {

@@ -84,7 +84,8 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)
 	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)
 	options.Witness.TagIdleTimeout = pick(random, 0, 50*time.Millisecond)
-	options.Controller.DeadTimeout = pick(random, 0, time.Second, 4*time.Second)
+	// Half of DeadTimeout must span several heartbeats, or healthy witnesses are revoked for ever.
+	options.Controller.DeadTimeout = pick(random, 0, 2*time.Second, 4*time.Second)
 	options.Controller.SuspectTimeout = options.Controller.DeadTimeout / 2
 	options.Controller.VerifyInterval = pick(random, 0, 0, 5*time.Second)
 	options.Controller.Policy.MergeDelay = pick(random, 0, time.Second)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,12 @@ var (
 	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds at which TestRandomFaults stops")
 	printsLog   = flag.Bool("log", false, "print the logs of all nodes, with the faults and client operations")
 )
+
+func TestMain(m *testing.M) {
+	// A seed has a live heap of a few megabytes and allocates many times that.
+	debug.SetGCPercent(800)
+	m.Run()
+}
 
 func TestRandomFaults(t *testing.T) {
 	var log io.Writer
