@@ -41,7 +41,8 @@ type Batch struct {
 	// reader is opened by the first write that needs its key's value.
 	reader *Reader
 	// entryCount numbers the entries with writes.
-	entryCount int
+	entryCount       int
+	hasRangeDeletion bool
 	// err is set once the batch has ended.
 	err error
 }
@@ -66,6 +67,7 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 	}
 	err := b.deleteRange(d.RangeId, tombstone)
 	if deletesKeys {
+		b.hasRangeDeletion = true
 		b.writes.deleteSpan(d.StartKey, d.EndKey)
 		err = errors.Join(err, b.batch.DeleteRange(d.StartKey, d.EndKey, nil))
 	}
@@ -98,9 +100,26 @@ func (b *Batch) Commit() error {
 		b.blob = b.section.Finish(b.blob)
 		err = b.engine.requests.commitBatch(b.batch, b.blob)
 	}
+	if err == nil {
+		err = b.publishWrites()
+	}
 	if err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
+	return nil
+}
+
+// publishWrites makes the committed writes visible to point reads that skip the memtables.
+func (b *Batch) publishWrites() error {
+	if len(b.writes.writes) == 0 && !b.hasRangeDeletion {
+		return nil
+	}
+	sequence := uint64(b.batch.SeqNum())
+	if sequence == 0 {
+		// Pebble queues a very large batch as a memtable of its own, and clears its sequence number.
+		return b.engine.Flush()
+	}
+	b.engine.recentWrites.recordBatch(sequence, b.writes.writes, b.hasRangeDeletion)
 	return nil
 }
 

@@ -169,3 +169,21 @@ func BenchmarkEngine(b *testing.B) {
 	b.ReportMetric(1+float64(after.TableBytesCompacted-before.TableBytesCompacted)/float64(after.TableBytesFlushed-before.TableBytesFlushed), "write-amplification")
 	b.ReportMetric(float64(w.estimateUserBytes())/float64(*benchmarkKeyCount+roundCount*writeCount/4), "bytes/key")
 }
+
+// BenchmarkScanTombstones measures one page that finds only deleted keys, before any compaction.
+func BenchmarkScanTombstones(b *testing.B) {
+	const keyCount = 1_000_000
+	s := openStore(b, Options{Directory: b.TempDir()})
+	defer func() { require.NoError(b, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	s.writeSequence(keyCount, false)
+	s.writeSequence(keyCount, true)
+	reader, err := s.NewReader()
+	require.NoError(b, err)
+	defer reader.Close()
+	for b.Loop() {
+		page, err := reader.Scan(newBucketScan(1000), []byte(keys.UserEnd))
+		require.NoError(b, err)
+		require.NotEmpty(b, page.ResumeKey)
+	}
+}

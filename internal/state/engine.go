@@ -31,6 +31,7 @@ type Engine struct {
 	db            *pebble.DB
 	health        *healthMonitor
 	requests      *requestStore
+	recentWrites  *recentWrites
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 
@@ -46,6 +47,8 @@ func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
 	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
 	e.pebbleOptions = newPebbleOptions(options, e.health)
+	e.recentWrites = newRecentWrites(options.getRecentWriteSlotCount())
+	e.pebbleOptions.EventListener.FlushEnd = e.recentWrites.recordFlush
 	var err error
 	if e.db, err = pebble.Open(options.Directory, e.pebbleOptions); err == nil {
 		if err = e.initialize(); err != nil {

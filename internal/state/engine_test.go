@@ -1,6 +1,7 @@
 package state
 
 import (
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -88,7 +89,7 @@ func TestExpiryDeletesBlobsAndPersistsHorizon(t *testing.T) {
 func TestUnknownFormatIsRefused(t *testing.T) {
 	for expectedError, key := range map[string][]byte{`version "2"`: encodeLocalKey(kindFormat), `version ""`: []byte("foreign")} {
 		fs := vfs.NewMem()
-		db, err := pebble.Open(testDirectory, &pebble.Options{FS: fs})
+		db, err := pebble.Open(testDirectory, &pebble.Options{FS: fs, Logger: pebbleLogger{slog.New(slog.DiscardHandler)}})
 		require.NoError(t, err)
 		require.NoError(t, db.Set(key, []byte("2"), nil))
 		require.NoError(t, db.Close())
@@ -195,7 +196,7 @@ func TestDiskSpaceReturnsAfterDeletes(t *testing.T) {
 			fullBytes := s.estimateUserBytes()
 			deleteKeys(s)
 			require.NoError(t, s.Flush())
-			require.Eventually(t, func() bool { return s.estimateUserBytes() < fullBytes/20 }, 15*time.Second, pollInterval)
+			require.Eventually(t, func() bool { return s.estimateUserBytes() < fullBytes/20 }, waitTimeout, pollInterval)
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -53,23 +52,6 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 		WriteStallEnd: func() { h.isWriteStalled.Store(false) },
 	}
 }
-
-// backoffFS delays the retries of failed flushes and compactions, which Pebble would otherwise
-// repeat without a pause on a full disk. The delay cannot be in the BackgroundError callback,
-// because Pebble calls that with its mutex held.
-type backoffFS struct {
-	vfs.FS
-	health *healthMonitor
-}
-
-func (fs backoffFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if fs.health.isFailing() {
-		time.Sleep(retryDelay)
-	}
-	return fs.FS.Create(name, category)
-}
-
-func (fs backoffFS) Unwrap() vfs.FS { return fs.FS }
 
 // pebbleLogger adapts slog to pebble.Logger.
 type pebbleLogger struct{ logger *slog.Logger }

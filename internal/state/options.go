@@ -49,13 +49,23 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
+// getRecentWriteSlotCount returns about ten slots per key of a memtable. In a simulation it returns
+// few, so that collisions occur.
+func (o Options) getRecentWriteSlotCount() int64 {
+	if o.IsDeterministic {
+		return 256
+	}
+	return max(o.MemTableBytes/32, 1)
+}
+
 // newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
 func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	o := &pebble.Options{
-		FS:                 backoffFS{FS: options.FS, health: health},
-		Logger:             pebbleLogger{options.Logger},
-		EventListener:      health.newEventListener(),
-		FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS:            tableFS{FS: options.FS, health: health},
+		Logger:        pebbleLogger{options.Logger},
+		EventListener: health.newEventListener(),
+		// The newest version with row blocks, which are cheaper to write than columnar ones.
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		// The Raft log is the write-ahead log.
 		DisableWAL: true,
 		// Pebble charges memtables to the block cache.
@@ -79,6 +89,8 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1
+	// This frees the space of a destroyed range also in SSTs that it shares with other ranges.
+	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	// An ingestion that is queued as a memtable is durable only through Pebble's WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	if options.IsDeterministic {

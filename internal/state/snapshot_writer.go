@@ -107,7 +107,7 @@ func (w *SnapshotWriter) startTable() error {
 	if err := w.finishTable(); err != nil {
 		return err
 	}
-	e, fs := w.engine, w.engine.options.FS
+	e, fs := w.engine, w.engine.pebbleOptions.FS
 	path := fs.PathJoin(e.options.Directory, incomingDirectory, fmt.Sprintf("%d.sst", e.lastIncomingFile.Add(1)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

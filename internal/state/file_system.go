@@ -1,0 +1,58 @@
+package state
+
+import (
+	"bufio"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const tableBufferBytes = 256 << 10
+
+// tableFS adapts how Pebble creates SSTs.
+type tableFS struct {
+	vfs.FS
+	health *healthMonitor
+}
+
+// Create delays the retries of failed flushes and compactions, which Pebble would otherwise repeat
+// without a pause on a full disk. The delay cannot be in the BackgroundError callback, because
+// Pebble calls that with its mutex held.
+func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Create(name, category)
+	}
+	if fs.health.isFailing() {
+		time.Sleep(retryDelay)
+	}
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+}
+
+func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+
+// bufferedFile is a write-only file that turns Pebble's system call per block into few large ones.
+// SyncTo, which promises no durability, leaves the buffer alone so that writes stay aligned.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	// A full sync of the file would not include the buffer.
+	_, err = f.File.SyncTo(length - int64(f.buffer.Buffered()))
+	return false, err
+}
+
+func (f *bufferedFile) Sync() error { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+
+func (f *bufferedFile) SyncData() error { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *bufferedFile) Close() error { return errors.Join(f.buffer.Flush(), f.File.Close()) }
