@@ -116,18 +116,30 @@ func (s *peerSet) learnRoster(roster *wire.Roster) {
 	}
 }
 
-// hasConfirmedDisk reports whether enough voters of d have found this store's disk current.
-func (s *peerSet) hasConfirmedDisk(d *wire.Descriptor) bool {
-	hasConfirmed := func(member *wire.Replica) bool {
-		p := s.byID[member.Store.Id]
-		return member.Store.Id == s.store.self.Id || p != nil && p.hasConfirmed
+// hasConfirmedDisk reports whether enough replicas of r's range have found this store's disk current.
+func (s *peerSet) hasConfirmedDisk(r *replica) bool {
+	hasConfirmed := func(storeID uint32) bool {
+		p := s.byID[storeID]
+		return storeID == s.store.self.Id || p != nil && p.hasConfirmed
 	}
-	if s.store.tickCount >= confirmationGraceTicks {
-		return hasQuorum(d, hasConfirmed)
+	members := r.descriptor().Replicas
+	if s.store.tickCount < confirmationGraceTicks {
+		return !slices.ContainsFunc(members, func(member *wire.Replica) bool {
+			return member.Role != roleLearner && !hasConfirmed(member.Store.Id)
+		})
 	}
-	return !slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool {
-		return member.Role != roleLearner && !hasConfirmed(member)
-	})
+	// The applied descriptor may be outdated, and most of its voters gone for good. So the replicas
+	// that have joined the range since count too, or a live majority could never elect a leader.
+	storeIDs, voterCount := slices.Collect(maps.Values(r.strangers)), 0
+	for _, member := range members {
+		storeIDs = append(storeIDs, member.Store.Id)
+		if member.Role == roleVoter || member.Role == roleOutgoing {
+			voterCount++
+		}
+	}
+	storeIDs = slices.DeleteFunc(storeIDs, func(id uint32) bool { return !hasConfirmed(id) })
+	slices.Sort(storeIDs)
+	return 2*len(slices.Compact(storeIDs)) > voterCount
 }
 
 func (s *peerSet) hasUnsavedMarks() bool { return len(s.unsavedMarks) > 0 }

@@ -58,9 +58,23 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 	case r.id < message.To:
 		// The store was removed from the range and added again.
 		r.destroyWhenIdle(r.id)
-	case r.isActive():
-		r.receive(fromStoreID, message)
+	default:
+		r.recordStranger(fromStoreID, message.From)
+		if r.isActive() {
+			r.receive(fromStoreID, message)
+		}
 	}
+}
+
+// recordStranger notes the store of a sender that is newer than the applied descriptor.
+func (r *replica) recordStranger(storeID, replicaID uint32) {
+	if replicaID < r.descriptor().NextReplicaId {
+		return
+	}
+	if r.strangers == nil {
+		r.strangers = map[uint32]uint32{}
+	}
+	r.strangers[replicaID] = storeID
 }
 
 // answerForAbsentReplica sends a notice in place of the response to a request.
@@ -101,12 +115,6 @@ func (r *replica) receive(fromStoreID uint32, message *wire.RaftMessage) {
 	case sender == nil && message.From < d.NextReplicaId:
 		r.store.sendRemovalNotice(fromStoreID, message.From, d)
 	default:
-		if sender == nil {
-			if r.strangers == nil {
-				r.strangers = map[uint32]uint32{}
-			}
-			r.strangers[message.From] = fromStoreID
-		}
 		r.receiveFromMember(message)
 	}
 }

@@ -149,7 +149,7 @@ func (r *replica) getStoreID(replicaID uint32) uint32 {
 
 // isActive reports whether the replica may vote and answer.
 func (r *replica) isActive() bool {
-	r.isConfirmed = r.isConfirmed || r.store.peers.hasConfirmedDisk(r.descriptor())
+	r.isConfirmed = r.isConfirmed || r.store.peers.hasConfirmedDisk(r)
 	return r.isConfirmed && !r.isStopped
 }
 
