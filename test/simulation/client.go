@@ -215,7 +215,7 @@ func (c *Client) recordRead(source, key string, value Value, start instant) {
 }
 
 func (c *Client) logOperation(operation *Operation) {
-	if c.cluster.options.Log != nil {
+	if c.cluster.options.Log.Writer != nil {
 		c.logger.Debug(c.cluster.History.formatOperation(operation))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"slices"
 	"time"
@@ -50,8 +49,7 @@ type Options struct {
 	Witness    witness.Config
 	Cache      cache.Config
 
-	// Log, if set, receives the logs of all nodes and of the harness, with virtual timestamps.
-	Log io.Writer
+	Log LogOptions
 }
 
 func (o Options) applyDefaults() Options {
@@ -226,5 +224,9 @@ func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 		}
 		c.Ranges.Update(route)
 	}
-	return c.Filter == nil || c.Filter(packet)
+	isDelivered := c.Filter == nil || c.Filter(packet)
+	if c.options.Log.IncludesMessages {
+		c.logger.Debug("message", "from", packet.From, "to", packet.To, "is_delivered", isDelivered, "body", packet.Message)
+	}
+	return isDelivered
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"strings"
 
@@ -9,11 +10,19 @@ import (
 	"github.com/zephyrline/zephyr/internal/keys"
 )
 
+// LogOptions selects what a cluster logs. The zero value logs nothing.
+type LogOptions struct {
+	// Writer receives the logs of all nodes, the faults and the client operations, in virtual time.
+	Writer io.Writer
+	// IncludesMessages adds every message as it arrives.
+	IncludesMessages bool
+}
+
 func (c *Cluster) newLogger(name string) *slog.Logger {
-	if c.options.Log == nil {
+	if c.options.Log.Writer == nil {
 		return slog.New(slog.DiscardHandler)
 	}
-	return slog.New(slog.NewTextHandler(c.options.Log, &slog.HandlerOptions{
+	return slog.New(slog.NewTextHandler(c.options.Log.Writer, &slog.HandlerOptions{
 		Level: slog.LevelDebug,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			switch attribute.Key {

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -26,8 +25,8 @@ type Result struct {
 
 // RunSeed runs random clients, faults and range changes on a random cluster, and then repairs all
 // faults. It returns an error unless the history is correct, the cluster serves again, and every
-// range is fully replicated with equal checksums. log may be nil.
-func RunSeed(seed uint64, log io.Writer) (result Result, err error) {
+// range is fully replicated with equal checksums.
+func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
 	options.Log = log
 	c := NewCluster(seed, options)
@@ -54,8 +53,8 @@ func runFaultsAndRecover(c *Cluster) error {
 		simloop.Interval{Min: 50 * time.Microsecond, Max: 10 * time.Millisecond}))
 	clients := newWorkload(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
-	if isChosen(c.Rand(), 8) {
-		duration = 30 * time.Second // long enough for a fault to outlast a witness's lease
+	if isChosen(c.Rand(), 2) {
+		duration = 40 * time.Second // long enough for request records to expire
 	}
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
 	c.RunUntil(func() bool { return c.Err() != nil }, duration)
@@ -85,8 +84,9 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)
 	options.Witness.TagIdleTimeout = pick(random, 0, 50*time.Millisecond)
 	// Half of DeadTimeout must span several heartbeats, or healthy witnesses are revoked for ever.
-	options.Controller.DeadTimeout = pick(random, 0, 2*time.Second, 4*time.Second)
+	options.Controller.DeadTimeout = pick(random, 0, 2*time.Second, 2*time.Second, 4*time.Second)
 	options.Controller.SuspectTimeout = options.Controller.DeadTimeout / 2
+	options.Controller.LeaseDuration = pick(random, time.Second, time.Second, 2*time.Second)
 	options.Controller.VerifyInterval = pick(random, 0, 0, 5*time.Second)
 	options.Controller.Policy.MergeDelay = pick(random, 0, time.Second)
 	options.Controller.Policy.MinStoreLoad = pick[float64](random, 0, 100)

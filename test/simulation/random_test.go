@@ -15,11 +15,12 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount   = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
-	workerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
-	maxFailures = flag.Int64("max-failures", 10, "number of failed seeds at which TestRandomFaults stops")
-	printsLog   = flag.Bool("log", false, "print the logs of all nodes, with the faults and client operations")
+	firstSeed      = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
+	seedCount      = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+	workerCount    = flag.Int("workers", runtime.GOMAXPROCS(0), "number of seeds that run at once")
+	maxFailures    = flag.Int64("max-failures", 10, "number of failed seeds at which TestRandomFaults stops")
+	printsLog      = flag.Bool("log", false, "print the logs of all nodes, with the faults and client operations")
+	printsMessages = flag.Bool("log-messages", false, "like -log, and also print every message")
 )
 
 func TestMain(m *testing.M) {
@@ -29,9 +30,9 @@ func TestMain(m *testing.M) {
 }
 
 func TestRandomFaults(t *testing.T) {
-	var log io.Writer
-	if *printsLog {
-		log, *workerCount = os.Stdout, 1
+	var log LogOptions
+	if *printsLog || *printsMessages {
+		log, *workerCount = LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}, 1
 	}
 	var startedCount atomic.Uint64
 	var passedCount, failedCount, successCount, descriptorCount, virtualTime atomic.Int64
@@ -67,8 +68,8 @@ func TestSeedDeterminesTrace(t *testing.T) {
 	const determinismSeedCount = 8
 	for seed := range uint64(determinismSeedCount) {
 		// TestRandomFaults judges the outcomes. Logging must not change a trace either.
-		first, _ := RunSeed(*firstSeed+seed, nil)
-		second, _ := RunSeed(*firstSeed+seed, io.Discard)
+		first, _ := RunSeed(*firstSeed+seed, LogOptions{})
+		second, _ := RunSeed(*firstSeed+seed, LogOptions{Writer: io.Discard})
 		require.Equal(t, first, second, "seed %d", *firstSeed+seed)
 		digests[first.Digest] = true
 	}
