@@ -21,5 +21,8 @@ Both include the benchmark's key generation and stand-in peers. So the hit misse
 
 In simulation (`TestOverloadKeepsGoodputAndShedsOnlyTheFlood`), three stores with unbounded queues are offered three times their capacity in cold reads. Goodput is above 90% of capacity, a light account loses no request, and latency settles under 60 ms. These are the test's thresholds, in virtual time.
 
-## Do the tests notice?
+## A wrong guess: latency measures the store
+The first adaptive limit took a fetch's whole latency as the store's queue. On a real cluster on a starved machine (load average 77 on 32 cores), a cache shed 14,767 reads at its own store limits while no store shed any. Delay in the cache's own loop or in the network looks the same as a store's queue. The limit now subtracts the median latency of the range's witnesses, which see the same path and do almost no work. In simulation, with every round trip raised to about 42 ms and idle stores, 33,343 of 45,000 reads succeeded before this change and all of them after it. The minimum limit went from 128 to 256 at the same time (both figures are with 256), because one 1,000-key LIST costs 66. The gain on real processes is not yet measured.
+
+## Mutation check
 Seven rules were removed, one at a time: the tag comparison, advancing only to positions known before the check, the larger of two bounds, the quorum of two, write-through of final results only, the memory of an uncertain write attempt, and the barrier test on a fetched value. Each removal failed at least one scripted test. The random fault test alone caught four of the seven.

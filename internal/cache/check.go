@@ -1,6 +1,10 @@
 package cache
 
-import "github.com/zephyrline/zephyr/internal/routing"
+import (
+	"cmp"
+
+	"github.com/zephyrline/zephyr/internal/routing"
+)
 
 // witnessStatus is how far one witness has come with a check.
 type witnessStatus uint8
@@ -33,7 +37,7 @@ func (c *check) countStatus(status witnessStatus) int {
 // quorum. That is the larger of two bounds, and the median of three.
 func (c *check) getBarrier() routing.Position {
 	a, b, d := c.bounds[0], c.bounds[1], c.bounds[2]
-	median := max(min(a, b), min(max(a, b), d))
+	median := getMedian(a, b, d)
 	switch {
 	case median == 0:
 		return 0
@@ -43,6 +47,8 @@ func (c *check) getBarrier() routing.Position {
 		return median
 	}
 }
+
+func getMedian[T cmp.Ordered](a, b, c T) T { return max(min(a, b), min(max(a, b), c)) }
 
 // findTieBreaker returns the index of the witness whose bound could still lower the barrier to
 // position, or -1. It requires a barrier above position.

@@ -14,7 +14,7 @@ import (
 
 const (
 	// The bounds of one loop's adaptive limit on the cost of its fetches at one store.
-	minStoreLimit = 128
+	minStoreLimit = 256
 	maxStoreLimit = 4096
 	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
 	fallbackLimit = 1024

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
 func (h *harness) startGetAs(account, key string) *call {
@@ -56,6 +57,20 @@ func TestOverloadKeepsGoodputAndShedsOnlyTheFlood(t *testing.T) {
 	require.Greater(t, h.countSuccesses(flood), capacityPerMillisecond*durationMilliseconds*9/10)
 	require.Less(t, getMaxLatency(flood), maxAge)
 	require.Less(t, getMaxLatency(flood[len(flood)*9/10:]), 60*time.Millisecond, "the limits have adapted")
+}
+
+func TestDelayOnTheCacheSideDoesNotLowerStoreLimits(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	h.world.SetLatency(simloop.Interval{Min: 20 * time.Millisecond, Max: 22 * time.Millisecond})
+	var calls []*call
+	for range 1500 {
+		for range 30 {
+			calls = append(calls, h.startGet(fmt.Sprint("cold", len(calls))))
+		}
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, len(calls), h.countSuccesses(calls))
 }
 
 func TestFallbackReadsAreLimited(t *testing.T) {

@@ -66,6 +66,16 @@ func (s *rangeState) recordPosition(position routing.Position) {
 	s.knownPosition = max(s.knownPosition, position)
 }
 
+// getPathLatency estimates the part of a call's latency that is spent in the network and in this
+// loop, and so says nothing about a store's load. A witness adds almost nothing to it. The median
+// ignores one slow witness.
+func (s *rangeState) getPathLatency() time.Duration {
+	if len(s.witnesses) == 0 {
+		return 0
+	}
+	return getMedian(s.witnesses[0].latency, s.witnesses[1].latency, s.witnesses[2].latency)
+}
+
 // pickReplica returns the first acceptable replica, starting at the presumed leader, or nil.
 func (s *rangeState) pickReplica(isAcceptable func(*storeClient) bool) *storeClient {
 	for offset := range s.replicas {

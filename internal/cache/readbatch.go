@@ -141,7 +141,7 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
 		store.limit.RecordOverload(batch.sentAt, now)
 	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
-		store.limit.RecordSuccess(batch.sentAt, now, batch.cost)
+		store.limit.RecordSuccess(min(now, batch.sentAt+batch.target.getPathLatency()), now, batch.cost)
 	}
 	store.limiter.SetCapacity(store.limit.Get())
 }
