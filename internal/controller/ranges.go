@@ -16,7 +16,7 @@ const (
 	coldRate = 20
 	// loadHoldPeriod is how long the figures of a range's previous leader count, while the new
 	// one, which starts from zero, measures its own.
-	loadHoldPeriod = 2 * time.Second
+	loadHoldPeriod = 3 * time.Second
 )
 
 // rangeTable is what the controller knows about ranges. It is soft state, built from reports.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -10,29 +11,67 @@ const (
 	maxTransfersPerStore = 32
 	// maxTargetsPerZone bounds the stores that are tried as the target of a move.
 	maxTargetsPerZone = 8
-	// moveOverheadBytes is the cost of a move apart from its data. Moves are ranked by gain per
-	// cost, so small hot ranges go first.
-	moveOverheadBytes = 8 << 20
+
+	// An action's score is its gain per cost, so small hot ranges go first. The cost of a move is
+	// its data and moveCostBytes.
+	moveCostBytes     = 8 << 20
+	transferCostBytes = 2 << 20
+	// minScoreRatio is how far an action may fall behind the best one, which may have to wait for
+	// a cooldown or a copy budget. Without it, cold ranges would be moved out of the way of hot
+	// ones that are about to scatter, and then moved back.
+	minScoreRatio = 0.125
+
 	// splitFraction is the part of a range whose move must be useful to justify a split: what
-	// two successive splits make available.
-	splitFraction = 0.25
+	// three successive splits make available.
+	splitFraction = 0.125
 	// minSplitLevel is the part of a store's mean below which a range is fine enough.
 	minSplitLevel = 0.05
 )
 
-// shift is a candidate action that takes usage from one store to another.
+// shift is a candidate action that takes usage from one store to another. r is nil for none.
 type shift struct {
 	r     *Range
 	to    *node
 	score float64
 }
 
-// balanceLeaders plans transfers. It returns false if it stopped at its limit.
-func (p *planner) balanceLeaders() (isComplete bool) {
+// criteria limit a search for the best shift.
+type criteria struct {
+	tolerance  vector
+	isEligible func(*Range) bool
+	// fraction is the part of the range that shifts: 1, or less to judge a split.
+	fraction   float64
+	minScore   float64
+	copyBudget int
+}
+
+// balanceStores plans transfers and moves. A transfer is nearly free, so no data moves until
+// transfers have done what they can.
+func (p *planner) balanceStores() {
+	minScore := p.findBestScore() * minScoreRatio
+	if minScore > 0 && p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isAvailable, fraction: 1, minScore: minScore}) {
+		p.balanceReplicas(&criteria{tolerance: moveTolerance, isEligible: p.isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget})
+	}
+}
+
+// findBestScore returns the score of the best action that is possible now or after a wait.
+func (p *planner) findBestScore() (score float64) {
+	isEligible := func(r *Range) bool { return p.isMovable(r) || r.Target != nil && p.hasOnlyLiveStores(r) }
+	transfers := &criteria{tolerance: transferTolerance, fraction: 1, isEligible: func(r *Range) bool { return p.isAvailable(r) || r.Target != nil }}
+	for _, from := range p.findTransferSources() {
+		score = max(score, p.findTransfer(from, transfers).score)
+	}
+	moves := &criteria{tolerance: moveTolerance, fraction: 1, isEligible: isEligible, copyBudget: math.MaxInt}
+	p.visitImbalances(moves, func(from *node, targets []*node) { score = max(score, p.findMove(from, targets, moves).score) })
+	return score
+}
+
+// balanceLeaders returns false if it stopped at its limit.
+func (p *planner) balanceLeaders(c *criteria) (isComplete bool) {
 	for range maxTransfersPerStore {
 		actionCount := len(p.actions)
 		for _, from := range p.findTransferSources() {
-			if best := p.findTransfer(from, 1, &transferTolerance, p.isAvailable); best.r != nil {
+			if best := p.findTransfer(from, c); best.r != nil {
 				target := best.r.Placement
 				target.Leader = best.to.ID
 				p.addAction(Transfer, ForBalance, best.r, target)
@@ -70,18 +109,19 @@ func (p *planner) sortIfImbalanced(d dimension, tolerance *vector) []*node {
 	return stores
 }
 
-// findTransfer returns the best transfer of the given fraction of an eligible range that from leads.
-func (p *planner) findTransfer(from *node, fraction float64, tolerance *vector, isEligible func(*Range) bool) (best shift) {
+// findTransfer returns the best transfer of a range that from leads.
+func (p *planner) findTransfer(from *node, c *criteria) shift {
+	best := shift{score: c.minScore}
 	for _, r := range from.ranges {
-		if r.Leader != from.ID || !isEligible(r) {
+		if r.Leader != from.ID {
 			continue
 		}
 		var delta vector
-		delta.add(r.getLeaderUsage(), fraction)
+		delta.add(r.getLeaderUsage(), c.fraction)
 		for _, id := range r.Stores {
 			if to := p.getNode(id); to != from && to.State == Live {
-				if gain := p.scale.getGain(&from.bin, &to.bin, &delta, tolerance); gain > best.score {
-					best = shift{r, to, gain}
+				if score := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance) / transferCostBytes; score > best.score && c.isEligible(r) {
+					best = shift{r, to, score}
 				}
 			}
 		}
@@ -89,12 +129,12 @@ func (p *planner) findTransfer(from *node, fraction float64, tolerance *vector, 
 	return best
 }
 
-// balanceReplicas plans moves until none gains or the copy budgets are used up.
-func (p *planner) balanceReplicas() {
+// balanceReplicas plans moves until none is good enough or the copy budgets are used up.
+func (p *planner) balanceReplicas(c *criteria) {
 	for isImproving := true; isImproving; {
 		isImproving = false
-		p.visitImbalances(&moveTolerance, func(from *node, targets []*node) {
-			best := p.findMove(from, targets, 1, &moveTolerance, p.isMovable)
+		p.visitImbalances(c, func(from *node, targets []*node) {
+			best := p.findMove(from, targets, c)
 			if best.r == nil {
 				return
 			}
@@ -109,28 +149,22 @@ func (p *planner) balanceReplicas() {
 	}
 }
 
-// visitImbalances calls visit, in each dimension, with each store that is above the mean and the
-// least used stores that it could relieve or be relieved by.
-func (p *planner) visitImbalances(tolerance *vector, visit func(from *node, targets []*node)) {
+// visitImbalances calls visit, in each dimension that is out of tolerance, with each store and the
+// least used stores that could relieve it.
+func (p *planner) visitImbalances(c *criteria, visit func(from *node, targets []*node)) {
 	for d := range dimensionCount {
-		stores := p.sortIfImbalanced(d, tolerance)
-		// The lowest stores of each zone come first, because a replica may have to stay in its zone.
-		var zones [][]*node
-		for _, store := range slices.Backward(stores) {
-			zones = append(zones, make([][]*node, max(0, store.zoneIndex+1-len(zones)))...)
-			zones[store.zoneIndex] = append(zones[store.zoneIndex], store)
-		}
+		stores := p.sortIfImbalanced(d, &c.tolerance)
 		for _, from := range stores {
+			// Each zone contributes targets, because a replica may have to stay in its zone.
 			var targets []*node
-			for index, zone := range zones {
-				for len(zone) > 0 && zone[0].copyCost > copyBudget-maxCopyCost && len(zone) > maxTargetsPerZone {
-					zone = zone[1:]
+			zoneCounts := map[int]int{}
+			for _, to := range slices.Backward(stores) {
+				if !p.scale.isImbalanced(&from.bin, &to.bin, d, &c.tolerance) {
+					break
 				}
-				zones[index] = zone
-				for _, to := range zone[:min(len(zone), maxTargetsPerZone)] {
-					if to.copyCost < copyBudget && p.scale.isImbalanced(&from.bin, &to.bin, d, tolerance) {
-						targets = append(targets, to)
-					}
+				if to.copyCost < c.copyBudget && zoneCounts[to.zoneIndex] < maxTargetsPerZone {
+					zoneCounts[to.zoneIndex]++
+					targets = append(targets, to)
 				}
 			}
 			if len(targets) > 0 {
@@ -140,22 +174,22 @@ func (p *planner) visitImbalances(tolerance *vector, visit func(from *node, targ
 	}
 }
 
-// findMove returns the best move of the given fraction of an eligible replica on from. The
-// leadership moves with the replica.
-func (p *planner) findMove(from *node, targets []*node, fraction float64, tolerance *vector, isEligible func(*Range) bool) (best shift) {
+// findMove returns the best move of a replica on from. The leadership moves with the replica.
+func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
+	best := shift{score: c.minScore}
 	for _, r := range from.ranges {
 		var delta vector
-		delta.add(r.getReplicaUsage(), fraction)
+		delta.add(r.getReplicaUsage(), c.fraction)
 		if r.Leader == from.ID {
-			delta.add(r.getLeaderUsage(), fraction)
+			delta.add(r.getLeaderUsage(), c.fraction)
 		}
 		for _, to := range targets {
-			if !to.canCopy(r, copyBudget) || slices.Contains(r.Stores, to.ID) {
+			if !to.canCopy(r, c.copyBudget) || slices.Contains(r.Stores, to.ID) {
 				continue
 			}
-			score := p.scale.getGain(&from.bin, &to.bin, &delta, tolerance) / float64(r.SizeBytes+moveOverheadBytes)
-			if score > best.score && isEligible(r) && p.getNode(r.Leader).canCopy(r, copyBudget) && to.hasSpaceFor(r) &&
-				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) {
+			score := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance) / float64(r.SizeBytes+moveCostBytes)
+			if score > best.score && p.getNode(r.Leader).canCopy(r, c.copyBudget) && to.hasSpaceFor(r) &&
+				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) && c.isEligible(r) {
 				best = shift{r, to, score}
 			}
 		}
@@ -163,18 +197,19 @@ func (p *planner) findMove(from *node, targets []*node, fraction float64, tolera
 	return best
 }
 
-// splitCoarseRanges splits ranges of which a part could correct an imbalance that no whole range can.
-func (p *planner) splitCoarseRanges() {
-	tolerance := p.getSplitTolerance()
-	isEligible := func(r *Range) bool { return p.isSplittable(r, &p.scale, 1) }
-	p.visitImbalances(&tolerance, func(from *node, targets []*node) {
-		best := p.findTransfer(from, splitFraction, &tolerance, isEligible)
-		if best.r == nil {
-			best = p.findMove(from, targets, splitFraction, &tolerance, isEligible)
+// splitCoarseRange splits a range of which a part could correct an imbalance that no whole range
+// can. A split invalidates cached entries, so one is tried before the next is planned.
+func (p *planner) splitCoarseRange() {
+	c := &criteria{
+		tolerance: p.getSplitTolerance(), fraction: splitFraction, copyBudget: math.MaxInt,
+		isEligible: func(r *Range) bool { return p.isSplittable(r, &p.scale, 1) },
+	}
+	p.visitImbalances(c, func(from *node, targets []*node) {
+		if len(p.actions) > 0 {
+			return
 		}
-		// A split invalidates cached entries, so one is tried before the next is planned.
-		if best.r != nil && len(p.actions) == 0 {
-			p.addAction(Split, ForBalance, best.r, best.r.Placement)
+		if r := cmp.Or(p.findTransfer(from, c).r, p.findMove(from, targets, c).r); r != nil {
+			p.addAction(Split, ForBalance, r, r.Placement)
 		}
 	})
 }

@@ -171,7 +171,7 @@ func (p *planner) findExport(f *fleet, source, target *bin, fraction float64, to
 	var bestScore float64
 	for _, r := range p.Ranges {
 		delta := getCellDelta(r.Load, fraction)
-		score := f.getGain(source, target, &delta, tolerance) / float64(r.SizeBytes+moveOverheadBytes)
+		score := f.getGain(source, target, &delta, tolerance) / float64(r.SizeBytes+moveCostBytes)
 		if score > bestScore && isEligible(r) {
 			best, bestScore = r, score
 		}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -29,7 +30,7 @@ type node struct {
 	Node
 	bin
 	machineIndex, zoneIndex int
-	// ranges holds the user ranges that the node has, or will have, at the start of the plan.
+	// ranges holds the store's user ranges at the start of the plan, busy ones as at their target.
 	ranges []*Range
 	// copyCost is the cost of the copies that the store sends or receives.
 	copyCost int
@@ -105,6 +106,10 @@ func (p *planner) addRange(r *Range) {
 		return
 	}
 	p.usage.addRange(r.Load, 1)
+	if r.Target != nil {
+		projected := *r
+		projected.Placement, r = *r.Target, &projected
+	}
 	for _, id := range placement.Stores {
 		store := p.getNode(id)
 		store.ranges = append(store.ranges, r)
@@ -151,7 +156,11 @@ func (p *planner) isAvailable(r *Range) bool { return !r.IsBusy && !p.reserved[r
 
 // isMovable reports whether r may be changed for a reason that can wait.
 func (p *planner) isMovable(r *Range) bool {
-	return p.isAvailable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.countNodes(r.Stores, Live) == len(r.Stores)
+	return p.isAvailable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.hasOnlyLiveStores(r)
+}
+
+func (p *planner) hasOnlyLiveStores(r *Range) bool {
+	return p.countNodes(r.Stores, Live) == len(r.Stores)
 }
 
 // countNodes returns how many of the nodes are in the given state or a better one.
@@ -219,7 +228,7 @@ func (p *planner) getConflicts(n *node, ids []uint32, except uint32) (conflicts 
 // getCost returns true, so a busy node delays a placement and does not make it worse.
 func (p *planner) pickNode(candidates []*node, members []uint32, getCost func(*node) (cost float64, isReady bool)) *node {
 	var best *node
-	bestConflicts, bestCost := int(^uint(0)>>1), 0.0
+	bestConflicts, bestCost := math.MaxInt, 0.0
 	for _, candidate := range candidates {
 		if slices.Contains(members, candidate.ID) {
 			continue

@@ -38,10 +38,10 @@ var (
 
 	// A tolerance is a fraction of the mean. The one of a dimension that may not cause the kind
 	// of action is out of reach.
-	transferTolerance = vector{leaderLoad: 0.08, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
-	moveTolerance     = vector{leaderLoad: 0.1, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
+	transferTolerance = vector{leaderLoad: 0.1, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
+	moveTolerance     = vector{leaderLoad: 0.12, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
 	exportTolerance   = vector{leaderLoad: 0.15, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.2, leaderCount: never}
-	splitTolerance    = vector{leaderLoad: 0.15, writeLoad: 0.12, storedBytes: 0.08, replicaCount: never, leaderCount: never}
+	splitTolerance    = vector{leaderLoad: 0.13, writeLoad: 0.1, storedBytes: 0.08, replicaCount: never, leaderCount: never}
 )
 
 const never = 1e18
@@ -109,24 +109,25 @@ func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool
 	return high > low && max(high, -low) > tolerance[d]
 }
 
-// getGain returns by how much shifting delta lowers the potential, less friction. It returns 0 if
-// the shift corrects no imbalance.
+// getGain returns by how much shifting delta lowers the potential, less friction. Only the
+// dimensions that are outside the tolerance can pay for the shift. Otherwise a slight gain in one
+// of them would justify copying a large range for the sake of the others.
 func (s *scale) getGain(from, to *bin, delta, tolerance *vector) float64 {
-	gain, isNeeded := 0.0, false
+	var totalGain, neededGain float64
 	for d := range dimensionCount {
 		if delta[d] == 0 {
 			continue
 		}
 		size := delta[d] * s.perUnit[d]
 		high, low := s.getExcess(from, d), s.getExcess(to, d)
-		margin := high - low - size*(1/from.share[d]+1/to.share[d])/2 - friction
-		gain += weights[d] * size * margin
-		isNeeded = isNeeded || margin > 0 && max(high, -low) > tolerance[d]
+		margin := high - low - size*(1/from.share[d]+1/to.share[d])/2
+		totalGain += weights[d] * size * (margin - friction)
+		if margin < 0 || max(high, -low) <= tolerance[d] {
+			margin = 0
+		}
+		neededGain += weights[d] * size * (margin - friction)
 	}
-	if !isNeeded {
-		return 0
-	}
-	return gain
+	return min(totalGain, neededGain)
 }
 
 // getAdditionCost returns by how much adding delta to b raises the potential, up to a constant

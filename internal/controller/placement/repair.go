@@ -85,7 +85,7 @@ func (p *planner) addMove(reason Reason, r *Range, target Placement) {
 }
 
 func (p *planner) diversifyRange(r *Range) {
-	if p.countNodes(r.Stores, Live) < len(r.Stores) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
+	if !p.hasOnlyLiveStores(r) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
 		return
 	}
 	for _, id := range r.Stores {

@@ -176,12 +176,9 @@ func Plan(summary *Summary) []Action {
 	p.planImports()
 	p.planExports()
 	p.planMerges()
-	// A transfer is nearly free, so no data moves until transfers have done what they can.
-	if isComplete := p.balanceLeaders(); isComplete {
-		p.balanceReplicas()
-	}
+	p.balanceStores()
 	if len(p.actions) == 0 && !p.hasPendingChanges {
-		p.splitCoarseRanges()
+		p.splitCoarseRange()
 		p.balanceWitnesses()
 	}
 	return p.actions

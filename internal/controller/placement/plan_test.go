@@ -1,0 +1,229 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newLoadedCell returns a cell whose ranges are all on its first 3 stores.
+func newLoadedCell(seed uint64, storeCount, zoneCount, rangeCount int) *modelCell {
+	c, random := newModelCell(1, storeCount, zoneCount), rand.New(rand.NewPCG(seed, 0))
+	for range rangeCount {
+		c.addRange(drawLoad(random), 1, 2, 3)
+	}
+	return c
+}
+
+func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
+	for _, rangeCount := range []int{4, 20, 300} {
+		for _, storeCount := range []int{3, 6, 12} {
+			t.Run(fmt.Sprintf("%d ranges on %d stores", rangeCount, storeCount), func(t *testing.T) {
+				for seed := range uint64(5) {
+					c := newLoadedCell(seed, storeCount, 3, rangeCount)
+					for _, r := range c.Ranges {
+						r.Reads, r.Writes = r.Reads*3000/float64(rangeCount), r.Writes*3000/float64(rangeCount)
+					}
+					planCount := c.runUntilStable(t, 1000)
+					t.Logf("%d plans, actions %v, deviations %.3f %.3f %.3f", planCount, c.actionCounts,
+						c.getDeviation(leaderLoad), c.getDeviation(writeLoad), c.getDeviation(storedBytes))
+					c.requireBalance(t, 0.15)
+					c.requireDistinctZones(t)
+				}
+			})
+		}
+	}
+}
+
+func TestNoisyLoadMovesNoData(t *testing.T) {
+	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
+	var loads []Load
+	c.runUntilStable(t, 1000)
+	for _, r := range c.Ranges {
+		loads = append(loads, r.Load)
+	}
+	clear(c.actionCounts)
+	for range 500 {
+		for index, load := range loads {
+			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
+			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	t.Logf("actions %v", c.actionCounts)
+	require.LessOrEqual(t, c.actionCounts[Move], 5)
+	require.LessOrEqual(t, c.actionCounts[Transfer], 25)
+}
+
+func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {
+	c := newLoadedCell(1, 6, 1, 24)
+	c.runUntilStable(t, 1000)
+	var hot []*Range
+	for range 12 {
+		hot = append(hot, c.addRange(Load{Writes: 17_000, SizeBytes: 2 * mebibyte}, 1, 2, 3))
+	}
+	c.movedBytes = 0
+	clear(c.actionCounts)
+	for range 3 {
+		c.runPlan(t)
+	}
+	leaders := map[uint32]bool{}
+	for _, r := range hot {
+		leaders[r.Leader] = true
+	}
+	require.Len(t, leaders, 6)
+	c.runUntilStable(t, 100)
+	c.requireBalance(t, 0.15)
+	t.Logf("moved %d MiB, actions %v", c.movedBytes/mebibyte, c.actionCounts)
+	require.Less(t, c.movedBytes, uint64(128*mebibyte))
+}
+
+func TestRepairRespectsStatesAndBudgets(t *testing.T) {
+	c := newLoadedCell(1, 6, 3, 60)
+	c.runUntilStable(t, 1000)
+	system := c.addRange(Load{}, 2, 1, 3)
+	system.IsSystem, system.Witnesses = true, nil
+
+	c.Stores[0].State = Suspect
+	for _, action := range Plan(&c.Summary) {
+		require.Equal(t, slices.Contains(action.Range.Stores, 1), slices.Contains(action.Target.Stores, 1), "a suspect store keeps its replicas")
+	}
+
+	c.Stores[0].State = Dead
+	actions := c.runPlan(t)
+	require.Same(t, system, actions[0].Range)
+	require.LessOrEqual(t, len(slices.DeleteFunc(actions, func(a Action) bool { return a.Reason != ForRepair })), 3)
+	c.runUntilStable(t, 1000)
+	c.requireDistinctZones(t)
+
+	c.Stores[1].State = Draining
+	c.runUntilStable(t, 1000)
+	c.requireDistinctZones(t)
+	assessment := Assess(&c.Summary)
+	require.True(t, assessment.IsFullyReplicated)
+	require.Zero(t, assessment.Nodes[1].RangeCount+assessment.Nodes[2].RangeCount)
+	require.Empty(t, system.Witnesses)
+}
+
+func TestRangeWithoutQuorumIsLeftAlone(t *testing.T) {
+	c := newLoadedCell(1, 6, 1, 1)
+	c.Stores[1].State, c.Stores[2].State = Dead, Suspect
+	require.Empty(t, Plan(&c.Summary))
+	require.Equal(t, 1, Assess(&c.Summary).UnavailableCount)
+}
+
+func TestReplicasLeaveSharedMachinesOnlyIfThereAreOthers(t *testing.T) {
+	c := newModelCell(1, 5, 1)
+	r := c.addRange(Load{}, 1, 2, 3)
+	for index := range c.Stores {
+		c.Stores[index].Machine = "a"
+	}
+	require.Empty(t, Plan(&c.Summary))
+	c.Stores[3].Machine, c.Stores[4].Machine = "b", "c"
+	c.runUntilStable(t, 10)
+	require.Subset(t, r.Stores, []uint32{4, 5})
+}
+
+func TestBytesFollowDiskSpace(t *testing.T) {
+	c := newModelCell(1, 7, 1)
+	for range 200 {
+		c.addRange(Load{SizeBytes: 256 * mebibyte}, 1, 2, 3)
+	}
+	capacities := []uint64{100 << 30, 100 << 30, 100 << 30, 100 << 30, 100 << 30, 200 << 30, 100 << 30}
+	for isStable := false; !isStable; isStable = len(c.runPlan(t)) == 0 {
+		usage := Assess(&c.Summary).Nodes
+		for index, capacity := range capacities {
+			store := &c.Stores[index]
+			store.CapacityBytes, store.AvailableBytes = capacity, capacity-usage[store.ID].SizeBytes
+		}
+		c.Stores[6].AvailableBytes = 1 << 30 // filled by other files
+	}
+	usage := Assess(&c.Summary).Nodes
+	require.InEpsilon(t, 2*usage[1].SizeBytes, usage[6].SizeBytes, 0.15)
+	require.Zero(t, usage[7].RangeCount)
+}
+
+func TestWitnessesChangeOnlyWhenNeeded(t *testing.T) {
+	c := newModelCell(1, 3, 1)
+	r := c.addRange(Load{}, 1, 2, 3)
+	r.Witnesses, c.Witnesses[2].State = nil, Suspect
+	require.Empty(t, Plan(&c.Summary), "two witnesses make no set")
+	c.Witnesses[2].State = Live
+	c.runUntilStable(t, 2)
+	require.Len(t, r.Witnesses, 3)
+
+	c.addWitnesses(1)
+	c.Witnesses[0].State = Suspect
+	require.Empty(t, Plan(&c.Summary))
+
+	c.Witnesses[0].State, c.Witnesses[1].State = Draining, Dead
+	c.runUntilStable(t, 2)
+	require.ElementsMatch(t, []uint32{firstWitnessID, firstWitnessID + 2, firstWitnessID + 3}, r.Witnesses, "the only spare replaces the dead one")
+}
+
+func TestGrossWitnessImbalanceIsCorrected(t *testing.T) {
+	c := newLoadedCell(1, 3, 1, 100)
+	c.addWitnesses(3)
+	c.runUntilStable(t, 1000)
+	usage := Assess(&c.Summary).Nodes
+	for _, witness := range c.Witnesses {
+		require.Positive(t, usage[witness.ID].RangeCount)
+	}
+	require.Less(t, c.actionCounts[ChangeWitnesses], 150)
+}
+
+func TestSmallColdNeighboursMerge(t *testing.T) {
+	c := newModelCell(1, 6, 3)
+	for range 40 {
+		c.addRange(Load{}, 1, 2, 3).IsCold = true
+	}
+	hot, pinned, large := c.Ranges[10], c.Ranges[20], c.Ranges[30]
+	hot.IsCold, pinned.IsPinned, large.SizeBytes = false, true, 6*mebibyte
+	c.runUntilStable(t, 20)
+	require.Len(t, c.Ranges, 40, "nothing merges before the delay")
+	require.Positive(t, c.actionCounts[Move])
+
+	c.Now += time.Hour
+	c.runUntilStable(t, 100)
+	require.Len(t, c.Ranges, 6)
+	require.Subset(t, c.Ranges, []*Range{hot, pinned, large})
+}
+
+func TestDisabledLoadSplitsLeaveAHotRangeWhole(t *testing.T) {
+	c := newModelCell(1, 3, 1)
+	c.addRange(Load{Reads: 50_000, SizeBytes: 64 * mebibyte}, 1, 2, 3)
+	require.Equal(t, Split, Plan(&c.Summary)[0].Kind)
+	c.Policy.DisableLoadSplits = true
+	require.Empty(t, Plan(&c.Summary))
+}
+
+func TestPlanIsDeterministic(t *testing.T) {
+	c := newLoadedCell(1, 12, 3, 200)
+	c.Stores[2].State = Dead
+	require.Equal(t, Plan(&c.Summary), Plan(&c.Summary))
+}
+
+func BenchmarkPlan(b *testing.B) {
+	c, random := newModelCell(1, 12, 3), rand.New(rand.NewPCG(1, 0))
+	for range 25_000 {
+		stores := []uint32{1 + 3*random.Uint32N(4), 2 + 3*random.Uint32N(4), 3 + 3*random.Uint32N(4)}
+		random.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
+		c.addRange(drawLoad(random), stores...)
+	}
+	c.runUntilStable(b, 1000)
+	run := func(b *testing.B) {
+		for b.Loop() {
+			Plan(&c.Summary)
+			Assess(&c.Summary)
+		}
+	}
+	b.Run("balanced", run)
+	c.Stores = newModelCell(1, 15, 3).Stores
+	b.Run("three empty stores", run)
+	c.Stores[0].State = Dead
+	b.Run("dead store", run)
+}
