@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/adminclient"
@@ -17,8 +18,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/certs"
 )
 
-// startTimeout bounds Start, in addition to its context.
-const startTimeout = 5 * time.Minute
+const (
+	// startTimeout bounds Start, in addition to its context.
+	startTimeout            = 5 * time.Minute
+	maxConcurrentBootstraps = 16
+)
 
 // Start creates or resumes the cluster in options.Directory. It returns once every node is ready
 // and every range has a leader and witnesses. ctx bounds only the start.
@@ -144,21 +148,29 @@ func (c *Cluster) bootstrapCells(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentBootstraps)
 	for cell := c.layout.BootstrappedCellCount + 1; cell <= c.layout.countCells(); cell++ {
 		config := bootstrap.Config{
 			Credentials:    credentials,
 			StoreAddresses: c.layout.getAddresses(RoleStore, cell)[:founderCount],
 		}
+		foundCell := func() error {
+			if _, err := bootstrap.FoundCell(ctx, config); err != nil {
+				return fmt.Errorf("bootstrap cell %d: %w", cell, err)
+			}
+			return nil
+		}
 		if cell > 1 {
-			config.JoinAddresses = c.layout.getAddresses(RoleStore, 1)
-		}
-		if _, err := bootstrap.FoundCell(ctx, config); err != nil {
-			return fmt.Errorf("bootstrap cell %d: %w", cell, err)
-		}
-		c.layout.BootstrappedCellCount = cell
-		if err := c.saveLayout(); err != nil {
+			config.JoinAddresses = c.layout.getAddresses(RoleStore, 1)[:founderCount]
+			group.Go(foundCell)
+		} else if err := foundCell(); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	c.layout.BootstrappedCellCount = c.layout.countCells()
+	return c.saveLayout()
 }
