@@ -1,0 +1,194 @@
+package gateway_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/gateway"
+)
+
+const accessKey, secretKey, region = "test-access", "test-secret", "us-east-1"
+
+// zephyrEndpoint belongs to the `zephyr dev` cluster that all tests share.
+var zephyrEndpoint string
+
+func TestMain(m *testing.M) {
+	if err := runWithCluster(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runWithCluster(m *testing.M) (err error) {
+	directory, err := os.MkdirTemp("", "s3gateway-test")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	binary := filepath.Join(directory, "zephyr")
+	if output, err := exec.Command("go", "build", "-C", "../../../..", "-o", binary, "./cmd/zephyr").CombinedOutput(); err != nil {
+		return fmt.Errorf("build zephyr: %w\n%s", err, output)
+	}
+	dev := exec.Command(binary, "dev", "--dir", filepath.Join(directory, "cluster"), "--port", "0")
+	dev.Stderr, dev.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := dev.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := dev.Start(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, dev.Process.Signal(syscall.SIGTERM), dev.Wait()) }()
+	line, err := bufio.NewReader(output).ReadString('\n')
+	if err != nil {
+		return fmt.Errorf("wait for zephyr dev: %w", err)
+	}
+	zephyrEndpoint = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(line)
+	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
+		return err
+	}
+	m.Run()
+	return nil
+}
+
+// interceptedMetadata lets a test run code around the metadata calls of one gateway.
+type interceptedMetadata struct {
+	*client.Client
+	// afterPut may replace the error of a Put that has been executed.
+	afterPut     func(request client.PutRequest, err error) error
+	afterGet     func(request client.GetRequest)
+	beforeDelete func(request client.DeleteRequest)
+}
+
+func (m interceptedMetadata) Get(ctx context.Context, request client.GetRequest) (*client.Object, error) {
+	if m.afterGet != nil {
+		defer m.afterGet(request)
+	}
+	return m.Client.Get(ctx, request)
+}
+
+func (m interceptedMetadata) Put(ctx context.Context, request client.PutRequest) (*client.PutResult, error) {
+	result, err := m.Client.Put(ctx, request)
+	if m.afterPut != nil {
+		err = m.afterPut(request, err)
+	}
+	return result, err
+}
+
+func (m interceptedMetadata) Delete(ctx context.Context, request client.DeleteRequest) (*client.DeleteResult, error) {
+	if m.beforeDelete != nil {
+		m.beforeDelete(request)
+	}
+	return m.Client.Delete(ctx, request)
+}
+
+// fixture is a bucket and an object directory that belong to one test.
+type fixture struct {
+	t         *testing.T
+	directory string
+	bucket    *string
+	// first and second are clients of two gateways.
+	first, second *s3.Client
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, directory: t.TempDir()}
+	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
+	f.first, f.second = f.startGateway(interceptedMetadata{}), f.startGateway(interceptedMetadata{})
+	_, err := f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
+	require.NoError(t, err)
+	return f
+}
+
+func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
+	var err error
+	metadata.Client, err = client.Dial(f.t.Context(), client.Config{Endpoints: []string{zephyrEndpoint}})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, metadata.Close()) })
+	objects, err := catalog.Open(f.t.Context(), metadata, f.directory)
+	require.NoError(f.t, err)
+	return objects
+}
+
+// startGateway returns a client that never retries, and reads no environment or configuration file.
+func (f *fixture) startGateway(metadata interceptedMetadata) *s3.Client {
+	objects := f.openCatalog(metadata)
+	addresses, result := make(chan net.Addr, 1), make(chan error, 1)
+	go func() {
+		defer close(addresses)
+		result <- gateway.Serve(f.t.Context(), objects, gateway.Config{
+			Address: "127.0.0.1:0", Region: region, AccessKey: accessKey, SecretKey: secretKey,
+			OnListen: func(address net.Addr) { addresses <- address },
+		})
+	}()
+	f.t.Cleanup(func() { require.NoError(f.t, <-result) })
+	address := <-addresses
+	require.NotNil(f.t, address)
+	return s3.New(s3.Options{
+		BaseEndpoint: new("http://" + address.String()), UsePathStyle: true, Region: region, Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
+	})
+}
+
+func (f *fixture) newPutInput(key, body string) *s3.PutObjectInput {
+	return &s3.PutObjectInput{Bucket: f.bucket, Key: &key, Body: strings.NewReader(body)}
+}
+
+// putObject writes through the first gateway and returns the ETag.
+func (f *fixture) putObject(key, body string) *string {
+	f.t.Helper()
+	output, err := f.first.PutObject(f.t.Context(), f.newPutInput(key, body))
+	require.NoError(f.t, err)
+	return output.ETag
+}
+
+// readObject reads through the second gateway.
+func (f *fixture) readObject(key string) string {
+	f.t.Helper()
+	output, err := f.second.GetObject(f.t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: &key})
+	require.NoError(f.t, err)
+	return readBody(f.t, output)
+}
+
+func (f *fixture) listBlobs() []string {
+	paths, err := filepath.Glob(filepath.Join(f.directory, "*", "*"))
+	require.NoError(f.t, err)
+	return paths
+}
+
+func readBody(t *testing.T, output *s3.GetObjectOutput) string {
+	t.Helper()
+	defer output.Body.Close()
+	body, err := io.ReadAll(output.Body)
+	require.NoError(t, err)
+	return string(body)
+}
+
+// getErrorCode returns the S3 error code of a call, or "" for a success.
+func getErrorCode(_ any, err error) string {
+	if failure, isAPIError := errors.AsType[smithy.APIError](err); isAPIError {
+		return failure.ErrorCode()
+	} else if err != nil {
+		return err.Error()
+	}
+	return ""
+}

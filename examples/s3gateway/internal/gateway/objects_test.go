@@ -1,0 +1,191 @@
+package gateway_test
+
+import (
+	"crypto/md5"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestRequestsNeedValidSignatures(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.putObject("key", "private")
+	for expected, provider := range map[string]aws.CredentialsProvider{
+		"AccessDenied":          nil,
+		"InvalidAccessKeyId":    credentials.NewStaticCredentialsProvider("other", secretKey, ""),
+		"SignatureDoesNotMatch": credentials.NewStaticCredentialsProvider(accessKey, "other", ""),
+	} {
+		withCredentials := func(options *s3.Options) { options.Credentials = provider }
+		require.Equal(t, expected, getErrorCode(f.first.PutObject(ctx, f.newPutInput("key", "changed"), withCredentials)))
+		require.Equal(t, expected, getErrorCode(f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")}, withCredentials)))
+		require.Equal(t, expected, getErrorCode(f.first.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket}, withCredentials)))
+	}
+	require.Equal(t, "private", f.readObject("key"))
+	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestBucketLifecycle(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	require.Equal(t, "BucketAlreadyOwnedByYou", getErrorCode(f.second.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})))
+	listed, err := f.second.ListBuckets(ctx, &s3.ListBucketsInput{Prefix: f.bucket})
+	require.NoError(t, err)
+	require.Len(t, listed.Buckets, 1)
+
+	f.putObject("key", "body")
+	require.Equal(t, "BucketNotEmpty", getErrorCode(f.second.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
+	deleted, err := f.second.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: f.bucket, Delete: &types.Delete{
+		Objects: []types.ObjectIdentifier{{Key: new("key")}, {Key: new("missing")}},
+	}})
+	require.NoError(t, err)
+	require.Len(t, deleted.Deleted, 2)
+	f.uploadParts("unfinished", "part")
+	require.Empty(t, getErrorCode(f.second.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
+	require.Equal(t, "NoSuchBucket", getErrorCode(f.first.PutObject(ctx, f.newPutInput("key", "body"))))
+	require.Empty(t, f.listBlobs())
+}
+
+func TestKeysAreNeverPaths(t *testing.T) {
+	f := newFixture(t)
+	keys := []string{"../sibling", "a/../b", "a//b", "b", "dir/", "dir", "with space+plus%20?#&.txt", "日本語/é 🌬", strings.Repeat("k", 1024)}
+	for _, key := range keys {
+		f.putObject(key, key)
+	}
+	for _, key := range keys {
+		require.Equal(t, key, f.readObject(key))
+	}
+	slices.Sort(keys)
+	require.Equal(t, keys, f.listV2("", "", 1000))
+	require.Len(t, f.listBlobs(), len(keys))
+	for _, path := range f.listBlobs() {
+		require.Regexp(t, `^[0-9a-f]{32}$`, filepath.Base(path))
+	}
+}
+
+func TestHeadersRangesAndCopies(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	const key, body = "sö urce+", "0123456789"
+	input := f.newPutInput(key, body)
+	input.ContentType, input.Metadata = new("text/plain"), map[string]string{"owner": "ada"}
+	require.Empty(t, getErrorCode(f.first.PutObject(ctx, input)))
+	copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("copy"), CopySource: new(*f.bucket + "/" + url.QueryEscape(key))}
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
+	require.Empty(t, getErrorCode(f.first.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: new(key)})))
+	require.Equal(t, "NoSuchKey", getErrorCode(f.second.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new(key)})))
+
+	head, err := f.second.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: new("copy")})
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf(`"%x"`, md5.Sum([]byte(body))), *head.ETag)
+	require.Equal(t, input.ContentType, head.ContentType)
+	require.Equal(t, input.Metadata, head.Metadata)
+	require.EqualValues(t, len(body), *head.ContentLength)
+
+	partial, err := f.second.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("copy"), Range: new("bytes=2-4")})
+	require.NoError(t, err)
+	require.Equal(t, "234", readBody(t, partial))
+	require.Equal(t, "bytes 2-4/10", *partial.ContentRange)
+
+	copyInput.CopySource, copyInput.MetadataDirective = new(*f.bucket+"/copy"), types.MetadataDirectiveReplace
+	copyInput.Metadata = map[string]string{"owner": "grace"}
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
+	replaced, err := f.second.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("copy")})
+	require.NoError(t, err)
+	require.Equal(t, body, readBody(t, replaced))
+	require.Equal(t, copyInput.Metadata, replaced.Metadata)
+	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestRefusedWritesChangeNothing(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.putObject("key", "original")
+	for _, test := range []struct {
+		expected string
+		modify   func(*s3.PutObjectInput)
+	}{
+		{"PreconditionFailed", func(input *s3.PutObjectInput) { input.IfNoneMatch = new("*") }},
+		{"PreconditionFailed", func(input *s3.PutObjectInput) { input.IfMatch = new(`"other"`) }},
+		{"NoSuchKey", func(input *s3.PutObjectInput) { input.Key, input.IfMatch = new("missing"), new(`"other"`) }},
+		{"BadDigest", func(input *s3.PutObjectInput) { input.ContentMD5 = new("AAAAAAAAAAAAAAAAAAAAAA==") }},
+		{"BadDigest", func(input *s3.PutObjectInput) { input.ChecksumCRC32 = new("AAAAAA==") }},
+		{"NotImplemented", func(input *s3.PutObjectInput) { input.Tagging = new("a=b") }},
+	} {
+		input := f.newPutInput("key", "changed")
+		test.modify(input)
+		require.Equal(t, test.expected, getErrorCode(f.first.PutObject(ctx, input)))
+	}
+	require.Equal(t, "original", f.readObject("key"))
+	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestConditionalReadsAndDeletes(t *testing.T) {
+	f, ctx, key := newFixture(t), t.Context(), new("key")
+	staleETag, etag := f.putObject(*key, "first"), f.putObject(*key, "second")
+	require.Equal(t, "NotModified", getErrorCode(f.second.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: key, IfNoneMatch: etag})))
+	require.Equal(t, "PreconditionFailed", getErrorCode(f.second.HeadObject(ctx, &s3.HeadObjectInput{Bucket: f.bucket, Key: key, IfMatch: staleETag})))
+	require.Equal(t, "PreconditionFailed", getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: staleETag})))
+	require.Empty(t, getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: etag})))
+	require.Empty(t, f.listBlobs())
+}
+
+func TestBothListVersionsPaginate(t *testing.T) {
+	f := newFixture(t)
+	keys := []string{"a", "b/1", "b/2", "b/c/3", "b0", "c/1", "d/1", "é"}
+	for _, key := range keys {
+		f.putObject(key, "")
+	}
+	for _, list := range []func(prefix, delimiter string, maxKeys int32) []string{f.listV1, f.listV2} {
+		for _, maxKeys := range []int32{1, 2, 3, 1000} {
+			require.Equal(t, keys, list("", "", maxKeys))
+			require.Equal(t, []string{"a", "b/", "b0", "c/", "d/", "é"}, list("", "/", maxKeys))
+			require.Equal(t, []string{"b/1", "b/2", "b/c/"}, list("b/", "/", maxKeys))
+		}
+		require.Empty(t, list("", "", 0))
+	}
+}
+
+func (f *fixture) listV1(prefix, delimiter string, maxKeys int32) (names []string) {
+	input := &s3.ListObjectsInput{Bucket: f.bucket, Prefix: &prefix, Delimiter: &delimiter, MaxKeys: &maxKeys}
+	for {
+		page, err := f.second.ListObjects(f.t.Context(), input)
+		require.NoError(f.t, err)
+		names = append(names, f.getPageNames(page.Contents, page.CommonPrefixes, maxKeys, *page.IsTruncated)...)
+		if !*page.IsTruncated {
+			return names
+		}
+		if input.Marker = page.NextMarker; delimiter == "" { // S3 then omits NextMarker.
+			input.Marker = &names[len(names)-1]
+		}
+	}
+}
+
+func (f *fixture) listV2(prefix, delimiter string, maxKeys int32) (names []string) {
+	input := &s3.ListObjectsV2Input{Bucket: f.bucket, Prefix: &prefix, Delimiter: &delimiter, MaxKeys: &maxKeys}
+	for {
+		page, err := f.second.ListObjectsV2(f.t.Context(), input)
+		require.NoError(f.t, err)
+		names = append(names, f.getPageNames(page.Contents, page.CommonPrefixes, maxKeys, *page.IsTruncated)...)
+		if input.ContinuationToken = page.NextContinuationToken; !*page.IsTruncated {
+			return names
+		}
+	}
+}
+
+func (f *fixture) getPageNames(objects []types.Object, prefixes []types.CommonPrefix, maxKeys int32, isTruncated bool) (names []string) {
+	for _, object := range objects {
+		names = append(names, *object.Key)
+	}
+	for _, prefix := range prefixes {
+		names = append(names, *prefix.Prefix)
+	}
+	require.True(f.t, len(names) == int(maxKeys) || len(names) < int(maxKeys) && !isTruncated, "page %q with max-keys %d", names, maxKeys)
+	slices.Sort(names)
+	return names
+}

@@ -1,0 +1,124 @@
+package gateway_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// newInterleavedPut returns a function that writes through the first gateway when first called.
+func (f *fixture) newInterleavedPut(key, body string) func() {
+	return sync.OnceFunc(func() { assert.Empty(f.t, getErrorCode(f.first.PutObject(f.t.Context(), f.newPutInput(key, body)))) })
+}
+
+func TestExactlyOneConditionalWriteSucceeds(t *testing.T) {
+	f := newFixture(t)
+	var etag *string
+	for round := range 4 {
+		codes := make([]string, 8)
+		var writers sync.WaitGroup
+		for index := range codes {
+			input := f.newPutInput("key", fmt.Sprint(round, index))
+			if input.IfMatch = etag; etag == nil {
+				input.IfNoneMatch = new("*")
+			}
+			writers.Go(func() {
+				codes[index] = getErrorCode([]*s3.Client{f.first, f.second}[index%2].PutObject(t.Context(), input))
+			})
+		}
+		writers.Wait()
+		require.Equal(t, fmt.Sprint(round, slices.Index(codes, "")), f.readObject("key"))
+		slices.Sort(codes)
+		require.Equal(t, slices.Repeat([]string{"PreconditionFailed"}, len(codes)-1), codes[1:])
+		require.Len(t, f.listBlobs(), 1)
+		etag = f.putObject("key", fmt.Sprint(round))
+	}
+}
+
+func TestGetSurvivesOverwriteBeforeOpen(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	overwrite := f.newInterleavedPut("key", "new")
+	f.second = f.startGateway(interceptedMetadata{afterGet: func(request client.GetRequest) {
+		if request.Key == "key" {
+			overwrite()
+		}
+	}})
+	require.Equal(t, "new", f.readObject("key"))
+}
+
+func TestGetSurvivesOverwriteDuringTransfer(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", minimalPart)
+	output, err := f.second.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})
+	require.NoError(t, err)
+	f.putObject("key", "new")
+	require.True(t, readBody(t, output) == minimalPart)
+}
+
+func TestLostBlobIsAnInternalError(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "body")
+	require.NoError(t, os.Remove(f.listBlobs()[0]))
+	require.Equal(t, "InternalError", getErrorCode(f.second.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
+}
+
+func TestUnknownOutcomeKeepsBytesUntilSweep(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	upload := f.uploadParts("unfinished", "part")
+	losesReplies := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
+		if request.Key == "key" {
+			return client.ErrDeadlineExceeded
+		}
+		return err
+	}})
+	require.Equal(t, "ServiceUnavailable", getErrorCode(losesReplies.PutObject(t.Context(), f.newPutInput("key", "new"))))
+	require.Equal(t, "new", f.readObject("key"))
+	require.Len(t, f.listBlobs(), 3)
+
+	objects := f.openCatalog(interceptedMetadata{})
+	for expectedCount, age := range []time.Duration{30 * time.Minute, 2 * time.Hour} {
+		for _, path := range f.listBlobs() {
+			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+		}
+		removedCount, err := objects.Sweep(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, removedCount)
+	}
+	require.Equal(t, "new", f.readObject("key"))
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), upload)))
+	require.Equal(t, "part", f.readObject("unfinished"))
+}
+
+func TestPutAfterEmptinessCheckFailsBucketDeletion(t *testing.T) {
+	f := newFixture(t)
+	put := f.newInterleavedPut("key", "body")
+	deleter := f.startGateway(interceptedMetadata{beforeDelete: func(client.DeleteRequest) { put() }})
+	require.Equal(t, "BucketNotEmpty", getErrorCode(deleter.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: f.bucket})))
+	require.Equal(t, "body", f.readObject("key"))
+}
+
+func TestPutIntoDeletedBucketIsNotAcknowledged(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	writer := f.startGateway(interceptedMetadata{afterGet: func(request client.GetRequest) {
+		if request.Key == "key" { // The condition is evaluated just before the write.
+			assert.Empty(t, getErrorCode(f.first.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: f.bucket})))
+			assert.Empty(t, getErrorCode(f.first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: f.bucket})))
+		}
+	}})
+	input := f.newPutInput("key", "body")
+	input.IfNoneMatch = new("*")
+	require.Equal(t, "NoSuchBucket", getErrorCode(writer.PutObject(ctx, input)))
+	require.Empty(t, f.listV2("", "", 1000))
+	require.Empty(t, f.listBlobs())
+}
