@@ -135,8 +135,14 @@ func (r *replica) getGroupID() raftlog.GroupID {
 	return raftlog.GroupID{RangeID: r.getRangeID(), ReplicaID: r.id}
 }
 
+// getRoute names a term only together with its leader. A candidate's term may die with the
+// candidate, and would then outrank every later hint of the actual leader.
 func (r *replica) getRoute() *wire.Route {
-	return &wire.Route{Range: r.descriptor(), LeaderStoreId: r.getStoreID(r.leaderID), Term: r.log.term}
+	route := &wire.Route{Range: r.descriptor(), LeaderStoreId: r.getStoreID(r.leaderID)}
+	if route.LeaderStoreId != 0 {
+		route.Term = r.log.term
+	}
+	return route
 }
 
 // getStoreID returns the store of a replica of this range, or 0 if it is unknown.
