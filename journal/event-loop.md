@@ -46,7 +46,9 @@ requests/s, gave 8.9, 10.6, 11.7 against 9.9, 11.5, 12.3, for 0.2 to 0.4 ms more
 
 Pacing stays on because its main purpose is elsewhere: a cache sends one check and one fill message
 per peer and iteration, so fewer iterations mean fewer messages between nodes. This benchmark cannot
-show that effect. `LoopConfig.PacingInterval` allows the comparison on a whole cluster.
+show that effect, and it is **not yet confirmed**: a comparison on a whole cluster (`main.json`,
+100,000 operations/s, pacing off, 250 µs and 500 µs) ran at a load average near 90, where queueing
+decided the batch sizes. It needs repeating on a quiet machine, with `LoopConfig.PacingInterval`.
 
 A rate threshold alone would pace a sequential caller, whose rate is high. So pacing needs an
 iteration with 3 events to start, and ends when paced iterations average fewer than 3.
