@@ -70,7 +70,7 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 		options.ExtraArguments = map[string][]string{}
 	}
 	for _, role := range []string{localcluster.RoleStore, localcluster.RoleWitness, localcluster.RoleCache} {
-		options.ExtraArguments[role] = append(options.ExtraArguments[role], "--memory=256MiB")
+		options.ExtraArguments[role] = append([]string{"--memory=256MiB"}, options.ExtraArguments[role]...)
 	}
 	options.ExtraArguments[localcluster.RoleCache] = append(options.ExtraArguments[localcluster.RoleCache], "--threads=2")
 	t.Cleanup(func() { printLogsOnFailure(t, options.Directory) })
