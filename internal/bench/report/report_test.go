@@ -73,7 +73,9 @@ func TestMergedResult(t *testing.T) {
 		"classes": {"web": {"cache_hit_rate": 0.75, "ranges": 0, "leader_stores": 0, "get": {"ok": 2000, "errors": 0, "p99_ms": 303.104},
 		"list": {"ok": 0, "errors": 0, "p99_ms": 0}, "write": {"ok": 0, "errors": 0, "p99_ms": 0}}}}`, string(encoded))
 	require.Equal(t, []string{"web get p99.9 303.1 ms > 25 ms"}, result.LimitMisses)
-	require.Equal(t, 1.5, result.Faults[0].RecoverySeconds)
+	require.Equal(t, 1.5, *result.Faults[0].RecoverySeconds)
+	merged.Traffic.Seconds[3][0].Kinds[KindGet].Errors = 10
+	require.Nil(t, merged.Summarize().Faults[0].RecoverySeconds)
 
 	var page strings.Builder
 	require.NoError(t, result.WriteHTML(&page))

@@ -105,8 +105,9 @@ type FaultResult struct {
 	// the lengths of the outages, up to the timeout.
 	MaxReadMilliseconds  float64 `json:"max_get_ms"`
 	MaxWriteMilliseconds float64 `json:"max_write_ms"`
-	// RecoverySeconds ends with the last second that missed the limits.
-	RecoverySeconds float64 `json:"recovery_s"`
+	// RecoverySeconds ends with the last second that missed the limits. It is nil if no second
+	// after that one met them.
+	RecoverySeconds *float64 `json:"recovery_s"`
 }
 
 // Summarize computes the result.
@@ -234,12 +235,16 @@ func (m *Measurement) summarizeFault(event FaultEvent, classNames []string) Faul
 		}
 	}
 	result, sum := FaultResult{FaultEvent: event}, &ClassTally{}
+	recoveredAt := first
 	for second := max(first, 0); second < end; second++ {
 		row := m.Traffic.Seconds[second]
 		sum.Add(row.Sum())
 		if len(m.Limits.findMisses(classNames, row)) > 0 {
-			result.RecoverySeconds = round(float64(second+1) - float64(event.InjectedAt))
+			recoveredAt = second + 1
 		}
+	}
+	if recoveredAt < end {
+		result.RecoverySeconds = new(round(max(0, float64(recoveredAt)-float64(event.InjectedAt))))
 	}
 	_, result.ErrorCount = sum.CountOperations()
 	result.MaxReadMilliseconds = sum.Kinds[KindGet].Latency.GetMilliseconds(1)

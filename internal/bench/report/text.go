@@ -50,9 +50,13 @@ func (r *Result) getFigures() []figure {
 	}
 	add("generator", "%.1f µs/op, send delay p99 %.2f ms", r.ClientCPUMicroseconds, r.SendDelayP99)
 	for _, fault := range r.Faults {
-		add("fault", "%s %s (%s) at %.1f s: slowest get %.0f ms, slowest write %.0f ms, %d errors, within the limits after %.1f s",
+		recovery := "not within the limits again"
+		if fault.RecoverySeconds != nil {
+			recovery = fmt.Sprintf("within the limits after %.1f s", *fault.RecoverySeconds)
+		}
+		add("fault", "%s %s (%s) at %.1f s: slowest get %.0f ms, slowest write %.0f ms, %d errors, %s",
 			fault.Action, fault.Target, strings.Join(fault.Nodes, ", "), fault.InjectedAt,
-			fault.MaxReadMilliseconds, fault.MaxWriteMilliseconds, fault.ErrorCount, fault.RecoverySeconds)
+			fault.MaxReadMilliseconds, fault.MaxWriteMilliseconds, fault.ErrorCount, recovery)
 	}
 	for _, trial := range r.Trials {
 		add("trial", "%s", trial)

@@ -1,0 +1,42 @@
+package integration
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+// runBench requires that the benchmark succeeds, which includes that it finds no violation.
+func runBench(t *testing.T, arguments ...string) (result report.Result) {
+	t.Helper()
+	stdout := runZephyr(t, append([]string{"bench", "--json"}, arguments...)...).requireSuccess(t)
+	require.NoError(t, json.Unmarshal([]byte(stdout), &result))
+	require.NotZero(t, result.Goodput)
+	require.NotZero(t, result.ReadBackKeyCount)
+	return result
+}
+
+func TestBenchInjectsEveryFault(t *testing.T) {
+	pagePath := filepath.Join(t.TempDir(), "report.html")
+	result := runBench(t, "--local", "--workload", "testdata/every-fault.json", "--report", pagePath)
+	require.Len(t, result.Faults, 5)
+	require.Len(t, result.Timeline, 10)
+	require.FileExists(t, pagePath)
+}
+
+func TestBenchRunsRepeatedlyAgainstOneCluster(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{TLS: true})
+	arguments := append(strings.Fields("--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 1s --duration 2s"),
+		"--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory())
+	result := runBench(t, arguments...)
+	require.NotZero(t, result.CPUMicrosecondsByRole["cache"])
+	require.NotZero(t, result.Timeline[1].Classes["web"].RangeCount)
+	runBench(t, append(arguments, "--seed", "2")...)
+	runBench(t, append(arguments, "--seed", "2", "--skip-preload")...)
+}
