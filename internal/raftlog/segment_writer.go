@@ -40,17 +40,18 @@ func newSegmentWriter(id segmentID, file vfs.File, frames []byte) (*segmentWrite
 
 // writeFrame appends one frame and makes it durable.
 func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
-	frames := appendFrame(w.buffer, w.id, sequence, parts...)
-	end := roundUpToBlock(w.bufferOffset + int64(len(frames)))
+	w.buffer = appendFrame(w.buffer, w.id, sequence, parts...)
+	frameBytes := len(w.buffer)
+	end := roundUpToBlock(w.bufferOffset + int64(frameBytes))
 	if end > w.fileBytes {
 		end += min(roundUpToBlock(w.fileBytes/4), maxPreallocationBytes)
 		w.fileBytes = end
 	}
-	w.buffer = append(frames, make([]byte, int(end-w.bufferOffset)-len(frames))...)
+	w.buffer = append(w.buffer, make([]byte, int(end-w.bufferOffset)-frameBytes)...)
 	if _, err := w.file.WriteAt(w.buffer, w.bufferOffset); err != nil {
 		return err
 	}
-	w.retainLastBlock(frames)
+	w.retainLastBlock(w.buffer[:frameBytes])
 	return w.file.SyncData()
 }
 

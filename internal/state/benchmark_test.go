@@ -173,17 +173,17 @@ func BenchmarkEngine(b *testing.B) {
 // BenchmarkScanTombstones measures one page that finds only deleted keys, before any compaction.
 func BenchmarkScanTombstones(b *testing.B) {
 	const keyCount = 1_000_000
-	s := openStore(b, Options{Directory: b.TempDir()})
+	s := openStore(b, Options{Directory: b.TempDir(), IsDeterministic: true})
 	defer func() { require.NoError(b, s.Close()) }()
 	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
 	s.writeSequence(keyCount, false)
 	s.writeSequence(keyCount, true)
-	reader, err := s.NewReader()
-	require.NoError(b, err)
-	defer reader.Close()
 	for b.Loop() {
+		reader, err := s.NewReader()
+		require.NoError(b, err)
 		page, err := reader.Scan(newBucketScan(1000), []byte(keys.UserEnd))
 		require.NoError(b, err)
 		require.NotEmpty(b, page.ResumeKey)
+		reader.Close()
 	}
 }

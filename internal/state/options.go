@@ -83,7 +83,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:      4 << 10,
+		BlockSize:      8 << 10,
 		IndexBlockSize: 256 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
