@@ -17,9 +17,9 @@ const (
 
 // paceGarbageCollection keeps a minimum of headroom above the live heap, unless GOGC is set.
 //
-// The large tables are off the Go heap, so the live heap is a few megabytes while requests
-// allocate hundreds of megabytes per second. With GOGC=100 a cycle would start every few
-// milliseconds. The runtime has no setting for a minimum, so GOGC is set after each cycle.
+// The large tables are off the Go heap, so the live heap can be small while requests allocate
+// quickly, and GOGC=100 would then collect several times per second. The runtime has no setting
+// for a minimum, so GOGC is set after each cycle. See journal/gc-pacing.md.
 func paceGarbageCollection(memoryBytes int64) {
 	if os.Getenv("GOGC") == "" {
 		adjustGCPercent(uint64(min(memoryBytes/headroomDivisor, maxHeadroomBytes)))
