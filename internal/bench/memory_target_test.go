@@ -209,8 +209,9 @@ func (t *memoryTarget) damagePage(request *zephyrv1.ListRequest, page *zephyrv1.
 		page.CommonPrefixes = page.CommonPrefixes[1:]
 	case hasPrefixes && t.triggers(defectRepeatedPrefix, bucket):
 		page.CommonPrefixes[1] = page.CommonPrefixes[0]
-	case hasPrefixes && len(page.CommonPrefixes) < int(request.MaxKeys) && reply.NextPageToken == "" && t.triggers(defectInventedPrefix, bucket):
-		page.CommonPrefixes = append(page.CommonPrefixes, request.Prefix+"~"+request.Delimiter)
+	case hasPrefixes && t.triggers(defectInventedPrefix, bucket):
+		// This keeps the page's order and size, so the prefix is wrong only for having no key.
+		page.CommonPrefixes[1] = strings.TrimSuffix(page.CommonPrefixes[0], "/") + "0/"
 	case t.triggers(defectPrematureEndOfList, bucket):
 		reply.NextPageToken = ""
 	}

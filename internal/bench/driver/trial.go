@@ -17,6 +17,9 @@ import (
 const (
 	// maxInFlight bounds the generator's memory. Arrivals beyond it are counted as unsent.
 	maxInFlight = 1 << 19
+	// An arrival that is later than the timeout divided by sendDelayDivisor is unsent too. An
+	// overloaded generator would otherwise send only requests that are about to time out.
+	sendDelayDivisor = 5
 	// maxArrivalsPerTick lets a worker that is behind its schedule handle replies in between.
 	maxArrivalsPerTick = 256
 	// maxTickInterval bounds how late an idle worker hands over a second that has ended.
@@ -152,7 +155,7 @@ func (g *generator) sendArrivals() {
 		if g.recorder.isMeasured(o.scheduledAt) {
 			g.recorder.totals.SendDelay.Record(now - o.scheduledAt)
 		}
-		if g.inFlightCount >= g.maxInFlight || now-o.scheduledAt >= g.timeout {
+		if g.inFlightCount >= g.maxInFlight || now-o.scheduledAt >= g.timeout/sendDelayDivisor {
 			g.recorder.recordError(o, getKind(name), now, "unsent")
 		} else {
 			g.startOperation(o, name)
