@@ -1,0 +1,122 @@
+# docs/operations.md has a section for each alert, under the alert's name.
+groups:
+  - name: zephyr
+    rules:
+      - alert: ZephyrRangesUnavailable
+        expr: |
+          max by (cell) (zephyr_controller_unavailable_ranges) > 0
+          or max by (cell) (zephyr_controller_leaderless_ranges) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has {{ $value }} ranges without a majority or a leader."
+
+      - alert: ZephyrControllerMissing
+        expr: |
+          count by (cell) (up{job="zephyr", role="store"})
+          unless max by (cell) (zephyr_controller_is_leader) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No store runs the controller of cell {{ $labels.cell }}."
+
+      - alert: ZephyrReplicasInconsistent
+        expr: max by (cell) (zephyr_controller_inconsistent_ranges) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas of {{ $value }} ranges in cell {{ $labels.cell }} have different checksums."
+
+      - alert: ZephyrErrorRateHigh
+        expr: |
+          sum by (cell) (rate(zephyr_cache_requests_total{code=~"unavailable|deadline_exceeded"}[2m]))
+            / sum by (cell) (rate(zephyr_cache_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the requests in cell {{ $labels.cell }} fail."
+
+      - alert: ZephyrStoreReadErrors
+        expr: increase(zephyr_store_read_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Store {{ $labels.instance }} cannot read some of its data."
+
+      - alert: ZephyrNodeDown
+        expr: up{job="zephyr"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} cannot be scraped."
+
+      - alert: ZephyrNodeRestarting
+        expr: changes(zephyr_process_start_time_seconds[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} restarted {{ $value }} times in 30 minutes."
+
+      - alert: ZephyrRangesUnderReplicated
+        expr: max by (cell) (zephyr_controller_under_replicated_ranges) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has {{ $value }} ranges with a replica on a failed store."
+
+      - alert: ZephyrRangesUnderWitnessed
+        expr: max by (cell) (zephyr_controller_under_witnessed_ranges) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has {{ $value }} ranges with fewer than 3 working witnesses."
+
+      - alert: ZephyrShedding
+        expr: |
+          sum by (cell) (rate(zephyr_cache_requests_total{code="resource_exhausted"}[2m]))
+            / sum by (cell) (rate(zephyr_cache_requests_total[2m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} sheds {{ $value | humanizePercentage }} of its requests."
+
+      - alert: ZephyrGetLatencyHigh
+        expr: |
+          histogram_quantile(0.99,
+            sum by (cell, le) (rate(zephyr_cache_request_duration_seconds_bucket{operation="get"}[5m]))) > 0.025
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 latency of Get in cell {{ $labels.cell }} is {{ $value | humanizeDuration }}."
+
+      - alert: ZephyrDiskSpaceLow
+        expr: zephyr_store_disk_available_bytes / zephyr_store_disk_capacity_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: ZephyrLogSyncSlow
+        expr: histogram_quantile(0.99, rate(zephyr_store_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 fsync time of store {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: ZephyrCompactionBehind
+        expr: zephyr_store_read_amplification > 20
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A read on store {{ $labels.instance }} consults {{ $value }} sorted runs."
+
+      - alert: ZephyrElectionsFrequent
+        expr: sum by (cell) (rate(zephyr_store_elections_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has had elections for 15 minutes."
+
+      - alert: ZephyrHandshakesFailing
+        expr: rate(zephyr_transport_handshake_failures_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} refuses connections during the handshake."
