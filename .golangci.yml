@@ -58,6 +58,10 @@ linters:
     generated: strict
     presets:
       - std-error-handling
+    rules:
+      # One comment often describes several constants of a block.
+      - linters: [revive]
+        text: "exported const .* should have comment"
 
 formatters:
   enable:
