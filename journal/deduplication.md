@@ -1,0 +1,39 @@
+# Deduplication records
+
+## Problem
+At 100,000 writes per second a store holds 3.5 million records. They must survive a crash, follow a
+range to another store, and be looked up on the store's loop.
+
+## Options
+Only the last one was built; the others were rejected on paper.
+- One Pebble key per record, next to the object's key, moves with the range by itself. But it adds an
+  insertion, a deletion and a lookup to each write, and a write costs about 13 µs
+  ([pebble-tuning.md](pebble-tuning.md)).
+- One hash table per time bucket makes eviction trivial, but a new request, the common case, must
+  probe every table. The first-sent time cannot select one, because a retry may carry another.
+- A FIFO queue of records with one open-addressing index, in 256 shards. Eviction only advances the
+  queue's start, and the next rebuild of a shard's index drops its stale slots. On disk, one blob per
+  batch and one range deletion per time bucket.
+
+## Measurements
+`go test ./internal/dedup -run none -bench Table`, with 3.5 million records, on a shared 32-core EPYC
+guest at a load average of 70 to 120:
+
+| Operation | ns, two runs |
+| --- | --- |
+| Lookup of a new request | 353, 452 |
+| Insertion, with rebuilds and eviction | 586, 668 |
+
+The estimate was 100 ns. In the engine benchmark's profile most of the table's time is in `findSlot`,
+which reads about one cache line, so the likely cause is a cache and TLB miss under nested paging.
+Huge pages and prefetching for a whole batch are untried. The table costs about 0.4 µs per operation
+of `workloads/main.json` (16% writes, one lookup and three insertions each).
+
+## Design notes
+- A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A
+  blob therefore has one section per range.
+- Full key bounds would exceed the records of a small section, and short bounds would make the
+  snapshot of a hot, nearly empty tail carry the records of its whole bucket. Their length now grows
+  with the record count.
+- Waiting for the wall clock without a limit lets a clock that is an hour behind exhaust the memory.
+  Eviction after 2 minutes is safe, because it raises the horizon.
