@@ -35,6 +35,7 @@ type segment struct {
 
 // conn is one end of a connection, and owns the segments that it has sent.
 type conn struct {
+	id      uint64
 	loop    *Loop
 	handler event.Handler
 	link    *link
@@ -49,9 +50,9 @@ type conn struct {
 	inFlightBytes int
 }
 
-func newConn(loop *Loop, remoteAddress string, handler event.Handler) *conn {
+func newConn(id uint64, loop *Loop, remoteAddress string, handler event.Handler) *conn {
 	p := loop.process
-	c := &conn{loop: loop, handler: handler, link: p.world.getLink(p.address, remoteAddress), isClosed: p.isCrashed}
+	c := &conn{id: id, loop: loop, handler: handler, link: p.world.getLink(p.address, remoteAddress), isClosed: p.isCrashed}
 	p.conns = append(p.conns, c)
 	return c
 }
@@ -163,7 +164,7 @@ func (c *conn) connect(target *Process) {
 		c.fail(errRefused)
 		return
 	}
-	c.remote = newConn(listener, c.link.from, listener.listener)
+	c.remote = newConn(c.id, listener, c.link.from, listener.listener)
 	c.remote.remote = c
 }
 

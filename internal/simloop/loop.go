@@ -86,7 +86,9 @@ func (l *Loop) Go(work, done func()) {
 
 // Dial implements [event.Loop].
 func (l *Loop) Dial(address string, handler event.Handler) event.Conn {
-	c := newConn(l, address, handler)
+	w := l.process.world
+	w.lastConnectionID++
+	c := newConn(w.lastConnectionID, l, address, handler)
 	c.appendSegment(segment{kind: segmentOpen})
 	return c
 }

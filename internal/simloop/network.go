@@ -17,10 +17,11 @@ type network struct {
 	processes map[string]*Process
 	links     map[linkID]*link
 	// orderedLinks holds the values of links in order of creation.
-	orderedLinks []*link
-	latency      Interval
-	filter       Filter
-	digest       *xxh3.Hasher
+	orderedLinks     []*link
+	latency          Interval
+	filter           Filter
+	digest           *xxh3.Hasher
+	lastConnectionID uint64
 }
 
 type linkID struct{ from, to string }
@@ -41,6 +42,8 @@ type Filter func(packet *Packet) (isDelivered bool)
 // Packet is a message on its way between two addresses.
 type Packet struct {
 	From, To string
+	// ConnectionID is the same for both directions of a connection, and unique in the world.
+	ConnectionID uint64
 	// Message is what the receiver gets if the filter returns true. The filter may modify it.
 	Message *wire.Message
 
@@ -139,7 +142,7 @@ func (w *World) deliverFrame(sender *conn, frame []byte) {
 		return
 	}
 	packet := &Packet{
-		From: sender.link.from, To: sender.link.to, Message: decodeFrame(bytes.Clone(frame)),
+		From: sender.link.from, To: sender.link.to, ConnectionID: sender.id, Message: decodeFrame(bytes.Clone(frame)),
 		receiver: receiver, frame: frame,
 	}
 	if w.filter(packet) {

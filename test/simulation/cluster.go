@@ -81,6 +81,7 @@ type Cluster struct {
 	logger  *slog.Logger
 	// firstReports holds each generation of each range as it was first reported.
 	firstReports map[rangeGeneration]*wire.Descriptor
+	barriers     *barrierMonitor
 	clientCount  int
 	err          error
 }
@@ -94,6 +95,7 @@ func NewCluster(seed uint64, options Options) *Cluster {
 		options: options.applyDefaults(), firstReports: map[rangeGeneration]*wire.Descriptor{},
 	}
 	c.logger = c.newLogger("simulation")
+	c.barriers = newBarrierMonitor(c)
 	c.SetFilter(c.inspectPacket)
 	c.Operator = newOperator(c)
 	for cell := range uint32(c.options.CellCount) {
@@ -211,19 +213,21 @@ func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
 	}
 }
 
-// inspectPacket keeps Ranges current, and checks that all replicas agree on each descriptor.
+// inspectPacket keeps Ranges current, and checks descriptors and barriers.
 func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 	for _, reported := range packet.Message.GetControl().GetHeartbeat().GetStore().GetReplicas() {
 		route := reported.CloneVT()
 		key := rangeGeneration{route.Range.RangeId, route.Range.Generation}
 		if first := c.firstReports[key]; first == nil {
 			c.firstReports[key] = route.Range
+			c.barriers.witnesses[routing.GetTag(route.Range)] = route.Range.Witnesses
 			c.logger.Info("descriptor", "range", formatDescriptor(route.Range))
 		} else if !first.EqualVT(route.Range) {
 			c.Failf("%s reports %s, and another store %s", packet.From, formatDescriptor(route.Range), formatDescriptor(first))
 		}
 		c.Ranges.Update(route)
 	}
+	c.barriers.inspectPacket(packet)
 	isDelivered := c.Filter == nil || c.Filter(packet)
 	if c.options.Log.IncludesMessages {
 		c.logger.Debug("message", "from", packet.From, "to", packet.To, "is_delivered", isDelivered, "body", packet.Message)

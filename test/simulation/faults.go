@@ -61,6 +61,10 @@ var allFaults = []fault{
 	{"block links", (*injector).blockLinks},
 	{"delay links", (*injector).delayLinks},
 	{"disturb messages", (*injector).disturbMessages},
+	{"delay witness messages", func(i *injector) { i.delayMessages(pick(i.Rand(), witnessMessageKinds...)) }},
+	{"delay other messages", func(i *injector) { i.delayMessages(pick(i.Rand(), otherMessageKinds...)) }},
+	{"cut witnesses off from stores", (*injector).cutOffWitnesses},
+	{"restart witnesses repeatedly", (*injector).restartWitnessesRepeatedly},
 }
 
 // newInjector scales the number and the length of faults to the duration of the run.
@@ -69,9 +73,9 @@ func newInjector(c *Cluster, duration time.Duration) *injector {
 	i := &injector{
 		Cluster: c, network: &networkFaults{world: c.World},
 		gap:       simloop.Interval{Max: duration / pick[time.Duration](random, 3, 8, 20)},
-		durations: []time.Duration{20 * time.Millisecond, 400 * time.Millisecond, duration / pick[time.Duration](random, 1, 4)},
+		durations: []time.Duration{20 * time.Millisecond, 400 * time.Millisecond, duration / 2, duration / pick[time.Duration](random, 1, 4)},
 	}
-	percent := pick(random, 15, 30, 100)
+	percent := pick(random, 10, 20, 40, 100)
 	for len(i.faults) == 0 {
 		i.faults = slices.DeleteFunc(slices.Clone(allFaults), func(fault) bool { return !isChosen(random, percent) })
 	}
@@ -243,6 +247,25 @@ func (i *injector) rollBackStore() {
 			i.scheduleRepair(node.Start)
 		}
 	})
+}
+
+// restartWitnessesRepeatedly makes restarts overlap with announcements and initializations.
+func (i *injector) restartWitnessesRepeatedly() {
+	witnesses, isActive := i.GetNodes(i.pickNode().Cell, RoleWitness), true
+	gap := simloop.Interval{Max: pick(i.Rand(), 100*time.Millisecond, 500*time.Millisecond)}
+	var restart func()
+	restart = func() {
+		if !isActive {
+			return
+		}
+		if node := pick(i.Rand(), witnesses...); node.IsRunning() {
+			node.Kill()
+			node.Start()
+		}
+		i.After(i.Draw(gap), restart)
+	}
+	restart()
+	i.scheduleRepair(func() { isActive = false })
 }
 
 func (i *injector) destroyWitnesses() {

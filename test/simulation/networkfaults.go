@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -12,24 +13,72 @@ import (
 type networkFaults struct {
 	world *simloop.World
 	// percent is the share of the messages that is disturbed.
-	percent        int
-	maxDelay       time.Duration
+	percent  int
+	maxDelay time.Duration
+	// rules delay all messages of a kind.
+	rules          []*delayRule
 	disturbedLinks [][2]string
+}
+
+// delayRule delays the messages of one kind that some nodes send or receive.
+type delayRule struct {
+	kind      messageKind
+	addresses []string
+	delay     simloop.Interval
+}
+
+type messageKind struct {
+	name    string
+	matches func(message *wire.Message) bool
+}
+
+func newMessageKind[Body any]() messageKind {
+	return messageKind{reflect.TypeFor[Body]().Name(), func(message *wire.Message) bool {
+		_, matches := any(message.Body).(*Body)
+		return matches
+	}}
+}
+
+var witnessMessageKinds = []messageKind{
+	{"announcements", func(message *wire.Message) bool { return len(message.GetAnnounceRequest().GetAnnouncements()) > 0 }},
+	{"acknowledgements", func(message *wire.Message) bool { return message.Body == nil }},
+	newMessageKind[wire.Message_InitRequest](), newMessageKind[wire.Message_InitResponse](),
+	newMessageKind[wire.Message_CheckResponse](),
+}
+
+var otherMessageKinds = []messageKind{
+	{"Raft messages", func(message *wire.Message) bool { return len(message.GetStoreBatch().GetMessages()) > 0 }},
+	newMessageKind[wire.Message_ReadRequest](), newMessageKind[wire.Message_ReadResponse](),
+	newMessageKind[wire.Message_WriteRequest](), newMessageKind[wire.Message_WriteResponse](),
+	newMessageKind[wire.Message_RoutingUpdate](), newMessageKind[wire.Message_ControlResponse](),
+	newMessageKind[wire.Message_StoreRequest](),
 }
 
 func (f *networkFaults) filterPacket(packet *simloop.Packet) (isDelivered bool) {
 	random := f.world.Rand()
+	for _, rule := range f.rules {
+		isAddressed := slices.Contains(rule.addresses, packet.From) || slices.Contains(rule.addresses, packet.To)
+		if isAddressed && rule.kind.matches(packet.Message) && !isOrderDependent(packet.Message) {
+			f.markDisturbed(packet)
+			packet.DeliverAfter(f.world.Draw(rule.delay))
+			return false
+		}
+	}
 	if f.percent == 0 || !isChosen(random, f.percent) {
 		return true
 	}
-	if link := [2]string{packet.From, packet.To}; !slices.Contains(f.disturbedLinks, link) {
-		f.disturbedLinks = append(f.disturbedLinks, link)
-	}
+	f.markDisturbed(packet)
 	if isOrderDependent(packet.Message) || isChosen(random, 33) {
 		return false
 	}
 	packet.DeliverAfter(f.world.Draw(simloop.Interval{Max: f.maxDelay}))
 	return isChosen(random, 50)
+}
+
+func (f *networkFaults) markDisturbed(packet *simloop.Packet) {
+	if link := [2]string{packet.From, packet.To}; !slices.Contains(f.disturbedLinks, link) {
+		f.disturbedLinks = append(f.disturbedLinks, link)
+	}
 }
 
 // isOrderDependent reports whether message is defined relative to the earlier ones on its
@@ -49,6 +98,33 @@ func (i *injector) disturbMessages() {
 	i.network.percent = pick(i.Rand(), 2, 10, 30)
 	i.network.maxDelay = pick(i.Rand(), 5*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 	i.scheduleRepair(func() { i.network.percent = 0 })
+}
+
+func (i *injector) delayMessages(kind messageKind) {
+	rule := &delayRule{
+		kind: kind, addresses: getAddresses(sample(i.Rand(), i.Nodes, 1+i.Rand().IntN(len(i.Nodes)))),
+		delay: simloop.Interval{Max: pick(i.Rand(), 30*time.Millisecond, 200*time.Millisecond, 2*time.Second)},
+	}
+	i.logger.Info("delay", "kind", kind.name, "nodes", rule.addresses, "max_delay", rule.delay.Max)
+	i.network.rules = append(i.network.rules, rule)
+	i.scheduleRepair(func() {
+		i.network.rules = slices.DeleteFunc(i.network.rules, func(other *delayRule) bool { return other == rule })
+	})
+}
+
+// cutOffWitnesses leaves witnesses answering caches while stores, and so the controller, lose them.
+func (i *injector) cutOffWitnesses() {
+	witnesses := sample(i.Rand(), i.GetNodes(i.pickNode().Cell, RoleWitness), 1+i.Rand().IntN(3))
+	stores := i.GetNodes(0, RoleStore)
+	if isChosen(i.Rand(), 40) {
+		stores = []*Node{i.pickLeader()}
+	}
+	i.setLinkCondition("cut off", witnesses, stores, i.setTwoWayPartition)
+}
+
+func (i *injector) setTwoWayPartition(first, second string, isBlocked bool) {
+	i.SetPartition(first, second, isBlocked)
+	i.SetPartition(second, first, isBlocked)
 }
 
 func (i *injector) resetConnections() {
@@ -76,10 +152,7 @@ func (i *injector) setLinkCondition(name string, sources, targets []*Node, set f
 
 func (i *injector) separateNodes(group []*Node) {
 	others := slices.DeleteFunc(slices.Clone(i.Nodes), func(node *Node) bool { return slices.Contains(group, node) })
-	i.setLinkCondition("partition", group, others, func(from, to string, isBlocked bool) {
-		i.SetPartition(from, to, isBlocked)
-		i.SetPartition(to, from, isBlocked)
-	})
+	i.setLinkCondition("partition", group, others, i.setTwoWayPartition)
 }
 
 func (i *injector) partitionNetwork() {

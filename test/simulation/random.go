@@ -51,6 +51,9 @@ func runFaultsAndRecover(c *Cluster) error {
 		simloop.Interval{Min: 50 * time.Microsecond, Max: 300 * time.Microsecond},
 		simloop.Interval{Min: 500 * time.Microsecond, Max: 2 * time.Millisecond},
 		simloop.Interval{Min: 50 * time.Microsecond, Max: 10 * time.Millisecond}))
+	if isChosen(c.Rand(), 60) {
+		c.barriers.startProbing(30 * time.Millisecond)
+	}
 	clients := newWorkload(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
@@ -59,6 +62,7 @@ func runFaultsAndRecover(c *Cluster) error {
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
 	c.RunUntil(func() bool { return c.Err() != nil }, duration)
 	faults.stop()
+	c.barriers.stopProbing()
 	changes.isStopped = true
 	if err := changes.cancelDrains(); err != nil {
 		return err
