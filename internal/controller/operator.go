@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +25,11 @@ const (
 	// the result. Balancing also waits for the load to be measured again.
 	repairCooldown  = 200 * time.Millisecond
 	balanceCooldown = time.Second
-	offerTimeout    = 2 * time.Second
+	// Each move for balance doubles the delay before the range's next one, up to maxMoveBackoff,
+	// so load that shifts faster than data can follow causes few moves. A pause as long resets it.
+	maxMoveBackoff = 64 * time.Second
+
+	offerTimeout = 2 * time.Second
 )
 
 // operator carries out actions, one at a time per range. It persists nothing: a leader settles an
@@ -101,17 +106,17 @@ func (o *operator) clearOperationAfter(record *rangeRecord, delay time.Duration)
 func (o *operator) startReconfiguration(record *rangeRecord, action placement.Action) {
 	c, d, target := o.cell, record.route.Range, action.Target
 	change := &wire.Reconfigure{Generation: d.Generation}
-	var kind string
+	kind := action.Kind.String()
 	var before, after []*wire.Member
 	switch action.Kind {
 	case placement.Move:
-		kind, change.Stores, change.LeaderStoreId = "move", o.resolveMembers(d, target.Stores), target.Leader
+		change.Stores, change.LeaderStoreId = o.resolveMembers(d, target.Stores), target.Leader
 		before, after = o.resolveMembers(d, action.Range.Stores), change.Stores
 	case placement.ChangeWitnesses:
-		kind, change.Witnesses = "witnesses", o.resolveMembers(d, target.Witnesses)
+		change.Witnesses = o.resolveMembers(d, target.Witnesses)
 		before, after = d.Witnesses, change.Witnesses
 	default:
-		kind, change.LeaderStoreId = "transfer", target.Leader
+		change.LeaderStoreId = target.Leader
 		before, after = o.resolveMembers(d, []uint32{action.Range.Leader}), o.resolveMembers(d, []uint32{target.Leader})
 	}
 	if after == nil {
@@ -127,10 +132,24 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 	o.beginOperation(record, target, action.Kind == placement.Move)
 	c.stores.callLeader(newReconfigureRequest(record.id, change), timeout, func(reply *wire.Message) {
 		if reply.GetError() == nil {
-			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before), action.Reason)
+			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before),
+				cmp.Or(action.Imbalance, string(action.Reason)))
+		}
+		if action.Kind == placement.Move && action.Reason == placement.ForBalance {
+			o.delayNextMove(record)
 		}
 		o.endOperation(record, kind, reply.GetError(), cooldown)
 	})
+}
+
+func (o *operator) delayNextMove(record *rangeRecord) {
+	loop := o.cell.loop
+	if loop.Now()-record.movableAt > maxMoveBackoff {
+		record.moveBackoff = 0
+	}
+	record.moveBackoff = min(max(2*record.moveBackoff, balanceCooldown), maxMoveBackoff)
+	record.movableAt = loop.Now() + record.moveBackoff
+	loop.After(record.moveBackoff, o.cell.scheduler.requestPlan)
 }
 
 func newReconfigureRequest(rangeID uint64, change *wire.Reconfigure) *wire.StoreRequest {
@@ -213,7 +232,7 @@ func (o *operator) reserveImport(action placement.Action) *wire.Reconfigure {
 		return nil
 	}
 	record := c.ranges.add(action.Range.ID)
-	record.reportedLoad = action.Range.Load
+	record.load.addReport(0, action.Range.Load)
 	o.setOperation(record, &operation{target: &target, isCopying: true})
 	c.loop.After(getCopyTimeout(action.Range.Load, 0), func() {
 		if record.route == nil && record.index >= 0 {

@@ -11,14 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-const (
-	// coldRate is the most operations per second of a range that may be merged.
-	coldRate = 20
-	// loadHoldPeriod is how long the figures of a range's previous leader count, while the new
-	// one, which starts from zero, measures its own.
-	loadHoldPeriod = 3 * time.Second
-)
-
 // rangeTable is what the controller knows about ranges. It is soft state, built from reports.
 type rangeTable struct {
 	cell *cellController
@@ -37,11 +29,9 @@ type rangeRecord struct {
 	// index is the record's index in summaries, or -1 once the record has been removed.
 	index int
 
-	reportedLoad, heldLoad placement.Load
-	heldUntil              time.Duration
-	isCold                 bool
-	coldSince              time.Duration
-	exportableAt           time.Duration
+	load loadEstimate
+	// moveBackoff is the delay that set movableAt.
+	moveBackoff, movableAt, exportableAt time.Duration
 
 	// operation is nil unless one is running or cooling down.
 	operation *operation
@@ -83,7 +73,7 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 	}
 	for _, load := range report.Loads {
 		if record := t.find(load.RangeId); record != nil && record.route.LeaderStoreId == store.Id {
-			record.reportedLoad = placement.DecodeLoad(load)
+			record.load.addReport(store.Id, placement.DecodeLoad(load))
 			t.refresh(record)
 		}
 	}
@@ -149,7 +139,7 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 		t.holdLoad(record)
 		c.operator.finishImport(record)
 	case !bytes.Equal(record.route.Range.EndKey, d.EndKey):
-		record.heldUntil = 0
+		record.load.release()
 	case record.route.LeaderStoreId != route.LeaderStoreId:
 		t.holdLoad(record)
 	}
@@ -158,9 +148,10 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 }
 
 func (t *rangeTable) holdLoad(record *rangeRecord) {
-	if record.heldLoad = t.getSummary(record).Load; record.heldLoad != (placement.Load{}) {
-		record.heldUntil = t.cell.loop.Now() + loadHoldPeriod
-		t.cell.loop.After(loadHoldPeriod, func() { t.refresh(record) })
+	if record.load.hold(t.cell.loop.Now()) {
+		for _, period := range []time.Duration{rateHoldPeriod, sizeHoldPeriod} {
+			t.cell.loop.After(period, func() { t.refresh(record) })
+		}
 	}
 }
 
@@ -186,14 +177,8 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	if record.index < 0 {
 		return
 	}
-	now, load := t.cell.loop.Now(), record.reportedLoad
-	if held := record.heldLoad; now < record.heldUntil {
-		load = placement.Load{Reads: max(load.Reads, held.Reads), Writes: max(load.Writes, held.Writes), SizeBytes: max(load.SizeBytes, held.SizeBytes)}
-	}
-	if isCold := load.Reads+load.Writes <= coldRate; isCold != record.isCold {
-		record.isCold, record.coldSince = isCold, now
-	}
-	summary := &placement.Range{ID: record.id, Load: load, IsCold: record.isCold, ColdSince: record.coldSince, ExportableAt: record.exportableAt}
+	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, ExportableAt: record.exportableAt}
+	record.load.fillSummary(summary, t.cell.loop.Now())
 	if record.route != nil {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)

@@ -33,6 +33,7 @@ type shift struct {
 	r     *Range
 	to    *node
 	score float64
+	cause dimension
 }
 
 // criteria limit a search for the best shift.
@@ -46,18 +47,23 @@ type criteria struct {
 }
 
 // balanceStores plans transfers and moves. A transfer is nearly free, so no data moves until
-// transfers have done what they can.
-func (p *planner) balanceStores() {
+// transfers have done what they can. It returns true if nothing gains, not even after a wait.
+func (p *planner) balanceStores() (isStable bool) {
 	minScore := p.findBestScore() * minScoreRatio
-	if minScore > 0 && p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isAvailable, fraction: 1, minScore: minScore}) {
-		p.balanceReplicas(&criteria{tolerance: moveTolerance, isEligible: p.isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget})
+	if minScore == 0 {
+		return true
 	}
+	isMovable := func(r *Range) bool { return p.Now >= r.MovableAt && p.isMovable(r) }
+	if p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isTransferable, fraction: 1, minScore: minScore}) {
+		p.balanceReplicas(&criteria{tolerance: moveTolerance, isEligible: isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget})
+	}
+	return false
 }
 
 // findBestScore returns the score of the best action that is possible now or after a wait.
 func (p *planner) findBestScore() (score float64) {
 	isEligible := func(r *Range) bool { return p.isMovable(r) || r.Target != nil && p.hasOnlyLiveStores(r) }
-	transfers := &criteria{tolerance: transferTolerance, fraction: 1, isEligible: func(r *Range) bool { return p.isAvailable(r) || r.Target != nil }}
+	transfers := &criteria{tolerance: transferTolerance, fraction: 1, isEligible: func(r *Range) bool { return p.isTransferable(r) || r.Target != nil }}
 	for _, from := range p.findTransferSources() {
 		score = max(score, p.findTransfer(from, transfers).score)
 	}
@@ -74,7 +80,7 @@ func (p *planner) balanceLeaders(c *criteria) (isComplete bool) {
 			if best := p.findTransfer(from, c); best.r != nil {
 				target := best.r.Placement
 				target.Leader = best.to.ID
-				p.addAction(Transfer, ForBalance, best.r, target)
+				p.addAction(Transfer, ForBalance, best.r, target).Imbalance = best.cause.String()
 			}
 		}
 		if len(p.actions) == actionCount {
@@ -120,8 +126,9 @@ func (p *planner) findTransfer(from *node, c *criteria) shift {
 		delta.add(r.getLeaderUsage(), c.fraction)
 		for _, id := range r.Stores {
 			if to := p.getNode(id); to != from && to.State == Live {
-				if score := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance) / transferCostBytes; score > best.score && c.isEligible(r) {
-					best = shift{r, to, score}
+				gain, cause := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance)
+				if score := gain / transferCostBytes; score > best.score && c.isEligible(r) {
+					best = shift{r, to, score, cause}
 				}
 			}
 		}
@@ -143,7 +150,7 @@ func (p *planner) balanceReplicas(c *criteria) {
 			if target.Leader == from.ID {
 				target.Leader = best.to.ID
 			}
-			p.addAction(Move, ForBalance, best.r, target)
+			p.addAction(Move, ForBalance, best.r, target).Imbalance = best.cause.String()
 			isImproving = true
 		})
 	}
@@ -187,10 +194,11 @@ func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
 			if !to.canCopy(r, c.copyBudget) || slices.Contains(r.Stores, to.ID) {
 				continue
 			}
-			score := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance) / float64(r.SizeBytes+moveCostBytes)
+			gain, cause := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance)
+			score := gain / float64(r.SizeBytes+moveCostBytes)
 			if score > best.score && p.getNode(r.Leader).canCopy(r, c.copyBudget) && to.hasSpaceFor(r) &&
 				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) && c.isEligible(r) {
-				best = shift{r, to, score}
+				best = shift{r, to, score, cause}
 			}
 		}
 	}
@@ -223,9 +231,11 @@ func (p *planner) getSplitTolerance() vector {
 }
 
 // isSplittable reports whether r is coarse for a bin of storeCount stores, and large enough to split.
+// A hot range is left to its leader, which samples its keys. If the leader keeps it whole, no cut
+// spreads its load.
 func (p *planner) isSplittable(r *Range, s *scale, storeCount float64) bool {
 	usage := r.getReplicaUsage()
 	usage.add(r.getLeaderUsage(), 1)
 	level := max(usage[leaderLoad]*s.perUnit[leaderLoad], usage[writeLoad]*s.perUnit[writeLoad], usage[storedBytes]*s.perUnit[storedBytes])
-	return r.SizeBytes >= p.policy.MinSplitBytes && level >= minSplitLevel*storeCount && p.isMovable(r)
+	return !r.IsHot() && r.SizeBytes >= p.policy.MinSplitBytes && level >= minSplitLevel*storeCount && p.isMovable(r)
 }

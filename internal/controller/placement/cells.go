@@ -130,9 +130,11 @@ func (p *planner) planExports() {
 	}
 	f := newFleet(p.Total, p.policy)
 	source, targets := f.newBin(&p.usage), make([]bin, len(p.ExportTargets))
+	// budgets holds what each target could still accept if it received nothing else.
+	budgets := make([]int, len(targets))
 	for index, target := range p.ExportTargets {
 		usage := decodeUsage(target)
-		targets[index] = f.newBin(&usage)
+		targets[index], budgets[index] = f.newBin(&usage), int(usage.storeCount)*copyBudget/nominalReplicationFactor
 	}
 	isExportable := func(r *Range) bool {
 		return p.Now >= r.ExportableAt && p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
@@ -140,7 +142,8 @@ func (p *planner) planExports() {
 	for isImproving := true; isImproving; {
 		isImproving = false
 		for index := range targets {
-			if r := p.findExport(f, &source, &targets[index], 1, &exportTolerance, isExportable); r != nil {
+			if r := p.findExport(f, &source, &targets[index], 1, &exportTolerance, isExportable); r != nil && r.getCopyCost() <= budgets[index] {
+				budgets[index] -= r.getCopyCost()
 				action := p.addAction(Export, ForBalance, r, Placement{})
 				action.Cell, action.Source = p.ExportTargets[index].Cell, p.usage.encode(p.Cell)
 				p.usage.addRange(r.Load, -1)
@@ -171,8 +174,8 @@ func (p *planner) findExport(f *fleet, source, target *bin, fraction float64, to
 	var bestScore float64
 	for _, r := range p.Ranges {
 		delta := getCellDelta(r.Load, fraction)
-		score := f.getGain(source, target, &delta, tolerance) / float64(r.SizeBytes+moveCostBytes)
-		if score > bestScore && isEligible(r) {
+		gain, _ := f.getGain(source, target, &delta, tolerance)
+		if score := gain / float64(r.SizeBytes+moveCostBytes); score > bestScore && isEligible(r) {
 			best, bestScore = r, score
 		}
 	}
@@ -184,7 +187,7 @@ func (p *planner) planImports() {
 		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
 		f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
 		source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(r.Load, 1)
-		if p.reserved[r.ID] || f.getGain(&source, &target, &delta, &exportTolerance) <= 0 {
+		if gain, _ := f.getGain(&source, &target, &delta, &exportTolerance); gain <= 0 || p.reserved[r.ID] {
 			continue
 		}
 		if placement, ok := p.placeNewRange(r); ok {

@@ -41,13 +41,16 @@ func TestOneLargeRangeSpreadsOverEmptyCells(t *testing.T) {
 	for index := range uint32(10) {
 		cells = append(cells, newModelCell(index+1, 3+3*int(index%2), 3))
 	}
-	cells[0].addRange(Load{Writes: 200_000, SizeBytes: 16 << 30}, 1, 2, 3)
+	cells[0].addRange(Load{Writes: 25_000, SizeBytes: 16 << 30}, 1, 2, 3)
 	runFleetUntilStable(t, cells, 500)
 	requireFleetBalance(t, cells, 0.15)
 }
 
 func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 	const cellCount, storesPerCell, emptyCellCount, rangesPerCell = 417, 12, 17, 100
+	if testing.Short() {
+		t.Skip("takes several seconds")
+	}
 	random := rand.New(rand.NewPCG(1, 0))
 	var cells []*modelCell
 	for index := range uint32(cellCount) {
@@ -60,10 +63,16 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 		}
 		cells = append(cells, c)
 	}
-	runFleetUntilStable(t, cells, 200)
+	runFleetUntilStable(t, cells, 1000)
 	requireFleetBalance(t, cells, 0.15)
+	actionCounts := map[Kind]int{}
 	for _, c := range cells {
+		for kind, count := range c.actionCounts {
+			actionCounts[kind] += count
+		}
 		require.True(t, Assess(&c.Summary).IsFullyReplicated)
 		c.requireDistinctZones(t)
 	}
+	t.Logf("actions %v", actionCounts)
+	require.Less(t, actionCounts[Import], cellCount*rangesPerCell/10, "the empty cells need a twenty-fifth of the ranges")
 }

@@ -23,7 +23,9 @@ type modelCell struct {
 	Summary
 	lastRangeID  uint64
 	actionCounts map[Kind]int
-	movedBytes   uint64
+	// stableUsage is the usage of a cell whose last plan was empty. A fleet round skips such a
+	// cell unless it has targets or offers.
+	stableUsage *wire.CellUsage
 }
 
 // newModelCell returns a cell whose stores have IDs from 1, each on its own machine.
@@ -75,9 +77,6 @@ func (c *modelCell) runPlan(t testing.TB) []Action {
 			r.Placement = action.Target
 			if action.Kind == Import {
 				c.Ranges = append(c.Ranges, r)
-			}
-			if action.Kind == Move || action.Kind == Import {
-				c.movedBytes += r.SizeBytes
 			}
 		case Split:
 			r.Load = Load{Reads: r.Reads / 2, Writes: r.Writes / 2, SizeBytes: r.SizeBytes / 2}
@@ -140,16 +139,27 @@ func (c *modelCell) requireDistinctZones(t testing.TB) {
 func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 	var usages []*wire.CellUsage
 	for _, c := range cells {
-		usages = append(usages, Assess(&c.Summary).Usage)
+		if c.stableUsage != nil {
+			usages = append(usages, c.stableUsage)
+		} else {
+			usages = append(usages, Assess(&c.Summary).Usage)
+		}
 	}
 	total, targets := PairCells(usages, Policy{})
 	for _, c := range cells {
 		c.Total, c.ExportTargets = total, targets[c.Cell]
+		if c.stableUsage != nil && len(c.ExportTargets)+len(c.Imports) == 0 {
+			continue
+		}
 		sources := map[uint64]*modelCell{}
 		for _, offer := range c.Imports {
 			sources[offer.Load.RangeId] = cells[offer.Source.Cell-1]
 		}
-		for _, action := range c.runPlan(t) {
+		actions := c.runPlan(t)
+		if c.stableUsage = nil; len(actions) == 0 {
+			c.stableUsage = Assess(&c.Summary).Usage
+		}
+		for _, action := range actions {
 			r := action.Range
 			switch action.Kind {
 			case Export:
@@ -166,7 +176,9 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 			actionCount++
 		}
 		for _, offer := range c.Imports {
-			for _, r := range sources[offer.Load.RangeId].Ranges {
+			source := sources[offer.Load.RangeId]
+			source.stableUsage = nil
+			for _, r := range source.Ranges {
 				if r.ID == offer.Load.RangeId {
 					r.IsBusy, r.Target = false, nil
 				}

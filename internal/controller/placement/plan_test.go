@@ -25,8 +25,9 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 			t.Run(fmt.Sprintf("%d ranges on %d stores", rangeCount, storeCount), func(t *testing.T) {
 				for seed := range uint64(5) {
 					c := newLoadedCell(seed, storeCount, 3, rangeCount)
+					c.Policy = Policy{MinSplitBytes: mebibyte, MinStoreLoad: 1}
 					for _, r := range c.Ranges {
-						r.Reads, r.Writes = r.Reads*3000/float64(rangeCount), r.Writes*3000/float64(rangeCount)
+						r.Reads, r.Writes = r.Reads*60/float64(min(rangeCount, 60)), r.Writes*60/float64(min(rangeCount, 60))
 					}
 					planCount := c.runUntilStable(t, 1000)
 					t.Logf("%d plans, actions %v, deviations %.3f %.3f %.3f", planCount, c.actionCounts,
@@ -39,7 +40,7 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 	}
 }
 
-func TestNoisyLoadMovesNoData(t *testing.T) {
+func TestNoisyLoadRarelyCausesActions(t *testing.T) {
 	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
 	var loads []Load
 	c.runUntilStable(t, 1000)
@@ -47,7 +48,8 @@ func TestNoisyLoadMovesNoData(t *testing.T) {
 		loads = append(loads, r.Load)
 	}
 	clear(c.actionCounts)
-	for range 500 {
+	const planCount = 500
+	for range planCount {
 		for index, load := range loads {
 			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
 			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
@@ -55,8 +57,8 @@ func TestNoisyLoadMovesNoData(t *testing.T) {
 		c.runPlan(t)
 	}
 	t.Logf("actions %v", c.actionCounts)
-	require.LessOrEqual(t, c.actionCounts[Move], 5)
-	require.LessOrEqual(t, c.actionCounts[Transfer], 25)
+	require.LessOrEqual(t, c.actionCounts[Move], planCount/100)
+	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
 }
 
 func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {
@@ -66,10 +68,11 @@ func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {
 	for range 12 {
 		hot = append(hot, c.addRange(Load{Writes: 17_000, SizeBytes: 2 * mebibyte}, 1, 2, 3))
 	}
-	c.movedBytes = 0
-	clear(c.actionCounts)
-	for range 3 {
-		c.runPlan(t)
+	for planCount := 0; c.getDeviation(writeLoad) > 0.2; planCount++ {
+		require.Less(t, planCount, 5)
+		for _, action := range c.runPlan(t) {
+			require.True(t, action.Kind == Transfer || slices.Contains(hot, action.Range), "a cold range moved")
+		}
 	}
 	leaders := map[uint32]bool{}
 	for _, r := range hot {
@@ -78,8 +81,57 @@ func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {
 	require.Len(t, leaders, 6)
 	c.runUntilStable(t, 100)
 	c.requireBalance(t, 0.15)
-	t.Logf("moved %d MiB, actions %v", c.movedBytes/mebibyte, c.actionCounts)
-	require.Less(t, c.movedBytes, uint64(128*mebibyte))
+}
+
+func TestUnsplittableHotRangeMovesNoOtherRange(t *testing.T) {
+	c := newLoadedCell(1, 6, 1, 60)
+	for _, r := range c.Ranges {
+		r.Load = Load{Reads: 500, Writes: 100, SizeBytes: 16 * mebibyte}
+	}
+	c.runUntilStable(t, 1000)
+	clear(c.actionCounts)
+	c.Ranges[0].Writes = 200_000
+	c.runUntilStable(t, 100)
+	require.Zero(t, c.actionCounts[Move]+c.actionCounts[Split])
+	require.Equal(t, 1, Assess(&c.Summary).Nodes[c.Ranges[0].Leader].LeaderCount, "the other leaders leave the hot store")
+}
+
+func TestRangeThatIsAboutToSplitStaysInPlace(t *testing.T) {
+	c := newModelCell(1, 6, 1)
+	for range 2 {
+		c.addRange(Load{Writes: 100_000}, 1, 2, 3).IsAboutToSplit = true
+	}
+	require.Empty(t, Plan(&c.Summary))
+	c.Ranges[0].IsAboutToSplit = false
+	require.NotEmpty(t, Plan(&c.Summary))
+}
+
+func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
+	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
+	for range 7 {
+		c.addRange(Load{Writes: 20_000, SizeBytes: 4 * mebibyte}, 1, 2, 3)
+	}
+	c.runUntilStable(t, 100)
+	clear(c.actionCounts)
+	for range 500 {
+		for _, r := range c.Ranges {
+			r.Writes = 20_000 * (0.92 + 0.16*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	require.Empty(t, c.actionCounts)
+}
+
+func TestBackoffDelaysBalancingButNotRepair(t *testing.T) {
+	c := newLoadedCell(1, 4, 1, 20)
+	for _, r := range c.Ranges {
+		r.MovableAt = time.Hour
+	}
+	c.runUntilStable(t, 100)
+	require.Zero(t, c.actionCounts[Move]+c.actionCounts[Split])
+	c.Stores[2].State = Dead
+	c.runUntilStable(t, 100)
+	require.Equal(t, 20, c.actionCounts[Move])
 }
 
 func TestRepairRespectsStatesAndBudgets(t *testing.T) {

@@ -154,9 +154,11 @@ func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement
 
 func (p *planner) isAvailable(r *Range) bool { return !r.IsBusy && !p.reserved[r.ID] }
 
+func (p *planner) isTransferable(r *Range) bool { return p.isAvailable(r) && !r.IsAboutToSplit }
+
 // isMovable reports whether r may be changed for a reason that can wait.
 func (p *planner) isMovable(r *Range) bool {
-	return p.isAvailable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.hasOnlyLiveStores(r)
+	return p.isTransferable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.hasOnlyLiveStores(r)
 }
 
 func (p *planner) hasOnlyLiveStores(r *Range) bool {

@@ -18,6 +18,10 @@ const (
 	dimensionCount
 )
 
+func (d dimension) String() string {
+	return [...]string{"leader load", "write load", "bytes", "replica count", "leader count"}[d]
+}
+
 type vector [dimensionCount]float64
 
 const (
@@ -28,13 +32,22 @@ const (
 
 	// minMeanCount is the lowest mean against which an imbalance of counts is measured.
 	minMeanCount = 4
-	// friction is the difference between two levels that an action must leave behind.
-	friction = 0.025
+	// minFriction is the difference between two levels that any action must leave behind.
+	minFriction = 0.025
+	// minSizeRatio is the part of the average replica's usage below which moving a replica does not
+	// count as a correction. Such ranges together carry too little to offset one coarse hot range,
+	// so moving them would only disturb their tenants.
+	minSizeRatio = 0.25
 )
 
 var (
 	// Counts matter little. They spread idle ranges, whose future load is unknown.
 	weights = vector{leaderLoad: 1, writeLoad: 1, storedBytes: 1, replicaCount: 0.05, leaderCount: 0.02}
+
+	// relativeFriction adds to minFriction in proportion to what an action shifts, because the
+	// noise of a measurement is proportional to it. Two stores that differ by one of several equal
+	// ranges would otherwise pass that range back and forth.
+	relativeFriction = vector{leaderLoad: 0.3, writeLoad: 0.3, storedBytes: 0.2}
 
 	// A tolerance is a fraction of the mean. The one of a dimension that may not cause the kind
 	// of action is out of reach.
@@ -82,6 +95,8 @@ type scale struct {
 	perUnit vector
 	// meanLevel is 1, or less in a dimension whose mean is below the policy's minimum.
 	meanLevel vector
+	// minSize is the least level that a move must shift to count as a correction.
+	minSize vector
 }
 
 func newScale(total bin, policy Policy) scale {
@@ -94,6 +109,7 @@ func newScale(total bin, policy Policy) scale {
 		mean := total.usage[d] / max(1, total.share[d])
 		s.perUnit[d] = 1 / max(mean, minimum[d])
 		s.meanLevel[d] = mean * s.perUnit[d]
+		s.minSize[d] = minSizeRatio * total.usage[d] * s.perUnit[d] / max(1, total.usage[replicaCount])
 	}
 	return s
 }
@@ -103,17 +119,21 @@ func (s *scale) getExcess(b *bin, d dimension) float64 {
 	return b.usage[d]*s.perUnit[d]/b.share[d] - s.meanLevel[d]
 }
 
-// isImbalanced reports whether from is above to, and either is outside the tolerance.
+// isImbalanced reports whether from is above to by more than the tolerance, and either is further
+// than that from the mean. The first condition matters when one outlier has raised the mean.
 func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool {
-	high, low := s.getExcess(from, d), s.getExcess(to, d)
-	return high > low && max(high, -low) > tolerance[d]
+	return exceedsTolerance(s.getExcess(from, d), s.getExcess(to, d), tolerance[d])
 }
 
-// getGain returns by how much shifting delta lowers the potential, less friction. Only the
-// dimensions that are outside the tolerance can pay for the shift. Otherwise a slight gain in one
-// of them would justify copying a large range for the sake of the others.
-func (s *scale) getGain(from, to *bin, delta, tolerance *vector) float64 {
-	var totalGain, neededGain float64
+func exceedsTolerance(high, low, tolerance float64) bool {
+	return min(high-low, max(high, -low)) > tolerance
+}
+
+// getGain returns by how much shifting delta lowers the potential, less friction, and the dimension
+// that gains most. Only the dimensions that are outside the tolerance can pay for the shift.
+// Otherwise a slight gain in one of them would justify copying a large range for the others.
+func (s *scale) getGain(from, to *bin, delta, tolerance *vector) (gain float64, cause dimension) {
+	var totalGain, neededGain, largestGain float64
 	for d := range dimensionCount {
 		if delta[d] == 0 {
 			continue
@@ -121,13 +141,18 @@ func (s *scale) getGain(from, to *bin, delta, tolerance *vector) float64 {
 		size := delta[d] * s.perUnit[d]
 		high, low := s.getExcess(from, d), s.getExcess(to, d)
 		margin := high - low - size*(1/from.share[d]+1/to.share[d])/2
+		friction := minFriction + relativeFriction[d]*size/from.share[d]
 		totalGain += weights[d] * size * (margin - friction)
-		if margin < 0 || max(high, -low) <= tolerance[d] {
+		isTooSmall := delta[replicaCount] >= 1 && size < s.minSize[d]
+		if margin < 0 || isTooSmall || !exceedsTolerance(high, low, tolerance[d]) {
 			margin = 0
 		}
-		neededGain += weights[d] * size * (margin - friction)
+		part := weights[d] * size * (margin - friction)
+		if neededGain += part; part > largestGain {
+			largestGain, cause = part, d
+		}
 	}
-	return min(totalGain, neededGain)
+	return min(totalGain, neededGain), cause
 }
 
 // getAdditionCost returns by how much adding delta to b raises the potential, up to a constant

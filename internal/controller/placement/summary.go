@@ -7,6 +7,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/splitpolicy"
 )
 
 // State is what placement may do with a store or witness.
@@ -39,6 +40,12 @@ type Node struct {
 type Load struct {
 	Reads, Writes float64
 	SizeBytes     uint64
+}
+
+// IsHot reports whether the load makes the range's leader look for split keys.
+func (l Load) IsHot() bool {
+	limits := splitpolicy.DefaultConfig()
+	return l.Writes/limits.MaxWritesPerSecond+l.Reads/limits.MaxReadsPerSecond >= 1
 }
 
 // Placement names the nodes of a range.
@@ -75,8 +82,12 @@ type Range struct {
 	ColdSince time.Duration
 	// IsPinned forbids a merge into the left neighbour.
 	IsPinned bool
-	// ExportableAt is the earliest time for a move to another cell.
-	ExportableAt time.Duration
+	// MovableAt and ExportableAt are the earliest times at which balancing may move the range
+	// within the cell and out of it.
+	MovableAt, ExportableAt time.Duration
+	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
+	// a move would block its leader's split, and a transfer would discard the leader's samples.
+	IsAboutToSplit bool
 }
 
 // Policy holds the thresholds that depend on the size of a deployment. Zero means the default.
@@ -141,6 +152,10 @@ const (
 	Import
 )
 
+func (k Kind) String() string {
+	return [...]string{"transfer", "move", "witnesses", "split", "merge", "export", "import"}[k]
+}
+
 // Reason is why an action is needed.
 type Reason string
 
@@ -157,6 +172,8 @@ const (
 type Action struct {
 	Kind   Kind
 	Reason Reason
+	// Imbalance names what a transfer or move for balance corrects most, such as "bytes".
+	Imbalance string
 	// Range is from the summary. For an Import it has only an ID and a load.
 	Range *Range
 	// Target is the whole placement after the action, unchanged parts included.
@@ -176,8 +193,7 @@ func Plan(summary *Summary) []Action {
 	p.planImports()
 	p.planExports()
 	p.planMerges()
-	p.balanceStores()
-	if len(p.actions) == 0 && !p.hasPendingChanges {
+	if isStable := p.balanceStores(); isStable && len(p.actions) == 0 && !p.hasPendingChanges {
 		p.splitCoarseRange()
 		p.balanceWitnesses()
 	}

@@ -1,0 +1,35 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/controller/placement"
+)
+
+func TestChangeOfLeaderDoesNotLowerTheLoad(t *testing.T) {
+	var estimate loadEstimate
+	now, original := time.Hour, placement.Load{Writes: 1000, SizeBytes: 900}
+	estimate.addReport(1, original)
+	require.True(t, estimate.hold(now))
+	estimate.addReport(2, placement.Load{Writes: 400, SizeBytes: 500})
+	require.Equal(t, original, estimate.getLoad(now+time.Second))
+	require.Equal(t, placement.Load{Writes: 400, SizeBytes: 900}, estimate.getLoad(now+rateHoldPeriod))
+	require.Equal(t, placement.Load{Writes: 400, SizeBytes: 500}, estimate.getLoad(now+sizeHoldPeriod))
+
+	estimate.addReport(2, placement.Load{SizeBytes: 100})
+	require.Equal(t, placement.Load{SizeBytes: 100}, estimate.getLoad(now+rateHoldPeriod), "the leader has seen deletions")
+}
+
+func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {
+	var estimate loadEstimate
+	var summary placement.Range
+	estimate.addReport(1, placement.Load{Writes: 200_000})
+	estimate.fillSummary(&summary, time.Hour)
+	require.True(t, summary.IsAboutToSplit)
+	estimate.fillSummary(&summary, time.Hour+splitGracePeriod)
+	require.False(t, summary.IsAboutToSplit)
+	require.False(t, summary.IsCold)
+}
