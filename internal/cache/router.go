@@ -89,6 +89,13 @@ func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {
 	return nil
 }
 
+// isLocal reports whether key has a route that is believed to be current and in this cell. A
+// route of a range that has left the cell stays in the table, and nothing updates it.
+func (r *router) isLocal(key []byte) bool {
+	state := r.findRange(key)
+	return state != nil && r.findForeignCell(key, state) == nil
+}
+
 // pickCache returns the responsive cache of cell that ranks highest for keyHash, or nil.
 func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *rpc.Peer {
 	for rank := range cell.CacheAddresses {
