@@ -26,6 +26,9 @@ type applyQueue struct {
 	entries []*raftpb.Entry
 	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
 	isRunning, isQueued bool
+	// commitWrite numbers the log batch that records the commit of the newest conf change. A
+	// replica that forgot it in a crash would again need a quorum of voters that may be gone.
+	commitWrite uint64
 	// deleteCount counts the deletes since the range's keys were last compacted.
 	deleteCount int
 }
@@ -35,7 +38,8 @@ type applier struct {
 	store   *Store
 	trigger *event.Trigger
 	queue   []*replica
-	// blocked holds the replicas whose next entry is a merge that waits for its right range.
+	// blocked holds the replicas whose next entry waits: a merge for its right range, or a conf
+	// change for commitWrite.
 	blocked    []*replica
 	jobCount   int
 	stallTicks int
@@ -75,6 +79,10 @@ func newApplier(s *Store) *applier {
 func (a *applier) enqueue(r *replica, storageApply *raftpb.Message) {
 	r.apply.entries = append(r.apply.entries, storageApply.Entries...)
 	a.retainedBytes += countEntryBytes(storageApply.Entries)
+	if log := a.store.log; slices.ContainsFunc(storageApply.Entries, isConfChange) {
+		r.apply.commitWrite = log.open.number
+		log.runAfterSync(log.open.number, a.unblock)
+	}
 	a.schedule(r)
 }
 
@@ -126,6 +134,10 @@ func (a *applier) takeTask(r *replica) *applyTask {
 	}
 	task := &applyTask{replica: r, leader: r.leader, initial: r.state}
 	entries := r.apply.entries
+	if isConfChange(entries[0]) && r.apply.commitWrite > a.store.log.syncedNumber {
+		a.blocked = append(a.blocked, r)
+		return nil
+	}
 	if isAdminEntry(entries[0]) {
 		command, err := decodeCommand(entries[0])
 		if err != nil {

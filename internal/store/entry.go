@@ -30,15 +30,17 @@ func encodeCommand(command *wire.Command) []byte {
 	return data
 }
 
+func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
+
 func isAdminEntry(entry *raftpb.Entry) bool {
-	return entry.GetType() == raftpb.EntryConfChangeV2 || len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
+	return isConfChange(entry) || len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
 // decodeCommand returns the command of entry, or nil for an empty entry. Writes share the
 // entry's memory. A descriptor outlives the entry, so it is copied.
 func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
 	data := entry.Data
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
+	if isConfChange(entry) {
 		change := &raftpb.ConfChangeV2{}
 		if err := proto.Unmarshal(data, change); err != nil {
 			return nil, err
