@@ -76,6 +76,9 @@ func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags.BoolVar(&f.options.FindMax, "find-max", false, "search for the highest rate that meets the limits")
 	flags.StringVar(&f.limitsName, "limits", "machine", "latency limits: machine, or fleet for machines 2 ms apart")
 	flags.DurationVar(&f.options.Timeout, "timeout", 5*time.Second, "time limit of one operation, retries included")
+	f.options.PreloadStreamCount = 4
+	flags.Var((*positiveCount)(&f.options.PreloadStreamCount), "preload-streams", "ascending key sequences that each generator preloads at once")
+	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", 2*time.Minute, "longest wait for compactions and moves after the preload")
 	flags.BoolVar(&f.options.PreloadOnly, "preload-only", false, "stop after the preload")
 	flags.BoolVar(&f.options.SkipPreload, "skip-preload", false, "use the keys of an earlier --preload-only")
 	flags.BoolVar(&f.options.SkipReadBack, "skip-read-back", false, "do not read the written keys back at the end")

@@ -50,9 +50,11 @@ type Options struct {
 	// start of the warm-up. The zero time means as soon as possible.
 	Share   keyspace.Share
 	StartAt time.Time
-	// ThreadCount and Timeout are those of driver.Config.
-	ThreadCount int
-	Timeout     time.Duration
+	// ThreadCount, PreloadStreamCount and Timeout are those of driver.Config.
+	ThreadCount, PreloadStreamCount int
+	Timeout                         time.Duration
+	// SettleTimeout bounds the wait for compactions and moves after the preload.
+	SettleTimeout time.Duration
 	// Progress must be safe for concurrent use.
 	Progress io.Writer
 }
@@ -112,7 +114,7 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 func (b *benchmark) connect(ctx context.Context) (err error) {
 	b.driver, err = driver.New(ctx, driver.Config{
 		Target: b.cluster.target, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
-		ThreadCount: b.ThreadCount, Timeout: b.Timeout, Progress: b.Progress,
+		ThreadCount: b.ThreadCount, PreloadStreamCount: b.PreloadStreamCount, Timeout: b.Timeout, Progress: b.Progress,
 	})
 	return err
 }
@@ -135,6 +137,11 @@ func (b *benchmark) preload(ctx context.Context) error {
 		return err
 	}
 	b.preloadDuration = time.Since(startedAt)
+	if b.cluster.monitor != nil && b.Share.Count == 1 && b.StartAt.IsZero() {
+		if err := b.cluster.monitor.WaitUntilSettled(ctx, b.SettleTimeout, b.Progress); err != nil {
+			return err
+		}
+	}
 	if b.cluster.local == nil || b.PreloadOnly {
 		return nil
 	}

@@ -22,7 +22,7 @@ func newOptions(t *testing.T, target *memoryTarget) bench.Options {
 	require.NoError(t, err)
 	return bench.Options{
 		Workload: load, Limits: report.NamedLimits["machine"], Target: target,
-		Share: keyspace.Share{Count: 1}, ThreadCount: 2, Timeout: time.Minute, Progress: io.Discard,
+		Share: keyspace.Share{Count: 1}, ThreadCount: 2, PreloadStreamCount: 3, Timeout: time.Minute, Progress: io.Discard,
 	}
 }
 

@@ -83,11 +83,11 @@ func (c *Checker) GetViolations() (counts map[string]uint64, examples []string) 
 	return maps.Clone(c.counts), slices.Clone(c.examples)
 }
 
-// GetWrittenKeys returns one thread's part of the keys that the run has written.
-func (c *Checker) GetWrittenKeys(thread keyspace.Share) iter.Seq[keyspace.Key] {
+// GetWrittenKeys returns one stream's part of the keys that the run has written.
+func (c *Checker) GetWrittenKeys(stream keyspace.Share) iter.Seq[keyspace.Key] {
 	return func(yield func(keyspace.Key) bool) {
 		var ids []uint64
-		for shardIndex := thread.Index; shardIndex < len(c.table.shards); shardIndex += thread.Count {
+		for shardIndex := stream.Index; shardIndex < len(c.table.shards); shardIndex += stream.Count {
 			ids = c.table.appendIDs(ids[:0], shardIndex)
 			slices.Sort(ids) // Neighbouring keys share storage blocks.
 			for _, id := range ids {

@@ -21,7 +21,7 @@ import (
 
 const (
 	bulkBatchSize = 256
-	// preloadWindow and readBackWindow are the requests in flight, of all workers together.
+	// preloadWindow and readBackWindow are the requests in flight, of all streams together.
 	preloadWindow  = 32768
 	readBackWindow = 8192
 	// bulkRetryLimit ends retries within the service's deduplication window.
@@ -35,8 +35,9 @@ const (
 type bulkJob struct {
 	name   string
 	window int
-	// getKeys returns the keys of one worker.
-	getKeys func(workerIndex int) iter.Seq[keyspace.Key]
+	// The keys form streamCount sequences, which advance independently.
+	streamCount int
+	getKeys     func(stream keyspace.Share) iter.Seq[keyspace.Key]
 	// send makes one attempt on the client's loop. firstSentAt is the same for all attempts.
 	send func(client target.Client, key keyspace.Key, firstSentAt *timestamppb.Timestamp, done func(*wire.Error))
 
@@ -47,14 +48,13 @@ type bulkJob struct {
 func (d *Driver) Preload(ctx context.Context) error {
 	// Retries are deduplicated. Otherwise a late first attempt could undo a write of the run.
 	requestID := rand.Text()
-	share, workerCount := d.config.Share, len(d.workers)
 	if err := d.beginPreload(); err != nil {
 		return err
 	}
 	err := d.runBulkJob(ctx, &bulkJob{
-		name: "preload", window: preloadWindow,
-		getKeys: func(workerIndex int) iter.Seq[keyspace.Key] {
-			return d.config.Dataset.GetPreloadedKeys(share, keyspace.Share{Index: workerIndex, Count: workerCount})
+		name: "preload", window: preloadWindow, streamCount: d.config.PreloadStreamCount,
+		getKeys: func(stream keyspace.Share) iter.Seq[keyspace.Key] {
+			return d.config.Dataset.GetPreloadedKeys(d.config.Share, stream)
 		},
 		send: func(client target.Client, key keyspace.Key, firstSentAt *timestamppb.Timestamp, done func(*wire.Error)) {
 			request := key.GetPreloadWrite().NewRequest()
@@ -72,7 +72,7 @@ func (d *Driver) Preload(ctx context.Context) error {
 // the number of keys that it read, and by how many keys the run has grown the dataset.
 func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCount uint64, addedKeyCount int64, err error) {
 	var growth atomic.Int64
-	newJob := func(name string, getKeys func(int) iter.Seq[keyspace.Key]) *bulkJob {
+	newJob := func(name string, getKeys func(keyspace.Share) iter.Seq[keyspace.Key]) *bulkJob {
 		send := func(client target.Client, key keyspace.Key, _ *timestamppb.Timestamp, done func(*wire.Error)) {
 			read := check.BeginRead(key)
 			request := &zephyrv1.GetRequest{Bucket: key.GetBucket(), Key: key.GetText()}
@@ -88,11 +88,9 @@ func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCoun
 				done(failure)
 			})
 		}
-		return &bulkJob{name: name, window: readBackWindow, getKeys: getKeys, send: send}
+		return &bulkJob{name: name, window: readBackWindow, streamCount: len(d.workers), getKeys: getKeys, send: send}
 	}
-	written := newJob("read-back of written keys", func(workerIndex int) iter.Seq[keyspace.Key] {
-		return check.GetWrittenKeys(keyspace.Share{Index: workerIndex, Count: len(d.workers)})
-	})
+	written := newJob("read-back of written keys", check.GetWrittenKeys)
 	sampled := newJob("read-back of sampled keys", d.samplePreloadedKeys)
 	err = d.runBulkJob(ctx, written)
 	if addedKeyCount = growth.Load(); err == nil {
@@ -101,12 +99,12 @@ func (d *Driver) ReadBack(ctx context.Context, check *checker.Checker) (readCoun
 	return written.completedCount.Load() + sampled.completedCount.Load(), addedKeyCount, err
 }
 
-func (d *Driver) samplePreloadedKeys(workerIndex int) iter.Seq[keyspace.Key] {
+func (d *Driver) samplePreloadedKeys(stream keyspace.Share) iter.Seq[keyspace.Key] {
 	return func(yield func(keyspace.Key) bool) {
-		random := mathrand.New(mathrand.NewPCG(^d.config.Workload.Seed, d.getStreamID(workerIndex)))
+		random := mathrand.New(mathrand.NewPCG(^d.config.Workload.Seed, d.getSequenceID(stream.Index)))
 		total := max(sampledKeyCount, d.config.Dataset.CountPreloadedKeys())
 		for _, space := range d.config.Dataset {
-			for range space.PreloadKeyCount * sampledKeyCount / total / uint64(len(d.workers)*d.config.Share.Count) {
+			for range space.PreloadKeyCount * sampledKeyCount / total / uint64(stream.Count*d.config.Share.Count) {
 				account := space.SampleAccount(random)
 				if !yield(account.GetKey(random.Uint32N(max(1, account.GetPreloadedCount())))) {
 					return
@@ -118,9 +116,9 @@ func (d *Driver) samplePreloadedKeys(workerIndex int) iter.Seq[keyspace.Key] {
 
 func (d *Driver) runBulkJob(ctx context.Context, job *bulkJob) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for index, w := range d.workers {
-		batchCount := max(2, job.window/bulkBatchSize/len(d.workers))
-		group.Go(func() error { return job.runWorker(groupContext, w, job.getKeys(index), batchCount) })
+	for index := range job.streamCount {
+		keys := job.getKeys(keyspace.Share{Index: index, Count: job.streamCount})
+		group.Go(func() error { return job.runStream(groupContext, d.workers, keys) })
 	}
 	result := make(chan error)
 	go func() { result <- group.Wait() }()
@@ -141,8 +139,9 @@ func (d *Driver) runBulkJob(ctx context.Context, job *bulkJob) error {
 	}
 }
 
-// runWorker sends keys through w in batches, at most maxBatchCount at a time.
-func (job *bulkJob) runWorker(ctx context.Context, w *worker, keys iter.Seq[keyspace.Key], maxBatchCount int) error {
+// runStream sends keys in batches, each through a random worker.
+func (job *bulkJob) runStream(ctx context.Context, workers []*worker, keys iter.Seq[keyspace.Key]) error {
+	maxBatchCount := max(2, job.window/bulkBatchSize/job.streamCount)
 	results, batchCount := make(chan error, maxBatchCount), 0
 	waitUntilBelow := func(limit int) (err error) {
 		for ; batchCount >= limit && err == nil; batchCount-- {
@@ -156,7 +155,7 @@ func (job *bulkJob) runWorker(ctx context.Context, w *worker, keys iter.Seq[keys
 	}
 	var batch []keyspace.Key
 	postBatch := func() {
-		keys := batch
+		keys, w := batch, workers[mathrand.IntN(len(workers))]
 		w.loop.Post(func() { job.sendBatch(w, keys, results) })
 		batch = make([]keyspace.Key, 0, bulkBatchSize)
 		batchCount++

@@ -31,6 +31,8 @@ type Config struct {
 	Share keyspace.Share
 	// ThreadCount limits the number of workers. 0 leaves a quarter of the CPUs to the runtime.
 	ThreadCount int
+	// PreloadStreamCount is the number of ascending sequences that the preload writes at once.
+	PreloadStreamCount int
 	// Timeout is the time limit of one operation, retries included.
 	Timeout time.Duration
 	// Progress receives about one line per second.
@@ -90,8 +92,8 @@ func New(ctx context.Context, config Config) (*Driver, error) {
 	return d, nil
 }
 
-// getStreamID separates the random sequences of all workers of all generators.
-func (d *Driver) getStreamID(workerIndex int) uint64 {
+// getSequenceID separates the random sequences of all workers of all generators.
+func (d *Driver) getSequenceID(workerIndex int) uint64 {
 	return uint64(d.config.Share.Index)<<32 | uint64(workerIndex)
 }
 
@@ -100,7 +102,7 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 	if err != nil {
 		return err
 	}
-	w := &worker{loop: loop, random: rand.New(rand.NewPCG(d.config.Workload.Seed, d.getStreamID(len(d.workers))))}
+	w := &worker{loop: loop, random: rand.New(rand.NewPCG(d.config.Workload.Seed, d.getSequenceID(len(d.workers))))}
 	d.workers = append(d.workers, w)
 	loop.Run(func() {
 		for range clientCount {

@@ -8,11 +8,11 @@ import (
 // preloadChunkKeys is the number of consecutive keys that are sorted together.
 const preloadChunkKeys = 4096
 
-// GetPreloadedKeys returns the keys that one thread of one generator preloads. They are a
+// GetPreloadedKeys returns the keys that one stream of one generator preloads. They are a
 // contiguous piece of the key space in roughly ascending order, which a log-structured store
 // ingests with little compaction.
-func (d Dataset) GetPreloadedKeys(generator, thread Share) iter.Seq[Key] {
-	start, end := thread.getBounds(generator.getBounds(0, d.CountPreloadedKeys()))
+func (d Dataset) GetPreloadedKeys(generator, stream Share) iter.Seq[Key] {
+	start, end := stream.getBounds(generator.getBounds(0, d.CountPreloadedKeys()))
 	return func(yield func(Key) bool) {
 		var position uint64
 		for _, space := range d {

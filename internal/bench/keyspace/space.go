@@ -185,7 +185,7 @@ func (d Dataset) CountPreloadedKeys() uint64 {
 }
 
 // Share is one of several nearly equal parts: of a run among generator processes, or of one
-// generator's work among its threads.
+// generator's work among its workers or streams.
 type Share struct {
 	Index, Count int
 }

@@ -57,6 +57,15 @@ func (a *Admin) ListNodes(ctx context.Context) ([]Node, error) {
 	return nodes, err
 }
 
+// CountMoves returns the number of replica moves in progress.
+func (a *Admin) CountMoves(ctx context.Context) (count int, err error) {
+	response, err := callAdmin(ctx, a, zephyrv1connect.AdminServiceClient.GetStatus)
+	for _, cell := range response.GetCells() {
+		count += int(cell.MovesInProgress)
+	}
+	return count, err
+}
+
 // callAdmin sends an empty request, and moves on to the next cache after a failure.
 func callAdmin[Request, Response any](ctx context.Context, a *Admin,
 	method func(zephyrv1connect.AdminServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
