@@ -10,6 +10,7 @@ const severityByState = { live: "good", draining: "accent", drained: "muted", su
 
 const findElement = (id) => document.getElementById(id);
 const sumField = (items, field) => items.reduce((total, item) => total + Number(item[field]), 0);
+const isUnresponsive = ({ state }) => state === "suspect" || state === "dead";
 const heatmap = new Heatmap(findElement("heatmap"), findElement("readout"), findElement("measure"));
 
 /** Returns a badge for each kind of problem in cells, the most severe first. */
@@ -20,7 +21,7 @@ function createProblemBadges(cells) {
     [sumField(cells, "leaderlessRangeCount"), "leaderless range", "critical"],
     [sumField(cells, "underReplicatedRangeCount"), "under-replicated range", "warning"],
     [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "warning"],
-    [cells.flatMap((cell) => cell.nodes).filter(({ state }) => state === "suspect" || state === "dead").length, "unresponsive node", "warning"],
+    [cells.flatMap((cell) => cell.nodes).filter(isUnresponsive).length, "unresponsive node", "warning"],
   ];
   return problems.filter(([count]) => count > 0).flatMap(([count, noun, severity]) => [createBadge(formatCount(count, noun), severity), " "]);
 }
@@ -59,6 +60,9 @@ function createCellSection(cell) {
     ...cell.inconsistentRangeIds.map((id) => createBadge(`range ${id} differs between replicas`, "critical")),
   );
   const createColumn = (title, roles, getContent) => [title, "number", (node) => (roles.includes(node.role) ? getContent(node) : "")];
+  // The rates of an unresponsive node are those of its last report.
+  const createRateColumn = (title, field) =>
+    createColumn(title, ["store", "cache"], (node) => (isUnresponsive(node) ? "–" : formatRate(node[field])));
   const nodes = cell.nodes.toSorted((left, right) =>
     roleOrder.indexOf(left.role) - roleOrder.indexOf(right.role) || left.name.localeCompare(right.name, "en", { numeric: true }));
   const table = createTable([
@@ -70,10 +74,10 @@ function createCellSection(cell) {
     createColumn("Ranges", ["store", "witness"], (node) => node.rangeCount),
     createColumn("Leaders", ["store"], (node) => node.leaderCount),
     createColumn("Stored", ["store"], (node) => formatBytes(Number(node.storedBytes))),
-    createColumn("Reads/s", ["store", "cache"], (node) => formatRate(node.readsPerSecond)),
-    createColumn("Writes/s", ["store", "cache"], (node) => formatRate(node.writesPerSecond)),
+    createRateColumn("Reads/s", "readsPerSecond"),
+    createRateColumn("Writes/s", "writesPerSecond"),
     createColumn("Hit rate", ["cache"], (node) => formatPercent(node.readsPerSecond > 0 ? node.cacheHitRate : null)),
-    createColumn("Shed/s", ["store", "cache"], (node) => formatRate(node.shedPerSecond)),
+    createRateColumn("Shed/s", "shedPerSecond"),
   ], nodes);
   return createElement("section", "", heading, createElement("div", "wide", table));
 }

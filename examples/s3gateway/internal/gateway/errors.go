@@ -24,8 +24,8 @@ var s3Codes = []struct {
 	{client.ErrResourceExhausted, s3err.ErrSlowDown},
 }
 
-// translateError replaces *err with the S3 error that describes it. Every backend method defers
-// it. versitygw logs what is left, and answers InternalError.
+// translateError replaces *err with the S3 error that describes it. Every backend method that uses
+// the catalog defers it. versitygw logs any other error, and answers InternalError.
 func translateError(err *error) {
 	if *err == nil {
 		return
