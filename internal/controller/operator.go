@@ -14,8 +14,9 @@ const (
 	// maxOperations bounds the operations in progress. The plan's own limits are per store.
 	maxOperations    = 1024
 	operationTimeout = 5 * time.Second
-	// A copy times out below minCopyBytesPerSecond. Each failure doubles its timeout, and the
+	// A copy gets minCopyTimeout, and time for its size. Each failure doubles that timeout, and the
 	// delay before the range's next operation, up to the given number of times.
+	minCopyTimeout        = 20 * time.Second
 	minCopyBytesPerSecond = 8 << 20
 	maxTimeoutDoublings   = 3
 	failureDelay          = 250 * time.Millisecond
@@ -157,7 +158,7 @@ func newReconfigureRequest(rangeID uint64, change *wire.Reconfigure) *wire.Store
 }
 
 func getCopyTimeout(load placement.Load, failureCount int) time.Duration {
-	return (2*operationTimeout + time.Duration(load.SizeBytes/minCopyBytesPerSecond)*time.Second) << min(failureCount, maxTimeoutDoublings)
+	return (minCopyTimeout + time.Duration(load.SizeBytes/minCopyBytesPerSecond)*time.Second) << min(failureCount, maxTimeoutDoublings)
 }
 
 // resolveMembers finds ids among the cell's members and in d, which may be nil. It returns nil if
@@ -213,7 +214,7 @@ func (o *operator) startExport(record *rangeRecord, action placement.Action, tot
 		change.Generation = action.Range.Generation
 		c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 			if reply.GetError() == nil {
-				c.events.add("export", record.id, "to cell %d", action.Cell)
+				c.events.add("export", record.id, "to cell %d (%s)", action.Cell, action.Imbalance)
 			}
 			o.endOperation(record, "export", reply.GetError(), balanceCooldown)
 		})

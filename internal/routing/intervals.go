@@ -63,6 +63,9 @@ func (m intervalMap[V]) ascend(from []byte, visit func(interval[V]) bool) {
 // overlay assigns update.value to each key of update that has no value, or a value for which
 // isOlder returns true. It returns whether any key changed, and the parts that it overwrote.
 func (m intervalMap[V]) overlay(update interval[V], isOlder func(V) bool) (isChanged bool, overwritten []interval[V]) {
+	if last, ok := m.tree.Max(); !ok || bytes.Compare(last.end, update.start) <= 0 {
+		return m.insert(update.start, update.end, update.value), nil // as in a full synchronization
+	}
 	var overlaps []interval[V]
 	m.ascend(update.start, func(existing interval[V]) bool {
 		if bytes.Compare(existing.start, update.end) >= 0 {

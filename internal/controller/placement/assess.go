@@ -15,7 +15,7 @@ type Assessment struct {
 	MoveCount int
 	// IsFullyReplicated means that every range, system ones too, has all its voters on working stores.
 	IsFullyReplicated bool
-	// Nodes has an entry for each node that a range names or is moving to.
+	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
 	Nodes map[uint32]NodeUsage
 	// Usage is the summary for the root controller. It is nil if the cell lacks the stores or
 	// witnesses to hold a range.
@@ -41,7 +41,7 @@ func Assess(summary *Summary) *Assessment {
 		}
 	}
 	for _, r := range summary.Ranges {
-		a.addNodeUsage(r)
+		p.addHoldings(r)
 		countIf(&a.MoveCount, r.IsCopying)
 		if len(r.Stores) == 0 {
 			continue // It is still in another cell.
@@ -56,30 +56,32 @@ func Assess(summary *Summary) *Assessment {
 			countIf(&a.UnderWitnessedCount, p.countNodes(r.Witnesses, Draining) < routing.WitnessCount)
 		}
 	}
+	for id, n := range p.nodes {
+		a.Nodes[id] = n.holdings
+	}
 	return a
 }
 
-func (a *Assessment) addNodeUsage(r *Range) {
+func (p *planner) addHoldings(r *Range) {
 	for _, id := range r.Stores {
-		usage := a.Nodes[id]
-		usage.RangeCount++
-		usage.Writes += r.Writes
-		usage.SizeBytes += r.SizeBytes
+		holdings := &p.getNode(id).holdings
+		holdings.RangeCount++
+		holdings.Writes += r.Writes
+		holdings.SizeBytes += r.SizeBytes
 		if id == r.Leader {
-			usage.LeaderCount++
-			usage.Reads += r.Reads
+			holdings.LeaderCount++
+			holdings.Reads += r.Reads
 		}
-		a.Nodes[id] = usage
 	}
-	others := r.Witnesses
-	if r.Target != nil {
-		others = slices.Concat(others, slices.DeleteFunc(slices.Concat(r.Target.Stores, r.Target.Witnesses), func(id uint32) bool {
-			return slices.Contains(r.Stores, id) || slices.Contains(r.Witnesses, id)
-		}))
+	for _, id := range r.Witnesses {
+		p.getNode(id).holdings.RangeCount++
 	}
-	for _, id := range others {
-		usage := a.Nodes[id]
-		usage.RangeCount++
-		a.Nodes[id] = usage
+	if r.Target == nil {
+		return
+	}
+	for _, id := range slices.Concat(r.Target.Stores, r.Target.Witnesses) {
+		if !slices.Contains(r.Stores, id) && !slices.Contains(r.Witnesses, id) {
+			p.getNode(id).holdings.RangeCount++
+		}
 	}
 }

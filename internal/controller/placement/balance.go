@@ -117,7 +117,7 @@ func (p *planner) sortIfImbalanced(d dimension, tolerance *vector) []*node {
 
 // findTransfer returns the best transfer of a range that from leads.
 func (p *planner) findTransfer(from *node, c *criteria) shift {
-	best := shift{score: c.minScore}
+	best, gradients := shift{score: c.minScore}, map[*node]*gradient{}
 	for _, r := range from.ranges {
 		if r.Leader != from.ID {
 			continue
@@ -126,7 +126,10 @@ func (p *planner) findTransfer(from *node, c *criteria) shift {
 		delta.add(r.getLeaderUsage(), c.fraction)
 		for _, id := range r.Stores {
 			if to := p.getNode(id); to != from && to.State == Live {
-				gain, cause := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance)
+				if gradients[to] == nil {
+					gradients[to] = p.scale.getGradient(&from.bin, &to.bin, &c.tolerance)
+				}
+				gain, cause := gradients[to].getGain(&delta)
 				if score := gain / transferCostBytes; score > best.score && c.isEligible(r) {
 					best = shift{r, to, score, cause}
 				}
@@ -156,47 +159,59 @@ func (p *planner) balanceReplicas(c *criteria) {
 	}
 }
 
-// visitImbalances calls visit, in each dimension that is out of tolerance, with each store and the
-// least used stores that could relieve it.
+// visitImbalances calls visit with each store that is out of balance, busiest first, and the least
+// used stores that could relieve it in some dimension.
 func (p *planner) visitImbalances(c *criteria, visit func(from *node, targets []*node)) {
+	var orders [dimensionCount][]*node
+	var sources []*node
 	for d := range dimensionCount {
-		stores := p.sortIfImbalanced(d, &c.tolerance)
-		for _, from := range stores {
+		if orders[d] = p.sortIfImbalanced(d, &c.tolerance); sources == nil {
+			sources = orders[d]
+		}
+	}
+	for _, from := range sources {
+		var targets []*node
+		for d, stores := range orders {
 			// Each zone contributes targets, because a replica may have to stay in its zone.
-			var targets []*node
 			zoneCounts := map[int]int{}
 			for _, to := range slices.Backward(stores) {
-				if !p.scale.isImbalanced(&from.bin, &to.bin, d, &c.tolerance) {
+				if !p.scale.isImbalanced(&from.bin, &to.bin, dimension(d), &c.tolerance) {
 					break
 				}
-				if to.copyCost < c.copyBudget && zoneCounts[to.zoneIndex] < maxTargetsPerZone {
+				if to.copyCost < c.copyBudget && zoneCounts[to.zoneIndex] < maxTargetsPerZone && !slices.Contains(targets, to) {
 					zoneCounts[to.zoneIndex]++
 					targets = append(targets, to)
 				}
 			}
-			if len(targets) > 0 {
-				visit(from, targets)
-			}
+		}
+		if len(targets) > 0 {
+			visit(from, targets)
 		}
 	}
 }
 
 // findMove returns the best move of a replica on from. The leadership moves with the replica.
 func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
-	best := shift{score: c.minScore}
+	best, gradients := shift{score: c.minScore}, make([]*gradient, len(targets))
+	for index, to := range targets {
+		gradients[index] = p.scale.getGradient(&from.bin, &to.bin, &c.tolerance)
+	}
 	for _, r := range from.ranges {
+		if !p.getNode(r.Leader).canCopy(r, c.copyBudget) {
+			continue
+		}
 		var delta vector
 		delta.add(r.getReplicaUsage(), c.fraction)
 		if r.Leader == from.ID {
 			delta.add(r.getLeaderUsage(), c.fraction)
 		}
-		for _, to := range targets {
+		for index, to := range targets {
 			if !to.canCopy(r, c.copyBudget) || slices.Contains(r.Stores, to.ID) {
 				continue
 			}
-			gain, cause := p.scale.getGain(&from.bin, &to.bin, &delta, &c.tolerance)
+			gain, cause := gradients[index].getGain(&delta)
 			score := gain / float64(r.SizeBytes+moveCostBytes)
-			if score > best.score && p.getNode(r.Leader).canCopy(r, c.copyBudget) && to.hasSpaceFor(r) &&
+			if score > best.score && to.hasSpaceFor(r) &&
 				p.getConflicts(to, r.Stores, from.ID) <= p.getConflicts(from, r.Stores, from.ID) && c.isEligible(r) {
 				best = shift{r, to, score, cause}
 			}

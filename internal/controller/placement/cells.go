@@ -15,6 +15,8 @@ import (
 
 const (
 	maxExportTargets = 8
+	// maxIdleLevel is the part of the policy's minimum means up to which a fleet is idle and empty.
+	maxIdleLevel = 0.25
 	// nominalReplicationFactor converts a cell's figures, which count each range once, to usage.
 	nominalReplicationFactor = 3
 )
@@ -61,12 +63,18 @@ func (u *cellUsage) getVector() vector {
 // fleet measures cells against the total of all cells.
 type fleet struct {
 	scale
-	total cellUsage
+	total     cellUsage
+	tolerance vector
 }
 
 func newFleet(total *wire.CellUsage, policy Policy) *fleet {
-	f := &fleet{total: decodeUsage(total)}
+	f := &fleet{total: decodeUsage(total), tolerance: exportTolerance}
 	f.scale = newScale(f.newBin(&f.total), policy)
+	// An export invalidates the range's cached entries. So counts matter only in an idle and empty
+	// fleet, where they spread the ranges that were split ahead of a bulk load.
+	if max(f.meanLevel[leaderLoad], f.meanLevel[writeLoad], f.meanLevel[storedBytes]) > maxIdleLevel {
+		f.tolerance[replicaCount] = never
+	}
 	return f
 }
 
@@ -114,7 +122,7 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 		for index := range max(sourceCount, targetCount) {
 			from, to := bins[index%sourceCount], bins[len(bins)-1-index%targetCount]
 			list := targets[from.summary.Cell]
-			if len(list) < maxExportTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &exportTolerance) {
+			if len(list) < maxExportTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &f.tolerance) {
 				targets[from.summary.Cell] = append(list, to.summary)
 			}
 		}
@@ -122,61 +130,69 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 	return total, targets
 }
 
-// planExports offers ranges to the export targets in turn, until none gains or the copy budgets
-// are used up. If no whole range suits a target, it splits one.
+// exportTarget is a cell that this one offers ranges to.
+type exportTarget struct {
+	bin
+	cell uint32
+	// copyBudget is what the cell could still accept if it received nothing else.
+	copyBudget int
+	minScore   float64
+}
+
+// planExports offers ranges to the export targets in turn, until none is good enough or the copy
+// budgets are used up. If no whole range suits a target, not even after a wait, it splits one.
 func (p *planner) planExports() {
 	if len(p.ExportTargets) == 0 {
 		return
 	}
 	f := newFleet(p.Total, p.policy)
-	source, targets := f.newBin(&p.usage), make([]bin, len(p.ExportTargets))
-	// budgets holds what each target could still accept if it received nothing else.
-	budgets := make([]int, len(targets))
-	for index, target := range p.ExportTargets {
-		usage := decodeUsage(target)
-		targets[index], budgets[index] = f.newBin(&usage), int(usage.storeCount)*copyBudget/nominalReplicationFactor
+	source, tolerance := f.newBin(&p.usage), p.getSplitTolerance()
+	isStaying := func(r *Range) bool {
+		return !r.IsSystem && len(r.Stores) > 0 && (p.isMovable(r) || r.Target != nil && len(r.Target.Stores) > 0)
 	}
-	isExportable := func(r *Range) bool {
-		return p.Now >= r.ExportableAt && p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
-	}
-	for isImproving := true; isImproving; {
-		isImproving = false
-		for index := range targets {
-			if r := p.findExport(f, &source, &targets[index], 1, &exportTolerance, isExportable); r != nil && r.getCopyCost() <= budgets[index] {
-				budgets[index] -= r.getCopyCost()
-				action := p.addAction(Export, ForBalance, r, Placement{})
-				action.Cell, action.Source = p.ExportTargets[index].Cell, p.usage.encode(p.Cell)
-				p.usage.addRange(r.Load, -1)
-				source.shiftUsage(&targets[index], getCellDelta(r.Load, 1))
-				isImproving = true
-			}
-		}
-	}
-	tolerance := p.getSplitTolerance()
 	isSplittable := func(r *Range) bool {
 		return p.isSplittable(r, &f.scale, float64(p.usage.storeCount)/nominalReplicationFactor)
 	}
-	isStaying := func(r *Range) bool {
-		return !r.IsSystem && !p.reserved[r.ID] && len(r.Stores) > 0 && (r.Target == nil || len(r.Target.Stores) > 0)
-	}
-	for index := range targets {
-		// A range that only has to wait for its turn makes the split unnecessary.
-		if p.findExport(f, &source, &targets[index], 1, &exportTolerance, isStaying) != nil {
-			continue
+	var targets []*exportTarget
+	for _, summary := range p.ExportTargets {
+		usage := decodeUsage(summary)
+		target := &exportTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
+		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, isStaying); best.r != nil {
+			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
+		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
+			p.addAction(Split, ForBalance, best.r, best.r.Placement)
 		}
-		if r := p.findExport(f, &source, &targets[index], splitFraction, &tolerance, isSplittable); r != nil {
-			p.addAction(Split, ForBalance, r, r.Placement)
+	}
+	for len(targets) > 0 {
+		target := targets[0]
+		if targets = targets[1:]; p.addExport(f, &source, target) {
+			targets = append(targets, target)
 		}
 	}
 }
 
-func (p *planner) findExport(f *fleet, source, target *bin, fraction float64, tolerance *vector, isEligible func(*Range) bool) (best *Range) {
-	var bestScore float64
+// addExport offers target one more range, or returns false.
+func (p *planner) addExport(f *fleet, source *bin, target *exportTarget) bool {
+	best := p.findExport(f.getGradient(source, &target.bin, &f.tolerance), 1, func(r *Range) bool {
+		return p.Now >= r.ExportableAt && r.getCopyCost() <= target.copyBudget && p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
+	})
+	if best.score < target.minScore {
+		return false
+	}
+	action := p.addAction(Export, ForBalance, best.r, Placement{})
+	action.Cell, action.Source, action.Imbalance = target.cell, p.usage.encode(p.Cell), best.cause.String()
+	p.usage.addRange(best.r.Load, -1)
+	source.shiftUsage(&target.bin, getCellDelta(best.r.Load, 1))
+	target.copyBudget -= best.r.getCopyCost()
+	return true
+}
+
+func (p *planner) findExport(g *gradient, fraction float64, isEligible func(*Range) bool) (best shift) {
 	for _, r := range p.Ranges {
 		delta := getCellDelta(r.Load, fraction)
-		gain, _ := f.getGain(source, target, &delta, tolerance)
-		if score := gain / float64(r.SizeBytes+moveCostBytes); score > bestScore && isEligible(r) {
-			best, bestScore = r, score
+		gain, cause := g.getGain(&delta)
+		if score := gain / float64(r.SizeBytes+moveCostBytes); score > best.score && isEligible(r) {
+			best = shift{r: r, score: score, cause: cause}
 		}
 	}
 	return best
@@ -187,7 +203,7 @@ func (p *planner) planImports() {
 		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
 		f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
 		source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(r.Load, 1)
-		if gain, _ := f.getGain(&source, &target, &delta, &exportTolerance); gain <= 0 || p.reserved[r.ID] {
+		if gain, _ := f.getGradient(&source, &target, &f.tolerance).getGain(&delta); gain <= 0 || p.reserved[r.ID] {
 			continue
 		}
 		if placement, ok := p.placeNewRange(r); ok {

@@ -46,6 +46,26 @@ func TestOneLargeRangeSpreadsOverEmptyCells(t *testing.T) {
 	requireFleetBalance(t, cells, 0.15)
 }
 
+func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
+	cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3)}
+	for index := range 20 {
+		cells[index%2].addRange(Load{Reads: 500, Writes: 200, SizeBytes: 8 * mebibyte}, 1, 2, 3)
+	}
+	flooded := cells[0].addRange(Load{Writes: 200_000}, 1, 2, 3)
+	runFleetUntilStable(t, cells, 20)
+	require.Zero(t, cells[1].actionCounts[Import], "nothing moves before the split")
+
+	cells[0].removeRange(flooded.ID)
+	for range 8 {
+		cells[0].addRange(Load{Writes: 25_000, SizeBytes: mebibyte}, 1, 2, 3)
+	}
+	cells[0].stableUsage = nil
+	runFleetUntilStable(t, cells, 20)
+	require.Equal(t, 4, cells[1].actionCounts[Import])
+	require.Zero(t, cells[0].actionCounts[Import])
+	requireFleetBalance(t, cells, 0.01)
+}
+
 func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 	const cellCount, storesPerCell, emptyCellCount, rangesPerCell = 417, 12, 17, 100
 	if testing.Short() {
@@ -55,6 +75,7 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 	var cells []*modelCell
 	for index := range uint32(cellCount) {
 		c := newModelCell(index+1, storesPerCell, 3)
+		c.Policy.MinStoreLoad = 1
 		for count := 0; index >= emptyCellCount && count < rangesPerCell; count++ {
 			c.addRange(drawLoad(random), 1+3*random.Uint32N(4), 2+3*random.Uint32N(4), 3+3*random.Uint32N(4))
 		}

@@ -145,7 +145,7 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 			usages = append(usages, Assess(&c.Summary).Usage)
 		}
 	}
-	total, targets := PairCells(usages, Policy{})
+	total, targets := PairCells(usages, cells[0].Policy)
 	for _, c := range cells {
 		c.Total, c.ExportTargets = total, targets[c.Cell]
 		if c.stableUsage != nil && len(c.ExportTargets)+len(c.Imports) == 0 {

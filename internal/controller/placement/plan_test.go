@@ -42,6 +42,7 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 
 func TestNoisyLoadRarelyCausesActions(t *testing.T) {
 	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
+	c.Policy.MinStoreLoad = 1
 	var loads []Load
 	c.runUntilStable(t, 1000)
 	for _, r := range c.Ranges {

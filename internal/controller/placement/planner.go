@@ -38,6 +38,8 @@ type node struct {
 	incomingBytes uint64
 	// witnessLoad is the weight of a witness's ranges.
 	witnessLoad float64
+	// holdings is filled by Assess only.
+	holdings NodeUsage
 }
 
 // planner holds the state of one call to Plan.
@@ -45,6 +47,8 @@ type planner struct {
 	*Summary
 	policy Policy
 	nodes  map[uint32]*node
+	// recentNodes caches nodes by the low bits of their IDs, which are consecutive in a cell.
+	recentNodes [64]*node
 	// stores and witnesses hold the live nodes, in the order of the summary.
 	stores, witnesses []*node
 	scale             scale
@@ -119,12 +123,14 @@ func (p *planner) addRange(r *Range) {
 
 // getNode returns the node with the given ID. An unknown one is dead.
 func (p *planner) getNode(id uint32) *node {
-	n := p.nodes[id]
-	if n == nil {
-		n = &node{Node: Node{ID: id}}
-		p.nodes[id] = n
+	recent := &p.recentNodes[id%uint32(len(p.recentNodes))]
+	if *recent == nil || (*recent).ID != id {
+		if p.nodes[id] == nil {
+			p.nodes[id] = &node{Node: Node{ID: id}}
+		}
+		*recent = p.nodes[id]
 	}
-	return n
+	return *recent
 }
 
 func (p *planner) addUsage(r *Range, placement Placement, factor float64) {

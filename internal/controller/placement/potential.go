@@ -95,7 +95,7 @@ type scale struct {
 	perUnit vector
 	// meanLevel is 1, or less in a dimension whose mean is below the policy's minimum.
 	meanLevel vector
-	// minSize is the least level that a move must shift to count as a correction.
+	// minSize is the least level that a move must shift per replica to count as a correction.
 	minSize vector
 }
 
@@ -122,29 +122,40 @@ func (s *scale) getExcess(b *bin, d dimension) float64 {
 // isImbalanced reports whether from is above to by more than the tolerance, and either is further
 // than that from the mean. The first condition matters when one outlier has raised the mean.
 func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool {
-	return exceedsTolerance(s.getExcess(from, d), s.getExcess(to, d), tolerance[d])
+	high, low := s.getExcess(from, d), s.getExcess(to, d)
+	return min(high-low, max(high, -low)) > tolerance[d]
 }
 
-func exceedsTolerance(high, low, tolerance float64) bool {
-	return min(high-low, max(high, -low)) > tolerance
+// gradient holds what the gains of all shifts from one bin to another have in common.
+type gradient struct {
+	*scale
+	difference vector
+	// Shifting one level reduces the difference by twice closure, and has friction in proportion.
+	closure, friction vector
+	isImbalanced      [dimensionCount]bool
+}
+
+func (s *scale) getGradient(from, to *bin, tolerance *vector) *gradient {
+	g := &gradient{scale: s}
+	for d := range dimensionCount {
+		g.difference[d] = s.getExcess(from, d) - s.getExcess(to, d)
+		g.closure[d], g.friction[d] = (1/from.share[d]+1/to.share[d])/2, relativeFriction[d]/from.share[d]
+		g.isImbalanced[d] = s.isImbalanced(from, to, d, tolerance)
+	}
+	return g
 }
 
 // getGain returns by how much shifting delta lowers the potential, less friction, and the dimension
 // that gains most. Only the dimensions that are outside the tolerance can pay for the shift.
 // Otherwise a slight gain in one of them would justify copying a large range for the others.
-func (s *scale) getGain(from, to *bin, delta, tolerance *vector) (gain float64, cause dimension) {
+func (g *gradient) getGain(delta *vector) (gain float64, cause dimension) {
 	var totalGain, neededGain, largestGain float64
 	for d := range dimensionCount {
-		if delta[d] == 0 {
-			continue
-		}
-		size := delta[d] * s.perUnit[d]
-		high, low := s.getExcess(from, d), s.getExcess(to, d)
-		margin := high - low - size*(1/from.share[d]+1/to.share[d])/2
-		friction := minFriction + relativeFriction[d]*size/from.share[d]
+		size := delta[d] * g.perUnit[d]
+		margin, friction := g.difference[d]-size*g.closure[d], minFriction+size*g.friction[d]
 		totalGain += weights[d] * size * (margin - friction)
-		isTooSmall := delta[replicaCount] >= 1 && size < s.minSize[d]
-		if margin < 0 || isTooSmall || !exceedsTolerance(high, low, tolerance[d]) {
+		isTooSmall := delta[replicaCount] >= 1 && size < g.minSize[d]*delta[replicaCount]
+		if !g.isImbalanced[d] || margin < 0 || isTooSmall {
 			margin = 0
 		}
 		part := weights[d] * size * (margin - friction)

@@ -1,38 +1,43 @@
 package placement
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 )
 
 // repairReplicas replaces the replicas on dead and draining stores, the ranges closest to losing
 // their quorum first, and then separates replicas that share a machine or zone.
 func (p *planner) repairReplicas() {
-	var damaged, crowded []*Range
+	var crowded []*Range
+	damaged := map[int][]*Range{} // by urgency
 	achievableConflicts := p.getAchievableConflicts()
 	for _, r := range p.Ranges {
 		switch {
 		case !p.isAvailable(r) || !p.hasQuorum(r):
 		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
-			damaged = append(damaged, r)
+			urgency := p.getUrgency(r)
+			damaged[urgency] = append(damaged[urgency], r)
 		case p.sumConflicts(r.Stores) > achievableConflicts:
 			crowded = append(crowded, r)
 		}
 	}
-	getUrgency := func(r *Range) int {
-		urgency := -2 * p.countNodes(r.Stores, Draining)
-		if r.IsSystem {
-			urgency++
+	for _, urgency := range slices.Backward(slices.Sorted(maps.Keys(damaged))) {
+		for _, r := range damaged[urgency] {
+			p.repairRange(r)
 		}
-		return urgency
-	}
-	slices.SortStableFunc(damaged, func(a, b *Range) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
-	for _, r := range damaged {
-		p.repairRange(r)
 	}
 	for _, r := range crowded {
 		p.diversifyRange(r)
 	}
+}
+
+// getUrgency is higher with fewer working replicas, and then for a system range.
+func (p *planner) getUrgency(r *Range) int {
+	urgency := -2 * p.countNodes(r.Stores, Draining)
+	if r.IsSystem {
+		urgency++
+	}
+	return urgency
 }
 
 func (p *planner) needsReplacement(id uint32) bool {

@@ -107,8 +107,8 @@ type Policy struct {
 }
 
 func (p Policy) applyDefaults() Policy {
-	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 32<<20)
-	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 10_000)
+	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 128<<20)
+	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
 	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
 	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 512<<20)
 	p.MergeDelay = cmp.Or(p.MergeDelay, 30*time.Second)
@@ -172,7 +172,7 @@ const (
 type Action struct {
 	Kind   Kind
 	Reason Reason
-	// Imbalance names what a transfer or move for balance corrects most, such as "bytes".
+	// Imbalance names what a transfer, move or export for balance corrects most, such as "bytes".
 	Imbalance string
 	// Range is from the summary. For an Import it has only an ID and a load.
 	Range *Range
