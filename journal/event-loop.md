@@ -70,12 +70,24 @@ the two do not add up. Yielding while idle is harmful, so only a paced loop yiel
 
 | CPU of an idle loop with one timer every | 5 ms | 20 ms | 50 ms |
 | --- | --- | --- | --- |
-| **Blocks in epoll, no yield** | 3.2% | 1.4% | 0.7% |
+| Blocks in epoll, no yield | 3.2% | 1.4% | 0.7% |
 | Yields when idle too | 3.1% | 10.8% | 4.3% |
 | Parks in Go's network poller, locked | 6.8% | 2.5% | 1.2% |
 | Parks in Go's network poller, not locked | 4.4% | 1.9% | 0.7% |
 
 Each wake-up of an idle loop costs 0.15 to 0.4 ms of process CPU, so idle nodes need few timers.
+
+I first rejected parking on the basis of that table, **which was wrong**: on a real idle store, whose
+iterations come in bursts, sysmon took most of the CPU. Stores of an empty `zephyr dev` cluster,
+three stores in each of three alternating runs of 4 s, at a load average near 50:
+
+| A quiet loop | CPU of a store | Thread wake-ups per second |
+| --- | --- | --- |
+| Blocks in epoll | 2.8% to 7.8%, median 4.1% | 900 to 1,640 |
+| **Parks in Go's network poller if the next timer is 4 ms away** | 2.4% to 4.5%, median 3.0% | 450 to 770 |
+
+A prototype that parked for every wait reached 1.8% to 2.5% (against 3.2% to 4.9% in its own runs),
+but it makes short timers up to 1 ms late. The target of 2% for an idle store is not met yet.
 
 ## No measurable gain
 | Change | Server µs per request | Without it |

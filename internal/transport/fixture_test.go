@@ -68,7 +68,7 @@ type recorder struct {
 }
 
 func newRecorder(respond func(event.Conn, *wire.Message)) *recorder {
-	return &recorder{messages: make(chan *wire.Message, 1<<16), closeErrors: make(chan error, 16), respond: respond}
+	return &recorder{messages: make(chan *wire.Message, 1<<16), closeErrors: make(chan error, 1<<10), respond: respond}
 }
 
 func (r *recorder) HandleMessage(conn event.Conn, message *wire.Message) {

@@ -31,6 +31,9 @@ const DefaultPacingInterval = 250 * time.Microsecond
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
 const yieldInterval = 8 * time.Millisecond
 
+// minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
+const minParkTimeout = 4 * time.Millisecond
+
 // ErrLoopClosed is returned by Call once the loop is closed.
 var ErrLoopClosed = errors.New("the event loop is closed")
 
@@ -213,6 +216,12 @@ func (l *Loop) waitForEvents() []unix.EpollEvent {
 	timeout := time.Duration(0)
 	if l.inbox.trySleep() {
 		timeout = max(0, l.timers.getNextDeadline(l.now+time.Hour)-time.Since(clockOrigin))
+	}
+	switch {
+	case timeout == 0:
+		return l.poller.poll()
+	case timeout >= minParkTimeout && l.pacer.isQuiet():
+		return l.poller.park(timeout)
 	}
 	return l.poller.wait(timeout)
 }

@@ -83,6 +83,21 @@ func TestNoWakeUpIsLost(t *testing.T) {
 	require.Equal(t, 8000, runCount)
 }
 
+func TestParkedPollerMissesNoEvent(t *testing.T) {
+	p, err := newPoller()
+	require.NoError(t, err)
+	defer p.close()
+	require.Empty(t, p.park(time.Millisecond))
+	for index := range 5000 {
+		if index%3 == 0 {
+			p.wake()
+		} else {
+			go p.wake()
+		}
+		require.Len(t, p.park(testTimeout), 1)
+	}
+}
+
 func TestWorkRunsConcurrently(t *testing.T) {
 	const jobCount = 2 * maxIdleWorkers
 	loop := startLoop(t, LoopConfig{})

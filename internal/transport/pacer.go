@@ -9,6 +9,9 @@ const (
 	maxPacingCredit = 8 * minPacedBatch
 	// pacingWindow is how often an unpaced loop considers pacing.
 	pacingWindow = 10 * time.Millisecond
+	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average.
+	quietGap     = time.Millisecond
+	gapSmoothing = 8
 )
 
 // pacer decides when a loop waits for a fixed interval instead of for the next event.
@@ -23,6 +26,7 @@ type pacer struct {
 	// interval is negative if pacing is disabled.
 	interval  time.Duration
 	lastStart time.Duration
+	meanGap   time.Duration
 	isPaced   bool
 	// credit is the sum of the events above minPacedBatch in paced iterations, capped.
 	credit int
@@ -38,8 +42,12 @@ func (p *pacer) getNextStart() (start time.Duration, isPaced bool) {
 	return p.lastStart + p.interval, p.isPaced
 }
 
+func (p *pacer) isQuiet() bool { return p.meanGap >= quietGap }
+
 // recordIteration records an iteration that handled eventCount messages and posted callbacks.
 func (p *pacer) recordIteration(start time.Duration, eventCount int) {
+	// The cap lets the mean fall quickly after a long idle period.
+	p.meanGap += (min(start-p.lastStart, 16*quietGap) - p.meanGap) / gapSmoothing
 	p.lastStart = start
 	if p.interval < 0 {
 		return

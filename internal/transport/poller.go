@@ -17,6 +17,7 @@ const maxEventsPerIteration = 512
 type poller struct {
 	epollFD int
 	events  []unix.EpollEvent
+	parker  *parker
 	// lacksPreciseWait is set on kernels without epoll_pwait2 (before Linux 5.11).
 	lacksPreciseWait bool
 
@@ -35,7 +36,12 @@ func newPoller() (*poller, error) {
 		_ = unix.Close(epollFD)
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	p := &poller{epollFD: epollFD, wakeFD: wakeFD, events: make([]unix.EpollEvent, maxEventsPerIteration)}
+	parker, err := newParker(epollFD)
+	if err != nil {
+		_, _ = unix.Close(wakeFD), unix.Close(epollFD)
+		return nil, err
+	}
+	p := &poller{epollFD: epollFD, parker: parker, wakeFD: wakeFD, events: make([]unix.EpollEvent, maxEventsPerIteration)}
 	// Edge-triggered, each write to the eventfd is reported once, so it never has to be read.
 	if err := p.changeInterest(wakeFD, 0, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.close()
@@ -59,7 +65,28 @@ func (p *poller) changeInterest(fd int, oldMask, newMask uint32) error {
 		unix.EpollCtl(p.epollFD, operation, fd, &unix.EpollEvent{Events: newMask, Fd: int32(fd)}))
 }
 
-// wait returns the ready events, in a slice that is valid until the next call. It may return early.
+// poll returns the ready events without waiting, in a slice that is valid until the next poll.
+func (p *poller) poll() []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollFD),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	if errno == unix.EINTR {
+		return p.poll()
+	} else if errno != 0 {
+		panic(fmt.Sprintf("poll epoll file descriptor %d: %v", p.epollFD, errno))
+	}
+	return p.events[:count]
+}
+
+// park is like wait, but blocks only the goroutine. It is less precise, and cheaper for a quiet loop.
+func (p *poller) park(timeout time.Duration) (ready []unix.EpollEvent) {
+	p.parker.park(timeout, func() bool {
+		ready = p.poll()
+		return len(ready) > 0
+	})
+	return ready
+}
+
+// wait is like poll, but blocks the thread for up to timeout. It may return early.
 func (p *poller) wait(timeout time.Duration) []unix.EpollEvent {
 	var count uintptr
 	var errno unix.Errno
@@ -98,6 +125,7 @@ func (p *poller) wake() {
 func (p *poller) close() {
 	p.wakeMutex.Lock()
 	defer p.wakeMutex.Unlock()
+	p.parker.close()
 	_ = unix.Close(p.wakeFD)
 	_ = unix.Close(p.epollFD)
 	p.wakeFD = -1
