@@ -57,7 +57,7 @@ func (c *changer) scheduleChange() {
 func (c *changer) cancelDrains() error {
 	// A drain request that is still looking for the controller must not overtake its cancellation.
 	c.RunUntil(func() bool { return c.drainCallCount == 0 }, operatorTimeout)
-	for _, node := range c.drained {
+	for _, node := range slices.DeleteFunc(c.drained, func(node *Node) bool { return node.isDestroyed }) {
 		err := c.WaitUntil("the end of the drain of "+node.Name, func() error {
 			if failure := c.Call(func(done func(*wire.Message)) { c.Operator.SetDraining(node, false, done) }).GetError(); failure != nil {
 				return errors.New(failure.Message)

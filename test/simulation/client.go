@@ -11,6 +11,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/clientcore"
+	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/rpc"
 	"github.com/zephyrline/zephyr/internal/simloop"
 )
@@ -236,4 +237,38 @@ func (c *Client) recordObject(object *zephyrv1.Object) Value {
 		c.cluster.Failf("%w", err)
 	}
 	return Value(object.Size)
+}
+
+// PutAndWait writes new values to key until a Put succeeds.
+func (c *Client) PutAndWait(key string) error {
+	return c.waitForSuccess("a Put of "+key, func(done func(*wire.Error)) {
+		c.AttemptWrite(c.NewWrite(Operation{Key: key, Value: c.cluster.History.NewValue()}), done)
+	})
+}
+
+// GetAndWait reads key until a Get succeeds.
+func (c *Client) GetAndWait(key string) error {
+	return c.waitForSuccess("a Get of "+key, func(done func(*wire.Error)) {
+		c.Get(key, func(_ Value, failure *wire.Error) { done(failure) })
+	})
+}
+
+// ListAndWait lists the bucket until a LIST reaches its end. See [Client.List] for allKeys.
+func (c *Client) ListAndWait(allKeys []string) error {
+	return c.waitForSuccess("a LIST", func(done func(*wire.Error)) { c.List(allKeys, keys.MaxListKeys, done) })
+}
+
+func (c *Client) waitForSuccess(description string, attempt func(done func(*wire.Error))) error {
+	return c.cluster.WaitUntil(description+" by "+c.Process.Address(), func() error {
+		err, isDone := fmt.Errorf("no answer in %v", recoveryTimeout), false
+		attempt(func(failure *wire.Error) {
+			if err, isDone = nil, true; failure != nil {
+				err = fmt.Errorf("%v: %s", failure.Code, failure.Message)
+			}
+		})
+		if c.cluster.RunUntil(func() bool { return isDone }, recoveryTimeout); err != nil {
+			c.cluster.RunFor(retryDelay)
+		}
+		return err
+	})
 }

@@ -55,6 +55,7 @@ var allFaults = []fault{
 	{"wipe a store", (*injector).wipeStore},
 	{"roll back a store", (*injector).rollBackStore},
 	{"destroy witnesses", (*injector).destroyWitnesses},
+	{"destroy a spare node", (*injector).destroySpareNode},
 	{"reset connections", (*injector).resetConnections},
 	{"partition the network", (*injector).partitionNetwork},
 	{"isolate a leader", (*injector).isolateLeader},
@@ -213,12 +214,21 @@ func (i *injector) jumpClock() {
 	i.scheduleRepair(func() { node.Process.JumpWallClock(-offset) })
 }
 
-// canLoseStore reports whether all ranges have replaced the last lost store, so that losing
-// another one destroys only a minority of each.
+// canLoseStore reports whether every replica has applied a descriptor without the last lost store.
+// Until then some replica needs a quorum that counts it, and a second loss is not a minority.
 func (i *injector) canLoseStore() bool {
-	return !slices.ContainsFunc(i.ListRoutes(), func(route *wire.Route) bool {
-		return routing.FindReplicaOnStore(route.Range, i.lostStoreID) != nil
-	})
+	if i.lostStoreID == 0 {
+		return true
+	}
+	for _, route := range i.ListRoutes() {
+		for _, replica := range route.Range.Replicas {
+			applied := i.newestReports[replicaKey{route.Range.RangeId, replica.Store.Id}]
+			if applied == nil || replica.Store.Id == i.lostStoreID || routing.FindReplicaOnStore(applied, i.lostStoreID) != nil {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (i *injector) wipeStore() {
@@ -226,6 +236,18 @@ func (i *injector) wipeStore() {
 		i.lostStoreID = node.GetID()
 		node.Wipe()
 		i.scheduleRepair(node.Start)
+	}
+}
+
+// destroySpareNode is never repaired: the cell must restore its ranges on the remaining nodes.
+func (i *injector) destroySpareNode() {
+	node := i.pickNode()
+	switch count := len(i.GetNodes(node.Cell, node.Role)); {
+	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.canLoseStore():
+		i.lostStoreID = node.GetID()
+		node.Destroy()
+	case node.Role == RoleWitness && count > routing.WitnessCount:
+		node.Destroy()
 	}
 }
 
@@ -241,7 +263,7 @@ func (i *injector) rollBackStore() {
 	i.repairAll()
 	i.quietUntil = i.Now() + markPersistenceDelay + 1
 	i.After(markPersistenceDelay, func() {
-		if !i.isStopped && i.canLoseStore() && node.GetID() == id {
+		if !i.isStopped && i.canLoseStore() && i.FindNode(id) == node {
 			i.lostStoreID = id
 			node.RestoreDisk(image)
 			i.scheduleRepair(node.Start)

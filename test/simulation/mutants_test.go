@@ -49,11 +49,13 @@ var mutants = []mutant{
 	{"vote-request-before-sync", "store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)"},
 	{"checkpoint-without-flush", "store/checkpoint.go", "err := s.engine.Flush(); err != nil", "err := error(nil); err != nil"},
 	{"no-deduplication", "store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];"},
+	{"only-known-voters-confirm-disk", "store/raftmessage.go", "\t\tr.recordStranger(fromStoreID, message.From)\n\t\tif r.isActive() {",
+		"\t\tif r.isActive() {\n\t\t\tr.recordStranger(fromStoreID, message.From)"},
 	{"no-old-disk-detection", "store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false"},
 }
 
-// TestMutantsFail measures the strength of TestRandomFaults, which must fail for every mutant
-// within the given seeds.
+// TestMutantsFail measures the strength of the simulation: for every mutant, a script or one of the
+// given seeds must fail.
 func TestMutantsFail(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants")
@@ -62,11 +64,11 @@ func TestMutantsFail(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-timeout=0", ".",
-				"-run=TestRandomFaults", "-max-failures=1",
+				"-run=TestScript|TestRandomFaults", "-failfast", "-max-failures=1",
 				fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount), fmt.Sprint("-workers=", *workerCount))
-			output, _ := command.CombinedOutput() // the output says whether a seed or the build failed
-			failure := regexp.MustCompile(`seed \d+: .*`).Find(output)
-			require.NotNil(t, failure, "no seed failed:\n%s", output)
+			output, _ := command.CombinedOutput() // the output says whether a test or the build failed
+			failure := regexp.MustCompile(`seed \d+: .*|FAIL: TestScript\w+`).Find(output)
+			require.NotNil(t, failure, "no test failed:\n%s", output)
 			t.Logf("%.200s", failure)
 		})
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,7 +41,8 @@ type Node struct {
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
 	// drain is set for a store.
-	drain func(done func())
+	drain       func(done func())
+	isDestroyed bool
 }
 
 // GetID returns the ID of a store or witness in its current or last run, or 0.
@@ -60,9 +62,9 @@ func (n *Node) IsRunning() bool { return n.Process != nil && !n.Process.IsCrashe
 // IsReady reports whether the node runs and would pass its readiness check.
 func (n *Node) IsReady() bool { return n.IsRunning() && n.isReady() }
 
-// Start starts the node from its disk, unless it is running.
+// Start starts the node from its disk, unless it is running or destroyed.
 func (n *Node) Start() {
-	if n.IsRunning() {
+	if n.IsRunning() || n.isDestroyed {
 		return
 	}
 	n.logger.Info("simulation: start")
@@ -98,6 +100,13 @@ func (n *Node) CutPowerAtSync(syncCount int) { n.disk.scheduleCapture(syncCount)
 
 // Wipe stops the node and empties its disk.
 func (n *Node) Wipe() { n.crash("wipe", vfs.NewCrashableMem(), false) }
+
+// Destroy removes the node from the cluster for good.
+func (n *Node) Destroy() {
+	n.Wipe()
+	n.isDestroyed = true
+	n.cluster.Nodes = slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(other *Node) bool { return other == n })
+}
 
 // SaveDisk returns an image of what is durable on the disk.
 func (n *Node) SaveDisk() *vfs.MemFS { return copyDisk(n.disk.memory, false) }

@@ -83,6 +83,7 @@ func chooseOptions(random *rand.Rand) Options {
 	}
 	options.Store.WorkerCount = pick(random, 1, 4)
 	options.Store.CheckpointBytes = pick(random, 0, 4<<10, 32<<10)
+	options.Store.MaxRangeBytes = pick[uint64](random, 0, 0, 0, 2<<10)
 	options.Store.MaxLogMemoryBytes = pick(random, 0, 1, 8<<10)
 	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)
 	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)

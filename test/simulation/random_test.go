@@ -29,10 +29,17 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func getLogOptions() LogOptions {
+	if !*printsLog && !*printsMessages {
+		return LogOptions{}
+	}
+	return LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}
+}
+
 func TestRandomFaults(t *testing.T) {
-	var log LogOptions
-	if *printsLog || *printsMessages {
-		log, *workerCount = LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}, 1
+	log := getLogOptions()
+	if log.Writer != nil {
+		*workerCount = 1
 	}
 	var startedCount atomic.Uint64
 	var passedCount, failedCount, successCount, descriptorCount, virtualTime atomic.Int64

@@ -129,44 +129,22 @@ func (w *workload) stopAndCheckProgress() error {
 		}
 		return nil
 	})
-	for _, client := range w.clients {
-		client.Timeout = time.Second
-		if err == nil {
-			err = w.waitForSuccess(client, "a LIST", func(done func(*wire.Error)) { client.List(w.keys, 1000, done) })
-		}
-	}
-	for _, key := range w.keys {
-		if err == nil {
-			err = w.writeAndRead(key)
-		}
-	}
-	return err
-}
-
-func (w *workload) writeAndRead(key string) error {
-	writer, reader := pick(w.cluster.Rand(), w.clients...), pick(w.cluster.Rand(), w.clients...)
-	err := w.waitForSuccess(writer, "a Put of "+key, func(done func(*wire.Error)) {
-		writer.AttemptWrite(writer.NewWrite(Operation{Key: key, Value: w.cluster.History.NewValue()}), done)
-	})
 	if err != nil {
 		return err
 	}
-	return w.waitForSuccess(reader, "a Get of "+key, func(done func(*wire.Error)) {
-		reader.Get(key, func(_ Value, failure *wire.Error) { done(failure) })
-	})
-}
-
-func (w *workload) waitForSuccess(client *Client, description string, attempt func(done func(*wire.Error))) error {
-	return w.cluster.WaitUntil(description+" by "+client.Process.Address(), func() error {
-		err, isDone := fmt.Errorf("no answer in %v", recoveryTimeout), false
-		attempt(func(failure *wire.Error) {
-			if err, isDone = nil, true; failure != nil {
-				err = fmt.Errorf("%v: %s", failure.Code, failure.Message)
-			}
-		})
-		if w.cluster.RunUntil(func() bool { return isDone }, recoveryTimeout); err != nil {
-			w.cluster.RunFor(retryDelay)
+	for _, client := range w.clients {
+		client.Timeout = time.Second
+		if err := client.ListAndWait(w.keys); err != nil {
+			return err
 		}
-		return err
-	})
+	}
+	for _, key := range w.keys {
+		if err := pick(w.cluster.Rand(), w.clients...).PutAndWait(key); err != nil {
+			return err
+		}
+		if err := pick(w.cluster.Rand(), w.clients...).GetAndWait(key); err != nil {
+			return err
+		}
+	}
+	return nil
 }
