@@ -23,6 +23,17 @@ type loadUnit struct {
 	isStream          bool
 }
 
+// isSweep reports whether u is a stream that passes from bucket to bucket, as a bulk load does.
+// Splitting would leave a trail of cold ranges behind it.
+func (u loadUnit) isSweep() bool {
+	return u.isStream && !bytes.HasPrefix(u.lastKey, getBucketPrefix(u.firstKey))
+}
+
+func isSingleStream(units []loadUnit) bool {
+	totalLoad := sumLoad(units)
+	return slices.ContainsFunc(units, func(unit loadUnit) bool { return unit.isStream && totalLoad-unit.load < minSeparatedLoad })
+}
+
 func sumLoad(units []loadUnit) (load float64) {
 	for _, unit := range units {
 		load += unit.load

@@ -7,6 +7,7 @@ package splitpolicy
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -18,6 +19,9 @@ const (
 	minSampleCount = 64
 	// minReportedRate is the rate per second below which a decaying rate becomes 0.
 	minReportedRate = 0.5
+	// streamDurationFactor delays the split of ascending keys that disturb no other load. It gains
+	// no throughput, and a bulk load will have moved on to another bucket by then.
+	streamDurationFactor = 3
 )
 
 // Config holds the thresholds. The load of a range is writes/MaxWritesPerSecond plus
@@ -87,7 +91,13 @@ func (t *Tracker) finishInterval(elapsed time.Duration, d *wire.Descriptor, conf
 		if t.hotDuration < config.MinHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
 			return nil
 		}
-		splitKeys = chooseSplitKeys(d, buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad))
+		units := slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
+		if isSingleStream(units) && t.hotDuration < streamDurationFactor*config.MinHotDuration {
+			return nil
+		}
+		if sumLoad(units) > partLoad {
+			splitKeys = chooseSplitKeys(d, units)
+		}
 	}
 	t.hotDuration, t.reads.sampler, t.writes.sampler = 0, nil, nil
 	return splitKeys

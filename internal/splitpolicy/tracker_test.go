@@ -189,6 +189,16 @@ func TestAscendingFloodSplitsOnceAtTheTail(t *testing.T) {
 	}
 }
 
+func TestBulkLoadAcrossBucketsDoesNotSplit(t *testing.T) {
+	for _, secondsPerBucket := range []float64{0.01, 0.3, 1} {
+		s := newSimulation(t)
+		s.runFor(10*time.Second, source{ratePerSecond: 100_000, generateKey: func(seconds float64) []byte {
+			return keys.Encode(fmt.Sprintf("tenant-%05d", int(seconds/secondsPerBucket)), fmt.Sprintf("%012.6f", seconds))
+		}})
+		require.Empty(t, s.splitTimes, "%v s per bucket", secondsPerBucket)
+	}
+}
+
 func TestParallelStreamsAreSeparated(t *testing.T) {
 	s := newSimulation(t)
 	var streams []source

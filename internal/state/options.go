@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"log/slog"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zephyrline/zephyr/internal/keys"
 )
 
 const (
@@ -73,8 +76,11 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       40,
-		LBaseMaxBytes:               8 * options.MemTableBytes,
+		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
+		// only until random writes cover them.
+		L0CompactionFileThreshold: 48,
+		L0StopWritesThreshold:     40,
+		LBaseMaxBytes:             8 * options.MemTableBytes,
 		// Expired deduplication records are deleted by range after any write, so this also flushes the
 		// last point deletions of a store that has become idle, which lets compactions free their space.
 		FlushDelayDeleteRange:      30 * time.Second,
@@ -89,6 +95,9 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1
+	// Every flush has local records. A file that also held user keys would overlap all keys between.
+	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
+		pebble.KeyRange{Start: []byte{keys.LocalPrefix}, End: []byte(keys.UserStart)}, pebble.SpanPolicy{})
 	// This frees the space of a destroyed range also in SSTs that it shares with other ranges.
 	o.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return true }
 	// An ingestion that is queued as a memtable is durable only through Pebble's WAL.

@@ -63,5 +63,5 @@ func (c Config) getMemTableBytes() int64 {
 	if c.IsDeterministic {
 		return 1 << 20
 	}
-	return min(max(c.MemoryBytes/32, 4<<20), 128<<20)
+	return min(max(c.MemoryBytes/16, 4<<20), 128<<20)
 }

@@ -77,7 +77,7 @@ func (l *leadership) end() {
 		l.change.call.fail(wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.getRangeID())
 	}
 	if l.goal != nil {
-		l.goal.call.fail(wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the move", r.getRangeID())
+		l.abandonGoal(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
 	}
 }
 

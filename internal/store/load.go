@@ -124,8 +124,8 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 {
 		m.markActive(l)
 	}
-	if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits && l.canPropose() {
-		l.handleSplit(call{}, decision.SplitKeys)
+	if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits {
+		l.splitForLoad(decision.SplitKeys)
 	}
 }
 

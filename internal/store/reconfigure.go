@@ -69,8 +69,7 @@ func containsMember(members []*wire.Member, member *wire.Member) bool {
 func (l *leadership) advanceReconfiguration() {
 	r := l.replica
 	if l.goal != nil && l.goal.call.deadline <= r.store.loop.Now() {
-		l.goal.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d did not finish its move in time", r.getRangeID())
-		l.goal = nil
+		l.abandonGoal(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
 	d := r.descriptor()
 	if l.goal == nil && (d.FrozenFor != nil || routing.IsSettled(d)) || !l.canPropose() {
@@ -166,6 +165,11 @@ func (l *leadership) finishReconfiguration() {
 		}
 	}
 	l.reportGoalReached()
+}
+
+func (l *leadership) abandonGoal(code wire.Code, reason string) {
+	l.goal.call.fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
+	l.goal = nil
 }
 
 func (l *leadership) reportGoalReached() {

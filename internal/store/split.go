@@ -33,6 +33,23 @@ func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
 	}
 }
 
+// splitForLoad splits as soon as the range allows it. It abandons a move, which could take much
+// longer than the small new ranges will, unless that move is a repair.
+func (l *leadership) splitForLoad(splitKeys [][]byte) {
+	r := l.replica
+	isRepair := slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool { return !r.store.peers.isLive(member.Store.Id) })
+	if l.goal != nil && !isRepair {
+		l.abandonGoal(wire.Code_CODE_UNAVAILABLE, "it is hot and splits first")
+	}
+	r.store.pollUntil(r.store.loop.Now()+loadIntervalTicks*tickInterval, func() bool {
+		isReady := l.canPropose() && routing.IsSettled(r.descriptor())
+		if isReady {
+			l.handleSplit(call{}, splitKeys)
+		}
+		return isReady || l.hasEnded
+	}, func() {})
+}
+
 func areSplitKeysValid(d *wire.Descriptor, splitKeys [][]byte) bool {
 	previous := d.StartKey
 	for _, key := range splitKeys {
