@@ -16,15 +16,22 @@ func (c *Checker) BeginRead(key keyspace.Key) Read {
 // EndRead checks the answer to a Get: an encoded object, or nothing if the key was not found. It
 // returns the object's version, or 0. A Get that failed needs no call.
 func (c *Checker) EndRead(read Read, value []byte) (version uint64) {
-	h := history{key: read.Key, before: read.before, after: c.table.get(read.Key.GetID())}
+	// Later writes only allow more answers, so the state is read again only if the answer needs one.
+	h := history{key: read.Key, before: read.before, after: read.before}
 	if len(value) == 0 {
-		if !c.mayBeAbsent(&h) {
+		if c.mayBeAbsent(&h) {
+			return 0
+		}
+		if h.after = c.table.get(h.key.GetID()); !c.mayBeAbsent(&h) {
 			c.report(KindMissingKey, "Get of %s returned not found; state before %+v, after %+v", h.key, h.before, h.after)
 		}
 		return 0
 	}
 	_, seen := decodeObject(read.Key.Account, value)
 	seen.isIdentified = seen.isIdentified && seen.write.Key == read.Key
+	if c.judgeValue(&h, &seen) != noViolation {
+		h.after = c.table.get(h.key.GetID())
+	}
 	c.checkValue("Get", &h, &seen)
 	return seen.version
 }

@@ -1,10 +1,6 @@
 package checker
 
-import (
-	"math"
-	"sync"
-	"sync/atomic"
-)
+import "math"
 
 // keyState summarizes what this generator has sent to one key and learned about it. The zero
 // value describes a key that the run has not written. A copy taken before a request is sent
@@ -52,55 +48,3 @@ func (s *keyState) observePut(version uint64, ordinal uint32) {
 // unknownState stands in for the state of a key at an earlier time that was not recorded. It
 // allows the answer of any write that has started.
 var unknownState = keyState{pendingPuts: 1, mayBeDeleted: true}
-
-const shardBits = 10
-
-// table holds the state of each key that the run has written. Neither keys nor values contain
-// pointers, so the garbage collector does not scan them.
-type table struct {
-	shards [1 << shardBits]struct {
-		sync.Mutex
-		states map[uint64]keyState
-		_      [48]byte // One cache line for each shard.
-	}
-	// clock advances when a LIST starts. A LIST cannot copy the states of its keys beforehand,
-	// but a state with an older changedAt is the one that it would have copied.
-	clock atomic.Uint32
-}
-
-// getShardIndex keeps runs of 64 consecutive keys together, since a LIST reads them together.
-func getShardIndex(id uint64) uint64 { return id >> 6 * 0x9e3779b97f4a7c15 >> (64 - shardBits) }
-
-func (t *table) get(id uint64) keyState {
-	shard := &t.shards[getShardIndex(id)]
-	shard.Lock()
-	state := shard.states[id]
-	shard.Unlock()
-	return state
-}
-
-// update replaces the state of a key with the result of change, and returns the previous state.
-func (t *table) update(id uint64, change func(keyState) keyState) keyState {
-	shard := &t.shards[getShardIndex(id)]
-	shard.Lock()
-	defer shard.Unlock()
-	if shard.states == nil {
-		shard.states = make(map[uint64]keyState)
-	}
-	previous := shard.states[id]
-	state := change(previous)
-	state.changedAt = t.clock.Load()
-	shard.states[id] = state
-	return previous
-}
-
-// appendIDs appends the keys of one shard to ids.
-func (t *table) appendIDs(ids []uint64, shardIndex int) []uint64 {
-	shard := &t.shards[shardIndex]
-	shard.Lock()
-	defer shard.Unlock()
-	for id := range shard.states {
-		ids = append(ids, id)
-	}
-	return ids
-}
