@@ -23,6 +23,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/systemrange"
 )
 
+const defaultMergeMaxRate = 20
+
 // Config configures the controllers that one store may run. A zero field means the default.
 type Config struct {
 	// SuspectTimeout is the silence after which a node receives no new work. Default: 3 s.
@@ -38,6 +40,10 @@ type Config struct {
 	VerifyInterval time.Duration
 	// ImportCooldown keeps a range in its new cell until the caches are warm. Default: 10 s.
 	ImportCooldown time.Duration
+	// SplitPinDuration is how long a manual split is exempt from merges. Default: 1 h.
+	SplitPinDuration time.Duration
+	// MergeMaxRate is the most operations per second of a range that may be merged. Default: 20.
+	MergeMaxRate float64
 	// Policy holds the thresholds of balancing and merging.
 	Policy placement.Policy
 
@@ -52,6 +58,8 @@ func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, 30*time.Second)
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, 10*time.Second)
 	config.ImportCooldown = cmp.Or(config.ImportCooldown, 10*time.Second)
+	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)
+	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, defaultMergeMaxRate)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 24*time.Hour)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	metrics := newMetrics(config.Metrics)

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// coldRate is the most operations per second of a range that may be merged.
-	coldRate = 20
 	// splitGracePeriod is how long a leader has to split a range that has become hot.
 	splitGracePeriod = 3 * time.Second
 	// A new leader measures rates from zero, so the previous leader's count for rateHoldPeriod.
@@ -59,7 +57,7 @@ func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 }
 
 // fillSummary sets the fields of summary that follow from the load.
-func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration) {
+func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, coldRate float64) {
 	load := e.getLoad(now)
 	if isCold := load.Reads+load.Writes <= coldRate; isCold != e.isCold {
 		e.isCold, e.coldSince = isCold, now

@@ -27,9 +27,9 @@ func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {
 	var estimate loadEstimate
 	var summary placement.Range
 	estimate.addReport(1, placement.Load{Writes: 200_000})
-	estimate.fillSummary(&summary, time.Hour)
+	estimate.fillSummary(&summary, time.Hour, defaultMergeMaxRate)
 	require.True(t, summary.IsAboutToSplit)
-	estimate.fillSummary(&summary, time.Hour+splitGracePeriod)
+	estimate.fillSummary(&summary, time.Hour+splitGracePeriod, defaultMergeMaxRate)
 	require.False(t, summary.IsAboutToSplit)
 	require.False(t, summary.IsCold)
 }

@@ -178,7 +178,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		return
 	}
 	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, ExportableAt: record.exportableAt}
-	record.load.fillSummary(summary, t.cell.loop.Now())
+	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate)
 	if record.route != nil {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)

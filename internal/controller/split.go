@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// pinDuration is how long a manual split is exempt from merges.
-	pinDuration      = time.Hour
-	pinCheckInterval = time.Minute
+	pinCheckInterval = time.Second
 	splitRetryDelay  = 10 * time.Millisecond
 )
 
@@ -30,7 +28,7 @@ func (p *pinSet) contains(key []byte) bool {
 }
 
 func (p *pinSet) add(key []byte) {
-	expiry := p.cell.loop.WallTime().Add(pinDuration)
+	expiry := p.cell.loop.WallTime().Add(p.cell.config.SplitPinDuration)
 	p.expiries[string(key)] = expiry
 	p.cell.storage.commit(systemrange.Record{Key: pinPrefix + string(key), Value: encodeNumber(uint64(expiry.Unix()))})
 	p.refreshRange(key)

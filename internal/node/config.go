@@ -58,6 +58,14 @@ type StoreConfig struct {
 	DisableLoadSplits bool
 	// DeadTimeout is how long a store may be silent before its replicas are rebuilt elsewhere.
 	DeadTimeout time.Duration
+	// Neighbours merge after MergeDelay at no more than MergeMaxRate operations per second each.
+	MergeDelay   time.Duration
+	MergeMaxRate int
+	// SplitPinDuration is how long a manual split is exempt from merges.
+	SplitPinDuration time.Duration
+	// WitnessLease needs EnableFaultInjection: a controller with a shorter lease than its
+	// predecessor's would revoke a witness that still answers.
+	WitnessLease time.Duration
 }
 
 // WitnessConfig holds the settings of a witness.
@@ -89,6 +97,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--memory is %d bytes, expected at least %d MiB", c.MemoryBytes, minMemoryBytes>>20)
 	case c.Store.DeadTimeout < 0:
 		return fmt.Errorf("--dead-timeout is %v, expected a positive duration", c.Store.DeadTimeout)
+	case c.Store.MergeDelay < 0:
+		return fmt.Errorf("--merge-delay is %v, expected a positive duration", c.Store.MergeDelay)
+	case c.Store.SplitPinDuration < 0:
+		return fmt.Errorf("--split-pin is %v, expected a positive duration", c.Store.SplitPinDuration)
+	case c.Store.WitnessLease != 0 && !c.EnableFaultInjection:
+		return errors.New("--witness-lease is for tests and requires --enable-fault-injection")
+	case c.Store.WitnessLease != 0 && c.Store.WitnessLease < time.Second:
+		return fmt.Errorf("--witness-lease is %v, expected at least 1s", c.Store.WitnessLease)
 	case c.Witness.MaxSlotsPerRange < 0:
 		return fmt.Errorf("--slots-per-range is %d, expected a positive number", c.Witness.MaxSlotsPerRange)
 	case c.Cache.ThreadCount < 0 || c.Cache.ThreadCount > maxThreadCount:

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,4 +41,12 @@ func TestWildcardListenerNeedsAdvertisedAddress(t *testing.T) {
 	config.AdvertisedAddress = "node.test:1"
 	require.NoError(t, config.Validate())
 	require.Equal(t, "node.test:2", config.describeNode().HttpAddress)
+}
+
+func TestWitnessLeaseIsSettableOnlyForTests(t *testing.T) {
+	config := newValidConfig()
+	config.Store.WitnessLease = 2 * time.Second
+	require.ErrorContains(t, config.Validate(), "requires --enable-fault-injection")
+	config.EnableFaultInjection = true
+	require.NoError(t, config.Validate())
 }

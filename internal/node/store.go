@@ -37,9 +37,12 @@ func openStoreService(env *environment) (service, error) {
 		JoinAddresses: env.config.JoinAddresses, MemoryBytes: env.config.MemoryBytes,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
-			DeadTimeout: settings.DeadTimeout,
-			Policy:      placement.Policy{MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits},
-			Logger:      env.logger, Metrics: env.metrics,
+			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
+			SplitPinDuration: settings.SplitPinDuration, MergeMaxRate: float64(settings.MergeMaxRate),
+			Policy: placement.Policy{
+				MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, MergeDelay: settings.MergeDelay,
+			},
+			Logger: env.logger, Metrics: env.metrics,
 		}),
 		// The store reports from within its own callbacks, where it cannot be closed.
 		OnFatal: func(err error) { env.loops[0].Post(func() { s.handleFatal(err) }) },
