@@ -48,7 +48,7 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
 	s.cell.feed.subscribe(r.conn)
 	s.publishCell()
-	s.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{})
+	s.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{IntervalMilliseconds: s.cell.getIdleInterval()})
 }
 
 func (s *cacheSet) tick() {

@@ -23,7 +23,7 @@ func (m *membership) renewLease(r request, n *node) {
 	n.recordHeartbeat(r.conn, c.uptime)
 	m.updateState(n)
 	c.term.Range.ConfirmLeadership(func() {
-		response := &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: n.IsRevoking}
+		response := &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: n.IsRevoking, IntervalMilliseconds: c.getIdleInterval()}
 		if !n.IsRevoking {
 			response.LeaseMilliseconds = uint32(c.config.LeaseDuration.Milliseconds())
 		}

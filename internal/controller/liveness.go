@@ -36,6 +36,8 @@ type node struct {
 	capacityBytes, availableBytes uint64
 	shedPerSecond                 float64
 	catchUpEndsAt                 time.Duration
+	// lastActiveAt is when the store last reported a change.
+	lastActiveAt time.Duration
 }
 
 func newNode(record *wire.MemberRecord, now time.Duration) *node {

@@ -156,7 +156,14 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
-	c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated()})
+	response := &wire.HeartbeatResponse{NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated()}
+	if len(report.Loads)+len(report.Replicas) > 0 {
+		n.lastActiveAt = c.uptime
+	}
+	if c.uptime-n.lastActiveAt > activePeriod {
+		response.IntervalMilliseconds = c.getIdleInterval()
+	}
+	c.replyToHeartbeat(r, response)
 }
 
 func (m *membership) handleClose(conn event.Conn) {

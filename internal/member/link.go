@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the time from a response to the next heartbeat, unless expedited.
+	// HeartbeatInterval is the time from a response to the next heartbeat, unless it is expedited
+	// or the response names another.
 	HeartbeatInterval = 250 * time.Millisecond
 	heartbeatTimeout  = 1500 * time.Millisecond
 	// warningInterval is how long heartbeats fail before each warning in the log.
@@ -173,18 +174,16 @@ func (l *Link) sendHeartbeat() {
 			if l.config.OnResponse != nil && l.getIdentity().Incarnation == identity.Incarnation {
 				l.config.OnResponse(response, sentSinceBoot, sentWallTime)
 			}
-			l.finishHeartbeat()
+			l.finishHeartbeat(cmp.Or(time.Duration(response.IntervalMilliseconds)*time.Millisecond, HeartbeatInterval))
 		})
 	})
 }
 
-func (l *Link) finishHeartbeat() {
-	l.isInFlight = false
-	if l.isExpedited {
-		l.scheduleHeartbeat(0)
-	} else {
-		l.scheduleHeartbeat(HeartbeatInterval)
+func (l *Link) finishHeartbeat(interval time.Duration) {
+	if l.isInFlight = false; l.isExpedited {
+		interval = 0
 	}
+	l.scheduleHeartbeat(interval)
 }
 
 func (l *Link) handleFailure(failure *wire.Error) {
@@ -228,7 +227,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		case err != nil:
 			l.logger.Error("cannot save the node's identity", "error", err)
 			l.reportedIncarnation, l.isExpedited = 0, false
-			l.finishHeartbeat()
+			l.finishHeartbeat(HeartbeatInterval)
 		default:
 			// The controller gives a node work only once a heartbeat has carried its ID.
 			l.isExpedited = true

@@ -843,8 +843,10 @@ type HeartbeatResponse struct {
 	Roster *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// For a store: no range of the cell is under-replicated or names a retired store.
 	IsFullyReplicated bool `protobuf:"varint,7,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The delay before the next heartbeat, unless the node has news. 0 means the default.
+	IntervalMilliseconds uint32 `protobuf:"varint,8,opt,name=interval_milliseconds,json=intervalMilliseconds,proto3" json:"interval_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -924,6 +926,13 @@ func (x *HeartbeatResponse) GetIsFullyReplicated() bool {
 		return x.IsFullyReplicated
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetIntervalMilliseconds() uint32 {
+	if x != nil {
+		return x.IntervalMilliseconds
+	}
+	return 0
 }
 
 // StoreReport is a delta against the earlier reports on the same connection.
@@ -2047,7 +2056,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x121\n" +
 	"\x05store\x18\x05 \x01(\v2\x1b.zephyr.wire.v1.StoreReportR\x05store\x121\n" +
-	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\"\xac\x02\n" +
+	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\"\xe1\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2057,7 +2066,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"is_retired\x18\x04 \x01(\bR\tisRetired\x12-\n" +
 	"\x12lease_milliseconds\x18\x05 \x01(\rR\x11leaseMilliseconds\x12.\n" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
-	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\"\x84\x03\n" +
+	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
+	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\"\x84\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +

@@ -405,6 +405,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.LeaseMilliseconds = m.LeaseMilliseconds
 	r.Roster = m.Roster.CloneVT()
 	r.IsFullyReplicated = m.IsFullyReplicated
+	r.IntervalMilliseconds = m.IntervalMilliseconds
 	if rhs := m.ControllerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1609,6 +1610,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.IsFullyReplicated != that.IsFullyReplicated {
+		return false
+	}
+	if this.IntervalMilliseconds != that.IntervalMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3064,6 +3068,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IntervalMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntervalMilliseconds))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsFullyReplicated {
 		i--
@@ -4595,6 +4604,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.IsFullyReplicated {
 		n += 2
+	}
+	if m.IntervalMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntervalMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7043,6 +7055,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFullyReplicated = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalMilliseconds", wireType)
+			}
+			m.IntervalMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11416,6 +11447,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFullyReplicated = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntervalMilliseconds", wireType)
+			}
+			m.IntervalMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntervalMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
