@@ -26,8 +26,9 @@ type applyQueue struct {
 	entries []*raftpb.Entry
 	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
 	isRunning, isQueued bool
-	// commitWrite numbers the log batch that records the commit of the newest conf change. A
-	// replica that forgot it in a crash would again need a quorum of voters that may be gone.
+	// commitWrite numbers the log batch that records the commit of the newest admin entry. The
+	// entry waits for it, because a replica that forgot the commit in a crash might never learn it
+	// again: the voters of an old configuration, or the other replicas of a merged range, are gone.
 	commitWrite uint64
 	// deleteCount counts the deletes since the range's keys were last compacted.
 	deleteCount int
@@ -38,8 +39,8 @@ type applier struct {
 	store   *Store
 	trigger *event.Trigger
 	queue   []*replica
-	// blocked holds the replicas whose next entry waits: a merge for its right range, or a conf
-	// change for commitWrite.
+	// blocked holds the replicas whose next entry waits: a merge for its right range, or an admin
+	// entry for commitWrite.
 	blocked    []*replica
 	jobCount   int
 	stallTicks int
@@ -79,7 +80,7 @@ func newApplier(s *Store) *applier {
 func (a *applier) enqueue(r *replica, storageApply *raftpb.Message) {
 	r.apply.entries = append(r.apply.entries, storageApply.Entries...)
 	a.retainedBytes += countEntryBytes(storageApply.Entries)
-	if log := a.store.log; slices.ContainsFunc(storageApply.Entries, isConfChange) {
+	if log := a.store.log; slices.ContainsFunc(storageApply.Entries, isAdminEntry) {
 		r.apply.commitWrite = log.open.number
 		log.runAfterSync(log.open.number, a.unblock)
 	}
@@ -134,11 +135,11 @@ func (a *applier) takeTask(r *replica) *applyTask {
 	}
 	task := &applyTask{replica: r, leader: r.leader, initial: r.state}
 	entries := r.apply.entries
-	if isConfChange(entries[0]) && r.apply.commitWrite > a.store.log.syncedNumber {
-		a.blocked = append(a.blocked, r)
-		return nil
-	}
 	if isAdminEntry(entries[0]) {
+		if r.apply.commitWrite > a.store.log.syncedNumber {
+			a.blocked = append(a.blocked, r)
+			return nil
+		}
 		command, err := decodeCommand(entries[0])
 		if err != nil {
 			a.store.fail(fmt.Errorf("decode entry %s of range %d: %w", getEntryPosition(entries[0]), r.getRangeID(), err))
