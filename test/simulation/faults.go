@@ -208,7 +208,8 @@ func (i *injector) slowDisk() {
 
 func (i *injector) jumpClock() {
 	node := i.pickNode()
-	offset := i.Draw(simloop.Interval{Max: pick(i.Rand(), time.Second, time.Minute, 24*time.Hour)}) * pick[time.Duration](i.Rand(), 1, -1)
+	limit := pick(i.Rand(), time.Second, time.Minute, 24*time.Hour)
+	offset := i.Draw(simloop.Interval{Min: -limit, Max: limit})
 	i.logger.Info("jump", "target", node.Name, "offset", offset)
 	node.Process.JumpWallClock(offset)
 	i.scheduleRepair(func() { node.Process.JumpWallClock(-offset) })

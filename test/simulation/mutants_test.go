@@ -51,6 +51,7 @@ var mutants = []mutant{
 	{"no-deduplication", "store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];"},
 	{"only-known-voters-confirm-disk", "store/raftmessage.go", "\t\tr.recordStranger(fromStoreID, message.From)\n\t\tif r.isActive() {",
 		"\t\tif r.isActive() {\n\t\t\tr.recordStranger(fromStoreID, message.From)"},
+	{"admin-entry-before-commit-sync", "store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {"},
 	{"no-old-disk-detection", "store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false"},
 }
 

@@ -52,6 +52,11 @@ func (o *Operator) Freeze(left *wire.Descriptor, right *wire.Route, done func(re
 	o.callLeader(right, &wire.StoreRequest{Operation: &wire.StoreRequest_Freeze{Freeze: freeze}}, done)
 }
 
+// CommitMerge makes left absorb its frozen neighbour right.
+func (o *Operator) CommitMerge(left *wire.Route, right *wire.Descriptor, done func(reply *wire.Message)) {
+	o.callLeader(left, &wire.StoreRequest{Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: right}}}, done)
+}
+
 // Verify compares the checksums of a range's replicas.
 func (o *Operator) Verify(route *wire.Route, done func(reply *wire.Message)) {
 	o.callLeader(route, &wire.StoreRequest{Operation: &wire.StoreRequest_Verify{Verify: &wire.Verify{}}}, done)

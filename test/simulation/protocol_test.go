@@ -79,8 +79,9 @@ func TestScriptDeposedLeaderCannotInitializeWitnesses(t *testing.T) {
 	s.putValue(s.reader)
 	deposed := s.getLeader()
 	deposed.Process.Pause()
-	for _, follower := range s.getFollowers() {
-		s.SetPartition(follower.Address, deposed.Address, true)
+	// The deposed leader learns neither of its successor nor of the second write.
+	for _, node := range append(s.getFollowers(), s.GetNodes(1, RoleCache)[1]) {
+		s.SetPartition(node.Address, deposed.Address, true)
 	}
 	s.putValue(s.writer)
 
@@ -181,4 +182,27 @@ func TestScriptReplicaWithOutdatedDescriptorVotes(t *testing.T) {
 		return true
 	}
 	require.True(t, s.RunUntil(func() bool { return hasNewLeader }, time.Minute))
+}
+
+func TestScriptConfirmedFreezeSurvivesPowerLoss(t *testing.T) {
+	s := newScript(t, Options{})
+	s.putValue(s.writer)
+	splitKeys := [][]byte{keys.Encode(Bucket, scriptKey+"+")}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Split(s.getRoute(), splitKeys, done) }).GetError())
+	s.RunFor(3 * time.Second)
+
+	// The operator commits the merge itself, so that no lazy write of the commit index intervenes.
+	follower, left := s.getFollowers()[0], s.getRoute()
+	frozen := s.Call(func(done func(*wire.Message)) { s.Operator.Freeze(left.Range, s.Ranges.Find(splitKeys[0]), done) }).GetRoute()
+	s.Filter = func(packet *simloop.Packet) bool {
+		if packet.From == follower.Address && packet.Message.GetRangeState().GetRange().GetFrozenFor() != nil {
+			s.After(0, follower.CutPower)
+		}
+		return true
+	}
+	merged := s.Call(func(done func(*wire.Message)) { s.Operator.CommitMerge(left, frozen.GetRange(), done) }).GetRoute()
+	require.Equal(t, frozen.GetRange().GetEndKey(), merged.GetRange().GetEndKey())
+	require.False(t, follower.IsRunning())
+	follower.Start()
+	require.NoError(t, s.WaitUntilConsistent())
 }

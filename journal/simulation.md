@@ -1,0 +1,65 @@
+# The simulation
+
+## Problem
+
+The races that matter need several faults within milliseconds of a split, a merge or an election.
+Tests on real processes hit few of them and replay none.
+
+## Design
+
+All protocol code runs on `event.Loop`, so the simulation replaces only the loop and the file system.
+
+- **The network is TCP.** A partition delays messages, and only a reset loses them. Single messages
+  are also dropped, reordered and duplicated, and those connections are reset when the faults end,
+  because quiescence assumes that an open connection has lost nothing.
+- **A crash keeps all unsynced writes or none.** Pebble's `CrashClone` can keep a share, but it draws
+  its random numbers in map order, which does not replay. To crash inside a checkpoint or an install,
+  the disk is copied just before a chosen fsync.
+
+## The first version passed, and that meant little
+
+It checked only client histories. Its first 4,600 seeds showed no wrong answer. Then 25 mutants, each
+without one safety rule, got 600 seeds each:
+
+| | Histories only | With the barrier monitor and targeted faults |
+| --- | --- | --- |
+| Mutants caught by random seeds | 15 of 25 | all but 3 (500 to 1,000 seeds each) |
+| First failing seed without the commit gate | 352 | 22, and 5 in a later run |
+
+A stale read needs a broken barrier, a cache that holds the old version, and a read at that moment.
+The barrier monitor needs only the first: it learns from stores' replies which versions are
+superseded, and fails when two witnesses would pass one. The targeted faults delay one type of
+message, cut witnesses off from stores, and restart witnesses repeatedly. Both arrived together with
+leases of 1 or 2 s, so the gain of each alone is not known.
+
+The three that no seed caught now have scripts: no nonce, an initialization without ReadIndex, and a
+vote request before its fsync. The first script for the second of these passed with the mutant too:
+the deposed leader had accepted a queued write, which raised the bound by accident.
+
+## Product bugs found
+
+All five cost availability for good. None gave a wrong answer.
+
+| Rate | Bug | Fix |
+| --- | --- | --- |
+| 1 in 4,000 seeds | A replica restarted with an outdated descriptor and waited for voters that were gone to confirm its disk. | Newer replicas confirm too. |
+| 2 in 4,000 | A candidate reported a term that it then lost in a crash. That hint outranked the real leader's. | A route has a term only with a leader. |
+| 4 or more in 12,000 | A LIST at the hop limit kept asking the replicas of a range that had left the cell. | The page ends there. |
+| 2 in 12,000 | After a power loss, voters fell back into a joint configuration whose old half was gone. | An admin entry applies only after its commit index is synced. |
+| 1 in 12,000 | A store confirmed a freeze, lost power, and could never learn the commit again, so its merge never applied. | The same. |
+
+A wrong guess on the way: the LIST bug looked like an unconfirmed span outranking the directory. The
+message log showed that the spans were right.
+
+## Changes to the test itself
+
+- A `DeadTimeout` of 1 s revoked healthy witnesses in a loop, because half of it is two heartbeats.
+  The lowest value is now 2 s.
+- A lost store counted as repaired once one replica had reported a descriptor without it. It now
+  takes all replicas: until then the others need the old quorum, and a second loss is a majority.
+
+## Cost
+
+The aim was 100 ms of CPU per seed. It is about 250 ms on a busy machine, down from 470 ms through
+shorter runs, shorter leases and `SetGCPercent(800)`. The profile is flat: message decoding,
+allocation and Pebble iterators, mostly for heartbeats and keepalives.
