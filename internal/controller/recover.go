@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -89,15 +90,49 @@ func recoverRange(c *cellController, r request, survivor *node, state *wire.Rang
 		return
 	}
 	request := &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Recover{Recover: recovery}}
-	c.stores.call(survivor.Node.Address, request, r.deadline-c.loop.Now(), func(result *wire.Message) {
-		if failure := result.GetError(); failure != nil {
-			r.fail(failure.Code, "recover range %d on %s: %s", rangeID, survivor.getName(), failure.Message)
-			return
-		}
-		response.NewRangeId = result.GetRoute().GetRange().GetRangeId()
-		c.events.add("recover", response.NewRangeId, "%s", response.Description)
-		reply()
+	supersedeTags(c, r, rangeID, func() {
+		c.stores.call(survivor.Node.Address, request, r.deadline-c.loop.Now(), func(result *wire.Message) {
+			if failure := result.GetError(); failure != nil {
+				r.fail(failure.Code, "recover range %d on %s: %s", rangeID, survivor.getName(), failure.Message)
+				return
+			}
+			response.NewRangeId = result.GetRoute().GetRange().GetRangeId()
+			c.events.add("recover", response.NewRangeId, "%s", response.Description)
+			reply()
+		})
 	})
+}
+
+// supersedeTags calls done once no witness quorum answers for any tag of the range, or fails r.
+//
+// No log entry ends the tags of a recovered range, so a cache that misses the new route would
+// keep passing its checks with old entries. A witness forgets a tag once a later epoch is checked,
+// and cannot initialize it again without a leader. All of the cell's witnesses are asked, because
+// the lost replicas may have had a later set than any known descriptor.
+func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
+	witnesses := slices.DeleteFunc(slices.Clone(c.members.nodes), (*node).isStore)
+	pendingCount, failureCount := len(witnesses), 0
+	finish := func() {
+		if failureCount >= routing.WitnessQuorum {
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%d witnesses of cell %d do not answer; retry when they are back or revoked", failureCount, c.term.Cell)
+		} else {
+			done()
+		}
+	}
+	if pendingCount == 0 {
+		finish()
+	}
+	for _, witness := range witnesses {
+		check := &wire.CheckRequest{WitnessId: witness.Id, RangeIds: []uint64{rangeID}, WitnessEpochs: []uint32{math.MaxUint32}, KeyHashes: []uint64{0}}
+		c.stores.peers.Get(witness.Node.Address).Call(&wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: check}}, offerTimeout, func(reply *wire.Message) {
+			if reply.GetCheckResponse() == nil {
+				failureCount++
+			}
+			if pendingCount--; pendingCount == 0 {
+				finish()
+			}
+		})
+	}
 }
 
 // pickEmptiest returns the count live nodes of a role with the fewest ranges, or none if there are
