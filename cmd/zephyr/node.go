@@ -54,6 +54,7 @@ func newCacheCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: the usable CPUs)")
 	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
+	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight", "requests per thread at which the cache sheds, in units of one Get (default 32768)")
 	return command
 }
 

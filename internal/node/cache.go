@@ -19,7 +19,7 @@ func openCacheService(env *environment) (service, error) {
 	started, err := cache.New(loops, cache.Config{
 		Node: env.description, JoinAddresses: env.config.JoinAddresses,
 		MemoryBytes: env.config.getTableBytes(), MaxEntries: env.config.Cache.MaxEntries,
-		Logger: env.logger, Metrics: env.metrics,
+		MaxInFlightCost: env.config.Cache.MaxInFlightCost, Logger: env.logger, Metrics: env.metrics,
 	})
 	if err != nil {
 		return nil, err

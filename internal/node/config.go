@@ -80,6 +80,8 @@ type CacheConfig struct {
 	ThreadCount int
 	// MaxEntries is 0 for no limit besides memory, and negative to turn caching off.
 	MaxEntries int64
+	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
+	MaxInFlightCost int
 }
 
 // Validate returns an error that names the flag of the first invalid field.
