@@ -1,0 +1,133 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"strconv"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// endpoint is one way into the public API. Each method makes one call and leaves its times unset.
+type endpoint interface {
+	sendGet(ctx context.Context, bucket, key string) call
+	sendWrite(ctx context.Context, request *writeRequest) call
+	sendList(ctx context.Context, request listRequest, pageToken string) page
+}
+
+// measureCall runs send with a timeout and sets the times of its result.
+func measureCall(timeout time.Duration, send func(context.Context) call) call {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	start := readClock()
+	measured := send(ctx)
+	measured.start, measured.end = start, readClock()
+	return measured
+}
+
+func callGet(target endpoint, timeout time.Duration, bucket, key string) call {
+	return measureCall(timeout, func(ctx context.Context) call { return target.sendGet(ctx, bucket, key) })
+}
+
+func callWrite(target endpoint, timeout time.Duration, request *writeRequest) call {
+	return measureCall(timeout, func(ctx context.Context) call { return target.sendWrite(ctx, request) })
+}
+
+func callList(target endpoint, timeout time.Duration, request listRequest, pageToken string) (listed page) {
+	measured := measureCall(timeout, func(ctx context.Context) call {
+		listed = target.sendList(ctx, request, pageToken)
+		return listed.call
+	})
+	listed.call = measured
+	return listed
+}
+
+// buildPayload derives every field of an object from its key and write ID, so that a reader can
+// verify it without a record of the write.
+func buildPayload(bucket, key string, writeID uint64) client.Object {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%s/%d", bucket, key, writeID))
+	return client.Object{
+		Key: key, Size: writeID, Checksum: digest[:], Location: bytes.Repeat(digest[:], 1+int(digest[0]%8)),
+		UserMetadata: map[string]string{"write": strconv.FormatUint(writeID, 10)},
+	}
+}
+
+// verifyObject converts an object that was returned for key. received may be nil.
+func verifyObject(bucket, key string, received *client.Object) object {
+	if received == nil {
+		return object{}
+	}
+	expected := buildPayload(bucket, key, received.Size)
+	return object{
+		writeID: received.Size, version: received.Version, modifiedAt: received.ModifiedAt.UnixNano(),
+		isCorrupt: received.Key != key || !bytes.Equal(received.Checksum, expected.Checksum) ||
+			!bytes.Equal(received.Location, expected.Location) || !maps.Equal(received.UserMetadata, expected.UserMetadata),
+	}
+}
+
+// nativeEndpoint is the Go client, which picks caches and retries by itself.
+type nativeEndpoint struct{ client *client.Client }
+
+func newNativeCall(err error) call {
+	converted := call{endpoint: "go", result: result{code: codeOK}}
+	if err != nil {
+		converted.code, converted.message = "untyped error", err.Error()
+	}
+	if failure, isTyped := errors.AsType[*client.Error](err); isTyped {
+		converted.code = code(failure.Code)
+	}
+	return converted
+}
+
+func (e nativeEndpoint) sendGet(ctx context.Context, bucket, key string) call {
+	received, err := e.client.Get(ctx, client.GetRequest{Bucket: bucket, Key: key})
+	converted := newNativeCall(err)
+	converted.object = verifyObject(bucket, key, received)
+	return converted
+}
+
+func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
+	var ifVersion *uint64
+	if r.ifVersion != 0 {
+		ifVersion = &r.ifVersion
+	}
+	if r.isDelete {
+		response, err := e.client.Delete(ctx, client.DeleteRequest{
+			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, ReturnPrevious: r.returnsPrevious, RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+		})
+		converted := newNativeCall(err)
+		if err == nil {
+			converted.previous = verifyObject(r.bucket, r.key, response.Previous)
+		}
+		return converted
+	}
+	payload := buildPayload(r.bucket, r.key, r.id)
+	response, err := e.client.Put(ctx, client.PutRequest{
+		Bucket: r.bucket, Key: r.key, Size: payload.Size, Checksum: payload.Checksum, Location: payload.Location, UserMetadata: payload.UserMetadata,
+		IfVersion: ifVersion, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+	})
+	converted := newNativeCall(err)
+	if err == nil {
+		converted.object, converted.previous = verifyObject(r.bucket, r.key, &response.Object), verifyObject(r.bucket, r.key, response.Previous)
+	}
+	return converted
+}
+
+func (e nativeEndpoint) sendList(ctx context.Context, r listRequest, pageToken string) page {
+	response, err := e.client.List(ctx, client.ListRequest{
+		Bucket: r.bucket, Prefix: r.prefix, Delimiter: r.delimiter, StartAfter: r.startAfter, MaxKeys: r.maxKeys, PageToken: pageToken,
+	})
+	converted := page{call: newNativeCall(err)}
+	if err == nil {
+		converted.commonPrefixes, converted.nextPageToken = response.CommonPrefixes, response.NextPageToken
+		for _, listed := range response.Objects {
+			converted.objects = append(converted.objects, listedObject{listed.Key, verifyObject(r.bucket, listed.Key, &listed)})
+		}
+	}
+	return converted
+}

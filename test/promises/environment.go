@@ -1,0 +1,115 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+const (
+	// progressTimeout only turns a hang into a finding. Nothing here asserts on speed.
+	progressTimeout = 90 * time.Second
+	pollInterval    = 100 * time.Millisecond
+	cellCount       = 2
+	nativeCount     = 2
+)
+
+// nodeArguments shorten the controllers' delays, let ranges merge while they are in use, and
+// make caches evict and shed.
+var nodeArguments = map[string][]string{
+	localcluster.RoleStore: {
+		"--memory=128MiB", "--dead-timeout=4s", "--witness-lease=1500ms",
+		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s",
+	},
+	localcluster.RoleWitness: {"--memory=32MiB"},
+	localcluster.RoleCache:   {"--memory=64MiB", "--threads=2", "--max-entries=500", "--max-in-flight=200"},
+}
+
+// environment is a running cluster, its clients and the records that they share.
+type environment struct {
+	cluster                        *localcluster.Cluster
+	report                         *report
+	httpClient                     *http.Client
+	nativeClients                  []*client.Client
+	nativeEndpoints, httpEndpoints []endpoint
+	admins                         []zephyrv1connect.AdminServiceClient
+
+	ledger      ledger
+	replayer    *replayer
+	lastWriteID atomic.Uint64
+}
+
+// startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
+func startEnvironment(ctx context.Context, binaryPath string, runReport *report) (*environment, error) {
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Binary: binaryPath, Directory: filepath.Join(runReport.directory, "cluster"),
+		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, EnableFaults: true, ExtraArguments: nodeArguments,
+		OnExit: func(_ localcluster.Node, err error) { runReport.addFindings(newFinding(promiseNoCrash, "%v", err)) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	e := &environment{cluster: cluster, report: runReport, httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+	for _, node := range cluster.Nodes() {
+		if node.Role == localcluster.RoleCache {
+			e.httpEndpoints = append(e.httpEndpoints, httpEndpoint{name: node.Name, address: node.HTTPAddress, client: e.httpClient})
+			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClient, "http://"+node.HTTPAddress))
+		}
+	}
+	for range nativeCount {
+		native, err := client.Dial(ctx, client.Config{Endpoints: cluster.Endpoints(), Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			return nil, errors.Join(err, e.Close())
+		}
+		e.nativeClients, e.nativeEndpoints = append(e.nativeClients, native), append(e.nativeEndpoints, nativeEndpoint{native})
+	}
+	return e, nil
+}
+
+// Close stops the clients and the cluster.
+func (e *environment) Close() (err error) {
+	for _, native := range e.nativeClients {
+		err = errors.Join(err, native.Close())
+	}
+	e.httpClient.CloseIdleConnections()
+	return errors.Join(err, e.cluster.Stop())
+}
+
+// pickAdmin uses an unseeded generator, because the number of polls depends on timing.
+func (e *environment) pickAdmin() zephyrv1connect.AdminServiceClient {
+	return e.admins[rand.IntN(len(e.admins))]
+}
+
+// getWithRetries returns a retryable error only after progressTimeout.
+func (e *environment) getWithRetries(bucket, key string) (last call) {
+	_ = waitUntil(progressTimeout, func() error {
+		if last = callGet(e.nativeEndpoints[0], writeTimeout, bucket, key); last.code.isRetryable() {
+			return errors.New(last.message)
+		}
+		return nil
+	})
+	return last
+}
+
+// waitUntil repeats check until it succeeds, and returns its last error after timeout.
+func waitUntil(timeout time.Duration, check func() error) error {
+	for deadline := readClock() + timeout; ; time.Sleep(pollInterval) {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if readClock() > deadline {
+			return fmt.Errorf("after %v: %w", timeout, err)
+		}
+	}
+}

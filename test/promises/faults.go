@@ -1,0 +1,272 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/localcluster"
+)
+
+// rollbackAge is how much a restored disk lacks. It exceeds the window in which a rollback is not
+// detected.
+const rollbackAge = 1500 * time.Millisecond
+
+// fault injects a failure into a healthy cluster, and returns once it has undone it.
+type fault struct {
+	name   string
+	inject func(*injector) error
+}
+
+var faults = []fault{
+	{"kill", func(i *injector) error { return i.disturbNodes(i.killNode) }},
+	{"pause", func(i *injector) error { return i.disturbNodes(i.pauseNode) }},
+	{"isolate", func(i *injector) error { return i.disturbNodes(i.isolateNode) }},
+	{"one-way partition", func(i *injector) error { return i.disturbNodes(i.partitionNode) }},
+	{"mixed", func(i *injector) error {
+		return i.disturbNodes(i.killNode, i.pauseNode, i.isolateNode, i.partitionNode, i.terminateNode)
+	}},
+	{"wipe", (*injector).wipeStore},
+	{"rollback", (*injector).rollBackStore},
+	{"kill all", (*injector).killAllNodes},
+	{"majority loss", func(i *injector) error {
+		return i.stopMajority(func(r *zephyrv1.RangeStatus) bool { return !r.IsSystem })
+	}},
+	{"root loss", func(i *injector) error {
+		return i.stopMajority(func(r *zephyrv1.RangeStatus) bool { return r.Id == rootRangeID })
+	}},
+	{"witness loss", (*injector).loseWitnesses},
+	{"drain", (*injector).drainNode},
+}
+
+// injector runs one fault at a time.
+type injector struct {
+	*environment
+	random *rand.Rand
+	// maxHoldTime bounds how long a kill, pause or partition lasts.
+	maxHoldTime time.Duration
+	// ranges was listed just before the current fault.
+	ranges []*zephyrv1.RangeStatus
+}
+
+// runFault injects f, and then requires that every range serves and is fully replicated again.
+func (i *injector) runFault(f fault) (err error) {
+	if i.ranges, err = i.listRanges(); err != nil {
+		return err
+	}
+	i.logAction("fault %q with %d ranges", f.name, len(i.ranges))
+	i.report.addCount(groupFaults, f.name, 1)
+	if err := f.inject(i); err != nil {
+		return err
+	}
+	i.logAction("healed")
+	if err := i.checkProgress(i.ranges); err != nil {
+		return err
+	}
+	return waitUntil(progressTimeout, i.checkReplication)
+}
+
+// logAction prints both clocks, to relate histories to the nodes' logs.
+func (i *injector) logAction(format string, arguments ...any) {
+	i.report.logf("%s %8.3fs %s", time.Now().Format("15:04:05.000"), readClock().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (i *injector) pickUserRange() *zephyrv1.RangeStatus {
+	return pickElement(i.random, slices.DeleteFunc(slices.Clone(i.ranges), func(r *zephyrv1.RangeStatus) bool { return r.IsSystem }))
+}
+
+// pickNodes returns the names of the nodes of a cell that have one of roles, in random order.
+func (i *injector) pickNodes(cell uint32, roles ...string) (names []string) {
+	for _, node := range shuffleCopy(i.random, i.cluster.Nodes()) {
+		if node.Cell == int(cell) && slices.Contains(roles, node.Role) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// pickTargets returns 1 to 3 nodes that matter to one range, most often its leader.
+func (i *injector) pickTargets() []string {
+	r := pickElement(i.random, []*zephyrv1.RangeStatus{i.pickUserRange(), pickElement(i.random, i.ranges)})
+	names := shuffleCopy(i.random, slices.Concat(r.Voters, r.Witnesses, i.pickNodes(r.Cell, localcluster.RoleCache)))
+	if index := slices.Index(names, r.Leader); index >= 0 && i.random.IntN(3) > 0 {
+		names[0], names[index] = names[index], names[0]
+	}
+	// A retired node can remain in a descriptor, under a name that is not its process's.
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !slices.ContainsFunc(i.cluster.Nodes(), func(node localcluster.Node) bool { return node.Name == name })
+	})
+	return slices.Compact(slices.Sorted(slices.Values(names[:1+i.random.IntN(min(3, len(names)))])))
+}
+
+// disturbNodes starts overlapping failures of random kinds, and ends them in random order.
+func (i *injector) disturbNodes(kinds ...disturbance) (err error) {
+	var undoSteps []func() error
+	for _, name := range shuffleCopy(i.random, i.pickTargets()) {
+		undo, err := pickElement(i.random, kinds)(name)
+		if err != nil {
+			return err
+		}
+		undoSteps = append(undoSteps, undo)
+		time.Sleep(pickDuration(i.random, i.maxHoldTime/8))
+	}
+	time.Sleep(pickDuration(i.random, i.maxHoldTime))
+	for _, undo := range shuffleCopy(i.random, undoSteps) {
+		err = errors.Join(err, undo())
+		time.Sleep(pickDuration(i.random, i.maxHoldTime/8))
+	}
+	return err
+}
+
+// pickStore prefers the leader of a user range.
+func (i *injector) pickStore() string {
+	r := i.pickUserRange()
+	if r.Leader != "" && i.random.IntN(2) == 0 {
+		return r.Leader
+	}
+	return i.pickNodes(r.Cell, localcluster.RoleStore)[0]
+}
+
+func (i *injector) wipeStore() error {
+	name := i.pickStore()
+	i.logAction("wipe %s", name)
+	return i.replaceDisk(name, i.cluster.Wipe)
+}
+
+func (i *injector) rollBackStore() error {
+	name := i.pickStore()
+	if err := i.cluster.SaveDisk(name); err != nil {
+		return err
+	}
+	time.Sleep(rollbackAge)
+	i.logAction("roll back %s", name)
+	return i.replaceDisk(name, i.cluster.RestoreDisk)
+}
+
+// replaceDisk returns once the store has a new ID. Until then the status can look healthy, and
+// the loss of another disk would be that of a majority.
+func (i *injector) replaceDisk(name string, replace func(name string) error) error {
+	var oldID uint32
+	err := waitUntil(progressTimeout, func() (err error) {
+		oldID, err = i.getNodeID(name)
+		return err
+	})
+	if err := errors.Join(err, replace(name), i.restartNode(name)); err != nil {
+		return err
+	}
+	return waitUntil(progressTimeout, func() error {
+		id, err := i.getNodeID(name)
+		if err == nil && id == oldID {
+			return fmt.Errorf("%s still has ID %d", name, id)
+		}
+		return err
+	})
+}
+
+func (i *injector) getNodeID(name string) (uint32, error) {
+	status, err := callAdmin(i.pickAdmin().GetStatus, &zephyrv1.GetStatusRequest{})
+	for _, cell := range status.GetCells() {
+		for _, node := range cell.Nodes {
+			if node.Name == name {
+				return node.Id, nil
+			}
+		}
+	}
+	return 0, errors.Join(err, fmt.Errorf("the status has no node %s", name))
+}
+
+func (i *injector) killAllNodes() error {
+	nodes := shuffleCopy(i.random, i.cluster.Nodes())
+	var kills, restarts errgroup.Group
+	for _, node := range nodes {
+		kills.Go(func() error { return i.cluster.Kill(node.Name) })
+	}
+	err := kills.Wait()
+	for _, node := range nodes {
+		restarts.Go(func() error { return i.restartNode(node.Name) })
+	}
+	return errors.Join(err, restarts.Wait())
+}
+
+// stopMajority stops two voters of a range for which isTarget is true, and probes all ranges.
+func (i *injector) stopMajority(isTarget func(*zephyrv1.RangeStatus) bool) (err error) {
+	candidates := shuffleCopy(i.random, i.ranges)
+	index := slices.IndexFunc(candidates, isTarget)
+	if index < 0 {
+		return fmt.Errorf("none of the %d listed ranges is a target", len(candidates))
+	}
+	o := &outage{before: i.ranges, stoppedNames: shuffleCopy(i.random, candidates[index].Voters)[:2]}
+	var undoSteps []func() error
+	for _, name := range o.stoppedNames {
+		undo, stopError := pickElement(i.random, []disturbance{i.killNode, i.pauseNode, i.isolateNode})(name)
+		undoSteps, err = append(undoSteps, undo), errors.Join(err, stopError)
+	}
+	// A pause or partition takes effect shortly after its call returns.
+	time.Sleep(3 * pollInterval)
+	// A moving range needs a majority of both its old and its new voters, which the list does not tell apart.
+	probes := buildProbes(slices.DeleteFunc(slices.Clone(i.ranges), isMoving))
+	i.runProbes(probes, func(p *probe) time.Duration {
+		if o.hasMajority(p.target) {
+			return containmentTimeout
+		}
+		return outageProbeDuration
+	})
+	for _, undo := range undoSteps {
+		err = errors.Join(err, undo())
+	}
+	if err != nil {
+		return err
+	}
+	if err := waitUntil(progressTimeout, i.checkReplication); err != nil {
+		return err
+	}
+	if o.after, err = i.listRanges(); err != nil {
+		return err
+	}
+	for _, p := range probes {
+		verdict, findings := o.judgeProbe(p)
+		if i.report.addCount(groupProbes, verdict, 1); verdict == verdictInconclusive {
+			i.logAction("inconclusive probe of %v, with controller %t: %v", p.target, o.hasController(p.target.Cell), p.failure)
+		}
+		i.report.addFindings(findings...)
+	}
+	return nil
+}
+
+// loseWitnesses stops two witnesses of a range until every range serves without them, which takes
+// their revocation. A killed one is replaced by an empty one. The others return with revoked IDs.
+func (i *injector) loseWitnesses() (err error) {
+	var undoSteps []func() error
+	// Any two of a cell's four witnesses share ranges.
+	for _, name := range i.pickNodes(i.pickUserRange().Cell, localcluster.RoleWitness)[:2] {
+		undo, stopError := pickElement(i.random, []disturbance{i.destroyNode, i.destroyNode, i.pauseNode, i.partitionFromStores})(name)
+		undoSteps, err = append(undoSteps, undo), errors.Join(err, stopError)
+	}
+	err = errors.Join(err, i.checkProgress(i.ranges))
+	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
+	for _, undo := range undoSteps {
+		err = errors.Join(err, undo())
+	}
+	return err
+}
+
+// drainNode empties a store or witness, and returns it to service.
+func (i *injector) drainNode() error {
+	name := i.pickNodes(i.pickUserRange().Cell, localcluster.RoleStore, localcluster.RoleWitness)[0]
+	i.logAction("drain %s", name)
+	sendDrain := func(request *zephyrv1.DrainRequest) error {
+		return waitUntil(progressTimeout, func() error {
+			response, err := callAdmin(i.pickAdmin().Drain, request)
+			if err == nil && !request.Cancel && response.RemainingRangeCount > 0 {
+				return fmt.Errorf("%s still has %d ranges", name, response.RemainingRangeCount)
+			}
+			return err
+		})
+	}
+	return errors.Join(sendDrain(&zephyrv1.DrainRequest{Node: name}), sendDrain(&zephyrv1.DrainRequest{Node: name, Cancel: true}))
+}

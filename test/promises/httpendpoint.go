@@ -1,0 +1,106 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// httpEndpoint sends JSON to one cache, without generated code and without retries.
+type httpEndpoint struct {
+	name, address string
+	client        *http.Client
+}
+
+type jsonObject struct {
+	Key          string            `json:"key"`
+	Version      uint64            `json:"version,string"`
+	Size         uint64            `json:"size,string"`
+	Checksum     []byte            `json:"checksum"`
+	Location     []byte            `json:"location"`
+	ModifiedAt   time.Time         `json:"modifiedAt"`
+	UserMetadata map[string]string `json:"userMetadata"`
+}
+
+// jsonResponse has the fields of all responses and errors.
+type jsonResponse struct {
+	Code           code         `json:"code"`
+	Message        string       `json:"message"`
+	Object         *jsonObject  `json:"object"`
+	Previous       *jsonObject  `json:"previous"`
+	Objects        []jsonObject `json:"objects"`
+	CommonPrefixes []string     `json:"commonPrefixes"`
+	NextPageToken  string       `json:"nextPageToken"`
+}
+
+func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[string]any) (decoded jsonResponse) {
+	body, _ := json.Marshal(fields) // The values are strings, numbers and maps.
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+e.address+"/zephyr.v1.MetadataService/"+method, bytes.NewReader(body))
+	if err != nil {
+		return jsonResponse{Code: "malformed request", Message: err.Error()}
+	}
+	deadline, _ := ctx.Deadline()
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(max(time.Until(deadline).Milliseconds(), 1), 10))
+	response, err := e.client.Do(request)
+	if err == nil {
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+	}
+	if err != nil {
+		return jsonResponse{Code: codeNoResponse, Message: err.Error()}
+	}
+	if err := json.Unmarshal(body, &decoded); err != nil || (decoded.Code == "") != (response.StatusCode == http.StatusOK) {
+		return jsonResponse{Code: "malformed response", Message: fmt.Sprintf("%s: %q", response.Status, body)}
+	}
+	if decoded.Code == "" {
+		decoded.Code = codeOK
+	}
+	return decoded
+}
+
+func (e httpEndpoint) convertResponse(bucket, key string, response jsonResponse) call {
+	return call{endpoint: e.name, message: response.Message, result: result{
+		code:     response.Code,
+		object:   verifyObject(bucket, key, (*client.Object)(response.Object)),
+		previous: verifyObject(bucket, key, (*client.Object)(response.Previous)),
+	}}
+}
+
+func (e httpEndpoint) sendGet(ctx context.Context, bucket, key string) call {
+	return e.convertResponse(bucket, key, e.postJSON(ctx, "Get", map[string]any{"bucket": bucket, "key": key}))
+}
+
+func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
+	method, fields := "Delete", map[string]any{"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "request_id": r.requestID}
+	if r.ifVersion != 0 {
+		fields["if_version"] = strconv.FormatUint(r.ifVersion, 10)
+	}
+	if !r.firstSentAt.IsZero() {
+		fields["first_sent_at"] = r.firstSentAt.UTC()
+	}
+	if !r.isDelete {
+		payload := buildPayload(r.bucket, r.key, r.id)
+		method, fields["if_absent"] = "Put", r.ifAbsent
+		fields["size"], fields["checksum"], fields["location"], fields["user_metadata"] = payload.Size, payload.Checksum, payload.Location, payload.UserMetadata
+	}
+	return e.convertResponse(r.bucket, r.key, e.postJSON(ctx, method, fields))
+}
+
+func (e httpEndpoint) sendList(ctx context.Context, r listRequest, pageToken string) page {
+	response := e.postJSON(ctx, "List", map[string]any{
+		"bucket": r.bucket, "prefix": r.prefix, "delimiter": r.delimiter, "start_after": r.startAfter, "max_keys": r.maxKeys, "page_token": pageToken,
+	})
+	converted := page{call: e.convertResponse(r.bucket, "", response), commonPrefixes: response.CommonPrefixes, nextPageToken: response.NextPageToken}
+	for _, listed := range response.Objects {
+		converted.objects = append(converted.objects, listedObject{listed.Key, verifyObject(r.bucket, listed.Key, (*client.Object)(&listed))})
+	}
+	return converted
+}

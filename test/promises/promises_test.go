@@ -1,0 +1,70 @@
+package promises
+
+import (
+	"flag"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/test/mutation"
+)
+
+var (
+	durationFlag = flag.Duration("duration", 0, "how long to inject faults; each kind runs at least once")
+	seedFlag     = flag.Uint64("seed", 0, "seed of the faults and the workload; 0 picks a new one")
+	loadFlag     = flag.Int("load", 2, "units of load, each of 14 clients")
+	binaryFlag   = flag.String("binary", "", "zephyr binary to test; the default builds one")
+)
+
+// runWithReport runs a check in a directory that is kept if the test fails.
+func runWithReport(t *testing.T, config runConfig) *report {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "zephyr-promises-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the findings' histories and the nodes' logs are in %s", directory)
+		} else {
+			assert.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	runReport := newReport(directory, t.Logf)
+	require.NoError(t, runCheck(t.Context(), config, runReport))
+	t.Logf("seed %d:\n%v", config.seed, runReport)
+	return runReport
+}
+
+func buildBinary(t *testing.T, mutations ...mutation.Mutation) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "zephyr")
+	require.NoError(t, mutation.BuildBinary(t.Context(), path, mutations...))
+	return path
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	config := runConfig{binaryPath: *binaryFlag, seed: *seedFlag, faults: faults, duration: *durationFlag, maxHoldTime: 1500 * time.Millisecond, loadUnits: *loadFlag}
+	if config.binaryPath == "" {
+		config.binaryPath = buildBinary(t)
+	}
+	if config.seed == 0 {
+		config.seed = rand.Uint64()
+	}
+	if config.duration > 0 {
+		config.maxHoldTime = 6 * time.Second // longer than --dead-timeout
+	}
+	t.Logf("seed %d", config.seed)
+	runReport := runWithReport(t, config)
+	require.Zero(t, len(runReport.getFindings()), "number of findings")
+	for _, kind := range requiredEvents {
+		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)
+	}
+	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit"} {
+		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
+	}
+	assert.Positive(t, runReport.getCount(groupProbes, "refused without a majority"))
+}

@@ -1,0 +1,114 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+)
+
+const (
+	summaryInterval = time.Minute
+	// Each unit of load is one contended lane and backgroundLanesPerUnit background lanes.
+	backgroundLanesPerUnit = 4
+)
+
+var (
+	contendedShape  = laneShape{writerCount: 3, readerCount: 3, httpShare: 0.4, meanThinkTime: 15 * time.Millisecond}
+	backgroundShape = laneShape{writerCount: 1, readerCount: 1, meanThinkTime: 10 * time.Millisecond}
+)
+
+// requiredEvents are the kinds of cluster events without which a run proves too little.
+var requiredEvents = []string{"split", "merge", "move", "drain", "revoke", "retire"}
+
+// runConfig configures a run.
+type runConfig struct {
+	binaryPath string
+	seed       uint64
+	// Faults go on until each of faults has run once and duration has passed.
+	faults      []fault
+	duration    time.Duration
+	maxHoldTime time.Duration
+	loadUnits   int
+}
+
+// runCheck runs a cluster under load and faults, and adds what it finds to runReport.
+func runCheck(ctx context.Context, config runConfig, runReport *report) error {
+	e, err := startEnvironment(ctx, config.binaryPath, runReport)
+	if err != nil {
+		return err
+	}
+	random := rand.New(rand.NewPCG(config.seed, 0))
+	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
+	stopLoad := e.startLoad(ctx, random, config.loadUnits)
+	err = faultInjector.runFaults(config)
+	stopLoad()
+	if err == nil {
+		e.auditAllKeys()
+		err = e.verifyReplicas()
+	}
+	if err != nil {
+		runReport.addFindings(finding{promise: promiseProgress, summary: err.Error(), details: e.describeCluster()})
+	}
+	return e.Close()
+}
+
+// startLoad starts the lanes, the audit and the splits. stop returns once all is checked.
+func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	e.replayer = &replayer{ctx: ctx, endpoints: slices.Concat(e.httpEndpoints, e.nativeEndpoints), report: e.report}
+	var workers sync.WaitGroup
+	var lanes []*lane
+	for index := range unitCount * (1 + backgroundLanesPerUnit) {
+		l := &lane{environment: e, laneShape: backgroundShape, bucket: fmt.Sprintf("lane-%03d", index), random: forkRandom(random)}
+		if index%(1+backgroundLanesPerUnit) == 0 {
+			l.laneShape = contendedShape
+		}
+		lanes = append(lanes, l)
+		workers.Go(func() { l.runRounds(ctx) })
+	}
+	splitRandom, auditRandom := forkRandom(random), forkRandom(random)
+	workers.Go(func() { e.splitRandomly(ctx, splitRandom, lanes) })
+	workers.Go(func() { e.auditRandomKeys(ctx, auditRandom) })
+	workers.Go(func() { e.countEvents(ctx) })
+	return func() {
+		cancel()
+		workers.Wait()
+		e.replayer.pending.Wait()
+	}
+}
+
+// runFaults runs the faults in random order, again and again. It stops at the first finding, so
+// that the nodes' logs end near its cause.
+func (i *injector) runFaults(config runConfig) error {
+	start, lastSummary := readClock(), readClock()
+	for isFirstPass := true; ; isFirstPass = false {
+		for _, f := range shuffleCopy(i.random, config.faults) {
+			if len(i.report.getFindings()) > 0 || !isFirstPass && readClock()-start >= config.duration {
+				return nil
+			}
+			if err := i.runFault(f); err != nil {
+				return fmt.Errorf("fault %q: %w", f.name, err)
+			}
+			if readClock()-lastSummary >= summaryInterval {
+				lastSummary = readClock()
+				i.report.logf("so far:\n%v", i.report)
+			}
+		}
+	}
+}
+
+func (e *environment) describeCluster() string {
+	status, statusError := callAdmin(e.pickAdmin().GetStatus, &zephyrv1.GetStatusRequest{})
+	ranges, rangesError := callAdmin(e.pickAdmin().ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true})
+	description := fmt.Sprintln(status, errors.Join(statusError, rangesError))
+	for _, r := range ranges.GetRanges() {
+		description += fmt.Sprintln(r)
+	}
+	return description
+}
