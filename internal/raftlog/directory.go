@@ -129,14 +129,17 @@ func (d *segmentDirectory) openSegment(id segmentID, frames []byte) (*segmentWri
 	return newSegmentWriter(id, file, frames)
 }
 
-// createSegment creates an empty segment, in a released file if there is one.
-func (d *segmentDirectory) createSegment(number uint64) (*segmentWriter, error) {
+// allocateSegment names a new segment, and gives it a released file if there is one.
+func (d *segmentDirectory) allocateSegment(number uint64) (segmentID, error) {
 	id := segmentID{number: number, salt: rand.Uint64()}
 	if name, exists := d.takeFreeName(); exists {
-		if err := d.fs.Rename(d.fs.PathJoin(d.path, name), d.getPath(id)); err != nil {
-			return nil, err
-		}
+		return id, d.fs.Rename(d.fs.PathJoin(d.path, name), d.getPath(id))
 	}
+	return id, nil
+}
+
+// createSegment durably creates an allocated segment, and returns a writer at its start.
+func (d *segmentDirectory) createSegment(id segmentID) (*segmentWriter, error) {
 	writer, err := d.openSegment(id, nil)
 	if err != nil {
 		return nil, err

@@ -14,10 +14,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
+
+// ErrDiskFull means that a batch is not durable for lack of space, and that Write may be repeated.
+var ErrDiskFull = errors.New("the disk of the Raft log is full")
 
 var errClosed = errors.New("the Raft log is closed")
 
@@ -27,7 +31,10 @@ type Log struct {
 	directory *segmentDirectory
 	// writer is nil until the first segment exists.
 	writer *segmentWriter
-	// writeError is permanent: after a failed write or fdatasync the file's content is unknown.
+	// nextSegment is the segment whose first frame is being written. A repeated Write must reuse
+	// its file, or two files would have one number.
+	nextSegment *segmentID
+	// writeError is permanent: after an I/O error the file's content is unknown.
 	writeError error
 
 	// mutex guards the fields below and is never held during I/O.
@@ -41,16 +48,25 @@ type Log struct {
 // Write makes batch durable, atomically and with one fdatasync, and returns the mark that covers
 // it. If startsSegment is set, batch must be a checkpoint: it holds the hard state, a Rebase and
 // the entries after the base for every group. A group that it omits disappears with the older
-// segments. After an error, every later Write fails.
+// segments. After ErrDiskFull the next Write must repeat the same arguments. After any other error,
+// every later Write fails.
 func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 	if l.writeError != nil {
 		return nil, l.writeError
 	}
-	startsSegment = startsSegment || l.writer == nil
-	if err := l.writeFrame(batch, startsSegment); err != nil {
+	startsSegment = startsSegment || l.writer == nil || l.nextSegment != nil
+	err := l.writeFrame(batch, startsSegment)
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil, fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	if err == nil {
+		err = l.writer.file.SyncData() // never repeated: a failure may have discarded dirty pages
+	}
+	if err != nil {
 		l.writeError = fmt.Errorf("write Raft log in %s: %w", l.directory.path, err)
 		return nil, l.writeError
 	}
+	l.nextSegment = nil
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -67,11 +83,17 @@ func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 func (l *Log) writeFrame(batch *Batch, startsSegment bool) error {
 	var checkpointRecords []byte
 	if startsSegment {
-		number := l.getNextSegmentNumber()
 		if err := l.closeWriter(); err != nil {
 			return err
 		}
-		writer, err := l.directory.createSegment(number)
+		if l.nextSegment == nil {
+			id, err := l.directory.allocateSegment(l.getNextSegmentNumber())
+			if err != nil {
+				return err
+			}
+			l.nextSegment = &id
+		}
+		writer, err := l.directory.createSegment(*l.nextSegment)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -293,6 +294,44 @@ func TestWriteErrorIsPermanent(t *testing.T) {
 	_, err = log.Write(&Batch{}, false)
 	require.ErrorIs(t, err, errorfs.ErrInjected)
 	require.False(t, log.HasReached(&wire.Mark{BootEpoch: mark.BootEpoch, Sequence: mark.Sequence + 1}))
+}
+
+func TestWriteIsRepeatableWhileDiskIsFull(t *testing.T) {
+	for _, failingKind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpRename, errorfs.OpOpenDir} {
+		failureCount := 0
+		injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != failingKind {
+				return nil
+			}
+			failureCount++
+			return syscall.ENOSPC
+		})}
+		fs := vfs.NewCrashableMem()
+		log, _ := openLog(t, errorfs.Wrap(fs, injector))
+		for index := range uint64(6) {
+			var batch Batch
+			startsSegment := index%2 == 0
+			if startsSegment {
+				batch.Rebase(testGroup, routing.NewPosition(2, index+1))
+			}
+			batch.Append(testGroup, newEntries(2, index+2, 1))
+			injector.On()
+			_, err := log.Write(&batch, startsSegment)
+			injector.Off()
+			if err != nil {
+				require.ErrorIs(t, err, ErrDiskFull)
+				openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+				_, err = log.Write(&batch, startsSegment)
+			}
+			require.NoError(t, err)
+			_, groups := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+			entries := groups[testGroup].Entries
+			require.Equal(t, newEntries(2, index+2, 1), entries[len(entries)-1:])
+			require.NoError(t, log.ReleaseOldSegments())
+		}
+		require.Positive(t, failureCount)
+		require.Len(t, listFiles(t, fs, ".v1"), 1)
+	}
 }
 
 func TestReleaseRunsConcurrentlyAndBoundsFiles(t *testing.T) {

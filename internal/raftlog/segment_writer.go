@@ -38,21 +38,23 @@ func newSegmentWriter(id segmentID, file vfs.File, frames []byte) (*segmentWrite
 	return w, nil
 }
 
-// writeFrame appends one frame and makes it durable.
+// writeFrame appends one frame, without syncing it. After an error the next frame has the same offset.
 func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
+	retainedBytes := len(w.buffer)
 	w.buffer = appendFrame(w.buffer, w.id, sequence, parts...)
 	frameBytes := len(w.buffer)
 	end := roundUpToBlock(w.bufferOffset + int64(frameBytes))
 	if end > w.fileBytes {
 		end += min(roundUpToBlock(w.fileBytes/4), maxPreallocationBytes)
-		w.fileBytes = end
 	}
 	w.buffer = append(w.buffer, make([]byte, int(end-w.bufferOffset)-frameBytes)...)
 	if _, err := w.file.WriteAt(w.buffer, w.bufferOffset); err != nil {
+		w.buffer = w.buffer[:retainedBytes]
 		return err
 	}
+	w.fileBytes = max(w.fileBytes, end)
 	w.retainLastBlock(w.buffer[:frameBytes])
-	return w.file.SyncData()
+	return nil
 }
 
 // retainLastBlock advances past the whole blocks of frames, which start at bufferOffset.

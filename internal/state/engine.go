@@ -42,7 +42,7 @@ type Engine struct {
 	closeMutex sync.RWMutex
 }
 
-// Open creates or opens the engine in options.Directory.
+// Open creates or opens the engine in options.Directory. It blocks while the disk is full.
 func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
 	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
@@ -113,9 +113,6 @@ func (e *Engine) Flush() error {
 		return errors.New("the storage was closed during a flush")
 	}
 }
-
-// IsStalled reports whether commits are blocked, or flushes or compactions are failing.
-func (e *Engine) IsStalled() bool { return e.health.isWriteStalled.Load() || e.health.isFailing() }
 
 // IsCorrupt reports whether a read or a compaction has found a damaged file.
 func (e *Engine) IsCorrupt() bool { return e.health.isCorrupt.Load() }

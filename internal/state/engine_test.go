@@ -166,7 +166,7 @@ func TestFullDiskDelaysFlushUntilSpaceReturns(t *testing.T) {
 	injector.On()
 	start, flushResult := time.Now(), make(chan error, 1)
 	go func() { flushResult <- s.Flush() }()
-	require.Eventually(t, func() bool { return failureCount.Load() >= 3 && s.IsStalled() }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return failureCount.Load() >= 3 && s.health.isFailing() }, waitTimeout, pollInterval)
 	require.LessOrEqual(t, failureCount.Load(), 2+int64(time.Since(start)/retryDelay))
 	require.Empty(t, flushResult)
 	require.NotNil(t, s.getValue(formatKey(0)))
@@ -174,7 +174,27 @@ func TestFullDiskDelaysFlushUntilSpaceReturns(t *testing.T) {
 	injector.Off()
 	require.NoError(t, <-flushResult)
 	require.NotNil(t, openMemoryStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).getValue(formatKey(0)))
-	require.Eventually(t, func() bool { return !s.IsStalled() }, waitTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !s.health.isFailing() }, waitTimeout, pollInterval)
+}
+
+func TestManifestWriteWaitsForDiskSpace(t *testing.T) {
+	var isFull atomic.Bool
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") && isFull.Swap(false) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	fs := vfs.NewCrashableMem()
+	s := openStore(t, Options{FS: errorfs.Wrap(fs, injector), Directory: testDirectory})
+	defer func() { require.NoError(t, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	s.writeSequence(10, false)
+
+	isFull.Store(true)
+	require.NoError(t, s.Flush())
+	require.False(t, isFull.Load())
+	require.NotNil(t, openMemoryStore(t, fs.CrashClone(vfs.CrashCloneCfg{})).getValue(formatKey(0)))
 }
 
 func TestDiskSpaceReturnsAfterDeletes(t *testing.T) {

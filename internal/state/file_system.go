@@ -11,7 +11,7 @@ import (
 
 const tableBufferBytes = 256 << 10
 
-// tableFS adapts how Pebble creates SSTs.
+// tableFS adapts how Pebble creates SSTs and the files that describe them.
 type tableFS struct {
 	vfs.FS
 	health *healthMonitor
@@ -22,7 +22,7 @@ type tableFS struct {
 // Pebble calls that with its mutex held.
 func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !strings.HasSuffix(name, ".sst") {
-		return fs.FS.Create(name, category)
+		return fs.createMetadataFile(name, category)
 	}
 	if fs.health.isFailing() {
 		time.Sleep(retryDelay)
@@ -32,6 +32,34 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 		return nil, err
 	}
 	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+}
+
+// createMetadataFile creates a manifest, marker or options file. Pebble ends the process if it
+// cannot write its manifest, even inside Open, so these files wait for disk space instead.
+func (fs tableFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file := &metadataFile{health: fs.health}
+	err := fs.health.retryWhileDiskIsFull(func() (err error) {
+		file.File, err = fs.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+type metadataFile struct {
+	vfs.File
+	health *healthMonitor
+}
+
+func (f *metadataFile) Write(data []byte) (writtenBytes int, err error) {
+	err = f.health.retryWhileDiskIsFull(func() error {
+		count, err := f.File.Write(data[writtenBytes:])
+		writtenBytes += count
+		return err
+	})
+	return writtenBytes, err
 }
 
 func (fs tableFS) Unwrap() vfs.FS { return fs.FS }

@@ -1,9 +1,11 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,9 +21,8 @@ const (
 
 // healthMonitor tracks the events in which Pebble reports that it cannot make progress.
 type healthMonitor struct {
-	logger         *slog.Logger
-	isWriteStalled atomic.Bool
-	isCorrupt      atomic.Bool
+	logger    *slog.Logger
+	isCorrupt atomic.Bool
 	// lastFailure is the time of the newest background error, or nil.
 	lastFailure atomic.Pointer[time.Time]
 }
@@ -31,14 +32,27 @@ func (h *healthMonitor) isFailing() bool {
 	return lastFailure != nil && time.Since(*lastFailure) < failureDuration
 }
 
+func (h *healthMonitor) recordFailure(err error) {
+	if !h.isFailing() {
+		h.logger.Error("storage work failed and will be retried", "error", err)
+	}
+	h.lastFailure.Store(new(time.Now()))
+}
+
+func (h *healthMonitor) retryWhileDiskIsFull(attempt func() error) error {
+	for {
+		err := attempt()
+		if !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		h.recordFailure(err)
+		time.Sleep(retryDelay)
+	}
+}
+
 func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: func(err error) {
-			if !h.isFailing() {
-				h.logger.Error("storage background work failed", "error", err)
-			}
-			h.lastFailure.Store(new(time.Now()))
-		},
+		BackgroundError: h.recordFailure,
 		// Pebble's default exits the process. The read that found the damage returns an error.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			if !h.isCorrupt.Swap(true) {
@@ -47,9 +61,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
 			h.logger.Warn("storage writes are stalled", "reason", info.Reason)
-			h.isWriteStalled.Store(true)
 		},
-		WriteStallEnd: func() { h.isWriteStalled.Store(false) },
 	}
 }
 

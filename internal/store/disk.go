@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -29,7 +30,7 @@ type disk struct {
 // openDisk opens the data of the current incarnation. If that is damaged, it quarantines it and
 // starts an empty incarnation, whose replicas the controller rebuilds.
 func openDisk(config Config, wallTime time.Time) (*disk, error) {
-	d, err := openIncarnation(config, wallTime)
+	d, err := openIncarnationWhenWritable(config, wallTime)
 	if !errors.Is(err, raftlog.ErrCorrupt) && !errors.Is(err, errStateBehindLog) && !state.IsCorruptionError(err) {
 		return d, err
 	}
@@ -37,7 +38,22 @@ func openDisk(config Config, wallTime time.Time) (*disk, error) {
 	if err := config.Identity.Reset(); err != nil {
 		return nil, err
 	}
-	return openIncarnation(config, wallTime)
+	return openIncarnationWhenWritable(config, wallTime)
+}
+
+// openIncarnationWhenWritable blocks while the disk is full: an error would only make a supervisor
+// restart the process. Nothing else of the store runs yet, so it may sleep.
+func openIncarnationWhenWritable(config Config, wallTime time.Time) (*disk, error) {
+	for attempt := 0; ; attempt++ {
+		d, err := openIncarnation(config, wallTime)
+		if !errors.Is(err, syscall.ENOSPC) {
+			return d, err
+		}
+		if attempt == 0 {
+			config.Logger.Error("the disk is full: waiting for free space to open the data", "error", err)
+		}
+		time.Sleep(diskFullRetryDelay)
+	}
 }
 
 func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {

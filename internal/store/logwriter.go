@@ -1,6 +1,10 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -13,6 +17,8 @@ const (
 	logStallTicks = 20
 	// lazyWriteTicks bounds how long commit indexes and peers' marks stay unwritten.
 	lazyWriteTicks = 5
+	// diskFullRetryDelay separates two attempts to write to a full disk.
+	diskFullRetryDelay = 250 * time.Millisecond
 )
 
 // logWriter is the group commit of all replicas: while one batch is being synced, the next one
@@ -25,6 +31,8 @@ type logWriter struct {
 	// open is the batch that is filling, and other the one that is, or last was, being written.
 	open, other *logBatch
 	isWriting   bool
+	// isDiskFull means that the last attempt to write other found no space.
+	isDiskFull bool
 	// syncedNumber is the number of the last batch that is durable.
 	syncedNumber uint64
 	writeTicks   int
@@ -141,14 +149,31 @@ func (w *logWriter) write() {
 	if w.onSegmentStarted != nil {
 		w.saveSegmentHeader()
 	}
-	startedAt := w.store.loop.Now()
+	w.writeBatch(batch)
+}
+
+// writeBatch repeats the write for as long as the disk is full. Meanwhile the log is stalled, so
+// the store acknowledges nothing and soon takes no part in Raft, which bounds the open batch.
+func (w *logWriter) writeBatch(batch *logBatch) {
+	s, startedAt := w.store, w.store.loop.Now()
 	var mark *wire.Mark
-	w.store.mustRunOnWorker("write the Raft log", func() (err error) {
+	s.runOnWorker(func() (err error) {
 		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
-	}, func() {
-		w.store.metrics.logSyncSeconds.Observe((w.store.loop.Now() - startedAt).Seconds())
-		w.finishWrite(batch, mark)
+	}, func(err error) {
+		if isDiskFull := errors.Is(err, raftlog.ErrDiskFull); isDiskFull != w.isDiskFull {
+			w.isDiskFull = isDiskFull
+			s.logger.Warn("the Raft log ran out of disk space or regained it", "is_disk_full", isDiskFull, "error", err)
+		}
+		switch {
+		case w.isDiskFull:
+			s.loop.After(diskFullRetryDelay, func() { w.writeBatch(batch) })
+		case err != nil:
+			s.fail(fmt.Errorf("write the Raft log: %w", err))
+		default:
+			s.metrics.logSyncSeconds.Observe((s.loop.Now() - startedAt).Seconds())
+			w.finishWrite(batch, mark)
+		}
 	})
 }
 

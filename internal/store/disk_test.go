@@ -1,0 +1,49 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/member"
+)
+
+func TestOpenDiskWaitsForSpace(t *testing.T) {
+	for _, pathInfix := range []string{"/log/", "MANIFEST", "marker", "dbtmp"} {
+		t.Run(strings.Trim(pathInfix, "/"), func(t *testing.T) {
+			t.Parallel()
+			var isFull atomic.Bool
+			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				needsSpace := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+				if needsSpace && strings.Contains(op.Path, pathInfix) && isFull.Swap(false) {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			node := &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: 1, Address: "store"}
+			identity, err := member.OpenIdentity(fs, "/data", node, rand.New(rand.NewPCG(1, 1)))
+			require.NoError(t, err)
+			incarnation := identity.Get().Incarnation
+			config := Config{Node: node, Identity: identity, FS: fs, Directory: "/data", MemoryBytes: 4 << 20}.applyDefaults()
+
+			for range 2 { // a new directory, and then an existing one
+				isFull.Store(true)
+				d, err := openDisk(config, time.UnixMilli(1))
+				require.NoError(t, err)
+				require.False(t, isFull.Load(), "no operation failed")
+				require.True(t, d.log.HasReached(d.bootMark))
+				require.NoError(t, errors.Join(d.engine.Close(), d.log.Close()))
+			}
+			require.Equal(t, incarnation, identity.Get().Incarnation)
+		})
+	}
+}
