@@ -59,7 +59,7 @@ type Store struct {
 	onIdle   func()
 }
 
-// Open recovers the store from its directory and starts it.
+// Open recovers the store from its directory and starts it. It blocks while the disk is full.
 func Open(loop event.Loop, config Config) (*Store, error) {
 	config = config.applyDefaults()
 	disk, err := openDisk(config, loop.WallTime())
@@ -265,14 +265,18 @@ func (s *Store) runOnWorker(work func() error, done func(err error)) {
 	})
 }
 
-// mustRunOnWorker is runOnWorker for work whose failure is fatal.
+// mustRunOnWorker is runOnWorker for work whose failure is fatal. A corrupt file retires the
+// store, because a restart would replay the same work and fail again.
 func (s *Store) mustRunOnWorker(description string, work func() error, done func()) {
 	s.runOnWorker(work, func(err error) {
-		if err != nil {
+		switch {
+		case err == nil:
+			done()
+		case state.IsCorruptionError(err):
+			s.retire(fmt.Sprintf("a data file is corrupt: %s: %v", description, err))
+		default:
 			s.fail(fmt.Errorf("%s: %w", description, err))
-			return
 		}
-		done()
 	})
 }
 
