@@ -1,0 +1,68 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/raftlog"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+func newSpan(start, end string) *wire.Descriptor {
+	return &wire.Descriptor{RangeId: uint64(start[0]), StartKey: []byte(start), EndKey: []byte(end)}
+}
+
+// newTestSet has the replicas [b, d), [d, f) and [h, k).
+func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*replica) {
+	set := newReplicaSet(map[uint64]uint32{}, logs)
+	var replicas []*replica
+	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
+		replicas = append(replicas, &replica{state: &wire.RangeState{Range: d}})
+	}
+	for _, index := range []int{2, 0, 1} {
+		set.add(replicas[index])
+	}
+	return set, replicas
+}
+
+func TestReplicaSetFindsByKeyAndSpan(t *testing.T) {
+	set, replicas := newTestSet(nil)
+	for key, expected := range map[string]*replica{"a": nil, "b": replicas[0], "cz": replicas[0], "d": replicas[1], "f": nil, "k": nil} {
+		require.Same(t, expected, set.findByKey([]byte(key)), key)
+	}
+	for span, expected := range map[[2]string][]*replica{
+		{"a", "b"}: nil, {"f", "h"}: nil, {"c", "d"}: replicas[:1], {"c", "da"}: replicas[:2], {"g", "i"}: replicas[2:], {"a", "z"}: replicas,
+	} {
+		require.Equal(t, expected, set.findOverlapping(newSpan(span[0], span[1])), span)
+	}
+	require.Equal(t, replicas, set.list())
+	require.Equal(t, replicas[1:2], set.listFrom([]byte("c"), 1))
+}
+
+func TestRemoveFreesKeysAndNeverLowersTombstone(t *testing.T) {
+	set, replicas := newTestSet(nil)
+	r := replicas[1]
+	set.remove(r, 7)
+	require.Nil(t, set.get(r.getRangeID()))
+	require.Nil(t, set.findByKey([]byte("e")))
+
+	set.add(r)
+	set.remove(r, 0)
+	require.Equal(t, map[uint64]uint32{r.getRangeID(): 7}, set.tombstones)
+}
+
+func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
+	child, dead, recovered := raftlog.GroupID{RangeID: 1}, raftlog.GroupID{RangeID: 2}, &raftlog.Recovered{}
+	set, replicas := newTestSet(map[raftlog.GroupID]*raftlog.Recovered{child: recovered, dead: {}})
+	replicas[0].replayIndex = 9
+	replicas[1].replayIndex, replicas[1].isStopped = 9, true
+	require.True(t, set.isReplaying())
+	require.Same(t, recovered, set.claimRecoveredLog(child))
+	require.Nil(t, set.claimRecoveredLog(child))
+
+	replicas[0].state.AppliedPosition = uint64(routing.NewPosition(1, 9))
+	require.False(t, set.isReplaying())
+	require.Nil(t, set.claimRecoveredLog(dead))
+}
