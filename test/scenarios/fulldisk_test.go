@@ -1,0 +1,88 @@
+package scenarios
+
+import (
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zephyrline/zephyr/internal/controller"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// restartWithInjector runs the store of n with injector in its file system. The returned function
+// stops it, and gives the disk back to the harness.
+func (s *scenario) restartWithInjector(n *node, injector errorfs.Injector) (stop func()) {
+	n.Kill()
+	image, process := n.SaveDisk(), s.StartProcess(n.Address)
+	fs := errorfs.Wrap(image, injector)
+	identity, err := member.OpenIdentity(fs, dataDirectory, n.Node, process.Rand())
+	require.NoError(s.t, err)
+	running, err := store.Open(process, store.Config{
+		Node: n.Node, Identity: identity, FS: fs, Directory: dataDirectory, MemoryBytes: 4 << 20, IsDeterministic: true,
+		StartController: controller.NewStarter(process, controller.Config{}),
+		OnFatal:         func(err error) { s.Failf("%s failed: %w", n.Name, err) },
+	})
+	require.NoError(s.t, err)
+	process.Listen(rpc.Serve(running))
+	s.RunFor(settleDelay)
+	return func() {
+		durable, isClosed := image.CrashClone(vfs.CrashCloneCfg{}), false
+		running.Close(func() { isClosed = true })
+		s.waitUntil("the store is closed", func() bool { return isClosed })
+		process.Crash(true)
+		n.RestoreDisk(durable)
+	}
+}
+
+func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
+	const fullDuration = 10 * time.Second
+	s := newScenario(t, simulation.Options{})
+	_, full, _ := s.getReplicas(leftKey)
+	var failureCount atomic.Int64
+	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt {
+			return nil
+		}
+		failureCount.Add(1)
+		return syscall.ENOSPC
+	})}
+	stop := s.restartWithInjector(full, injector)
+	s.transferLeadership(s.getRoute(leftKey), full)
+	s.RunFor(settleDelay)
+
+	// The leader's disk fills up. The other two stores carry on.
+	injector.On()
+	s.putValue(leftKey)
+	leader := s.waitForNewLeader(leftKey, full)
+	other := s.selectStores(func(store *node) bool { return store != leader && store != full })[0]
+
+	// Now a majority needs the full disk.
+	acknowledgements := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(full) && m.hasType(raftpb.MsgAppResp) })
+	other.Kill()
+	write := s.newWrite(leftKey)
+	failureCount.Store(0)
+	for deadline := s.Now() + fullDuration; s.Now() < deadline; s.RunFor(10 * time.Millisecond) {
+		require.NotNil(t, s.attemptWrite(s.writer, write))
+	}
+	require.False(t, acknowledgements.hasMatched())
+	require.Positive(t, failureCount.Load())
+	require.LessOrEqual(t, failureCount.Load(), int64(5*fullDuration/time.Second), "the store retries without a pause")
+
+	// The same process resumes, and what it acknowledges is durable.
+	injector.Off()
+	s.pollUntil("the retry succeeds", func() bool { return s.attemptWrite(s.writer, write) == nil })
+	stop()
+	leader.CutPower()
+	full.Start()
+	other.Start()
+	require.Equal(t, write.Value, s.getValue(leftKey))
+}
