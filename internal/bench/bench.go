@@ -78,7 +78,11 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if b.dataset, err = b.Workload.NewDataset(); err != nil {
 		return nil, err
 	}
-	defer runtime.KeepAlive(newBallast(b.Workload.GetTotalRate() / float64(b.Share.Count)))
+	ballast, err := newBallast(b.Workload.GetTotalRate() / float64(b.Share.Count))
+	if err != nil {
+		return nil, err
+	}
+	defer runtime.KeepAlive(ballast)
 	defer func() {
 		b.disconnect()
 		err = errors.Join(err, b.cluster.close())

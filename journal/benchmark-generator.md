@@ -1,0 +1,39 @@
+# Keeping the load generator out of the latency
+
+## Problem
+The get limit is 5 ms at p99, and latency counts from the scheduled send time, so any delay in the
+generator is charged to the servers. It must offer 800,000 operations per second with 256 clients
+and the checker on.
+
+The runs below use 99% gets on 200,000 cached keys, TLS, the generator on 14 cores and the servers on
+12. Other jobs ran on the same cores throughout, so the delays are upper bounds.
+
+## Throughput
+The generator sustained 800,000 operations per second in two runs, at 12.5 and 12.1 µs per operation,
+with its 10 loops saturated (send delay p99 92 and 13 ms). In seven runs with more interference it fell
+behind. It has not been measured on 20 idle cores, or with `main.json` above 300,000 per second.
+
+## Number of loops
+Saturated loops beside idle cores suggested more loops. At 600,000 per second, two rounds:
+
+| Loops on 14 cores | Send delay p99 | CPU per operation |
+| --- | --- | --- |
+| 10 | 2.7, 5.3 ms | 14.8, 14.5 µs |
+| 12 | 6.5, 7.9 ms | 15.4, 15.5 µs |
+| 14 | 8.3, 10.8 ms | 15.9, 16.0 µs |
+
+More loops were worse, probably because the collector's mark workers take a quarter of the cores.
+The default stays at three quarters.
+
+## Garbage collection
+I expected marking to take a millisecond or two, since the large tables hold no pointers. It takes 18 to
+48 ms at this rate. With a ballast of 1 KiB per operation per second it ran every 1.3 s, which is 1.5
+to 3.5% of the time and so inside the p99. With 6 KiB it runs every 7.2 s, about 0.5% of the time. The
+send delay p99 was then 5.3 and 3.6 ms, no different within this noise; the change stays for the
+arithmetic, at the cost of up to a 32nd of the machine's memory.
+
+## Falling behind
+At first an arrival was dropped only when it was a whole timeout late. A starved generator then sent
+requests with almost no time left, and goodput fell from 237,000 to 39,000 per second within 5 s.
+Arrivals are now dropped, as `unsent`, at a fifth of the timeout, and a starved generator keeps a
+steady rate.
