@@ -18,7 +18,7 @@ For the same reason an ID above the last one issued is never called retired: a d
 
 Polling was chosen. It costs 200 small calls a second at 100 cells, leaves the root without state per connection, and delays other cells' view of a move by up to 0.5 s, during which their requests are forwarded. The two cells of a move tell their own caches at once.
 
-A new controller decodes the directory off the loop. Measured: 0.9 s for 1 million spans on an otherwise free core, and 2.1 to 2.3 s on a contended one. The cell's leases last 10 s, so that is tolerable. Answering heartbeats during the load would remove the gap.
+A new controller decodes the directory off the loop. Measured: 0.9 to 2.3 s for 1 million spans, in three runs on contended cores. The cell's leases last 10 s, so that is tolerable. Answering heartbeats during the load would remove the gap.
 
 ## The target decides an import
 The root's summaries are up to a second old, and several sources can have the same target. If the root assigned quotas, it would have to track moves in flight. Instead the target evaluates each offer against its own current figures, reservations included. In the model with 417 cells, sources first made 37,120 offers for 3,162 imports. After offers were limited to what the target can copy at once, together with other changes to the export rule, they made 9,113 for 2,461.

@@ -23,7 +23,11 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 	for _, rangeCount := range []int{4, 20, 300} {
 		for _, storeCount := range []int{3, 6, 12} {
 			t.Run(fmt.Sprintf("%d ranges on %d stores", rangeCount, storeCount), func(t *testing.T) {
+				t.Parallel()
 				for seed := range uint64(5) {
+					if testing.Short() && seed > 0 {
+						break
+					}
 					c := newLoadedCell(seed, storeCount, 3, rangeCount)
 					c.Policy = Policy{MinSplitBytes: mebibyte, MinStoreLoad: 1}
 					for _, r := range c.Ranges {
