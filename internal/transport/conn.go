@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,6 +36,8 @@ type conn struct {
 	tls    *tlsSession // nil without TLS
 	// interest is the event mask that socket has in the poller.
 	interest uint32
+	// roundTrip is the shortest round trip that the kernel measured during the handshake.
+	roundTrip time.Duration
 
 	role      event.Role
 	isInbound bool
@@ -90,7 +93,7 @@ func (c *conn) attach(result *handshakeResult) {
 		result.socket.close()
 		return
 	}
-	c.socket, c.tls = result.socket, result.tls
+	c.socket, c.tls, c.roundTrip = result.socket, result.tls, result.socket.getMinRoundTrip()
 	c.set.add(c)
 	if c.tls != nil && !c.blocked.inbound {
 		c.decryptInput(nil) // The handshake may have read beyond the preamble.
@@ -210,6 +213,7 @@ func (c *conn) writeOutput() (err error) {
 		return nil
 	}
 	count, err := c.socket.send(data)
+	c.set.loop.pacer.recordWrite(c.roundTrip)
 	c.set.counts.writes++
 	c.set.counts.sentBytes += count
 	switch {

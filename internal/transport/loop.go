@@ -25,7 +25,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/event"
 )
 
-// DefaultPacingInterval is the default of LoopConfig.PacingInterval.
+// DefaultPacingInterval is the default of LoopConfig.PacingInterval for nearby peers.
 const DefaultPacingInterval = 250 * time.Microsecond
 
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
@@ -48,7 +48,8 @@ type LoopConfig struct {
 	// It is empty for a client.
 	Address string
 	// PacingInterval is the minimum time between the starts of two iterations while the loop is
-	// busy. A negative value disables pacing.
+	// busy. 0 follows the round trip to the peers, from DefaultPacingInterval up to 1 ms.
+	// A negative value disables pacing.
 	PacingInterval time.Duration
 	// Faults injects network partitions. It may be nil.
 	Faults *Faults
@@ -109,7 +110,7 @@ func NewLoop(config LoopConfig) (*Loop, error) {
 		dialSlots: make(chan struct{}, maxConcurrentDials),
 		stopped:   make(chan struct{}),
 		random:    rand.New(rand.NewChaCha8(seed)),
-		pacer:     pacer{interval: cmp.Or(config.PacingInterval, DefaultPacingInterval)},
+		pacer:     newPacer(config.PacingInterval),
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers = workerPool{post: l.Post, goroutines: &l.goroutines}

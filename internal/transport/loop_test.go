@@ -166,6 +166,25 @@ func simulatePacer(p *pacer, getEventCount func(isPaced bool) int) float64 {
 	return float64(pacedCount) / float64(iterationCount)
 }
 
+func TestPacingIntervalFollowsTheRoundTrip(t *testing.T) {
+	const loopback, distant = 20 * time.Microsecond, 80 * time.Millisecond
+	getInterval := func(p *pacer, roundTrips ...time.Duration) time.Duration {
+		for index := range 20 * roundTripSmoothing {
+			p.recordWrite(roundTrips[index%len(roundTrips)])
+		}
+		return p.interval
+	}
+	p := newPacer(0)
+	require.Equal(t, maxPacingInterval, getInterval(&p, distant))
+	require.InEpsilon(t, 600*time.Microsecond, getInterval(&p, 600*time.Microsecond), 0.01)
+	require.Equal(t, DefaultPacingInterval, getInterval(&p, append(slices.Repeat([]time.Duration{loopback}, 20), distant)...))
+
+	for _, configured := range []time.Duration{-1, 100 * time.Microsecond} {
+		p = newPacer(configured)
+		require.Equal(t, configured, getInterval(&p, distant))
+	}
+}
+
 func TestPacingNeedsIndependentEvents(t *testing.T) {
 	sequential := func(bool) int { return 1 }
 	independent := func(isPaced bool) int {

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// minPacedBatch is the mean number of events per interval from which pacing pays.
@@ -9,6 +12,10 @@ const (
 	maxPacingCredit = 8 * minPacedBatch
 	// pacingWindow is how often an unpaced loop considers pacing.
 	pacingWindow = 10 * time.Millisecond
+	// maxPacingInterval bounds the default interval, however far away the peers are.
+	maxPacingInterval = time.Millisecond
+	// roundTripSmoothing is the number of socket writes that the mean round trip averages over.
+	roundTripSmoothing = 64
 	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average.
 	quietGap     = time.Millisecond
 	gapSmoothing = 8
@@ -21,10 +28,17 @@ const (
 // That helps only if the events are independent: a sequential caller also causes a high event
 // rate, but sends nothing more while it waits. So pacing starts as a probe, when the rate is high
 // and events have coincided, and lasts only while the paced iterations do find batches.
-// journal/event-loop.md has the measurements.
+//
+// By default the interval follows the round trip to the peers that the loop writes to. Between
+// machines a packet costs more than on loopback, and a longer wait matters less.
+// journal/event-loop.md and journal/fleet-pacing.md have the measurements.
 type pacer struct {
 	// interval is negative if pacing is disabled.
-	interval  time.Duration
+	interval time.Duration
+	// isFixed keeps interval from following meanRoundTrip.
+	isFixed       bool
+	meanRoundTrip time.Duration
+
 	lastStart time.Duration
 	meanGap   time.Duration
 	isPaced   bool
@@ -37,12 +51,26 @@ type pacer struct {
 	windowHasBatch   bool
 }
 
+// newPacer returns the pacer for a LoopConfig.PacingInterval.
+func newPacer(interval time.Duration) pacer {
+	return pacer{interval: cmp.Or(interval, DefaultPacingInterval), isFixed: interval != 0}
+}
+
+// recordWrite records a socket write to a peer that is roundTrip away.
+func (p *pacer) recordWrite(roundTrip time.Duration) {
+	if !p.isFixed {
+		// The cap keeps a rare write to a distant peer from raising the mean.
+		p.meanRoundTrip += (min(roundTrip, 2*maxPacingInterval) - p.meanRoundTrip) / roundTripSmoothing
+		p.interval = min(max(p.meanRoundTrip, DefaultPacingInterval), maxPacingInterval)
+	}
+}
+
 // getNextStart returns the earliest start of the next iteration, if there is one.
 func (p *pacer) getNextStart() (start time.Duration, isPaced bool) {
 	return p.lastStart + p.interval, p.isPaced
 }
 
-func (p *pacer) isQuiet() bool { return p.meanGap >= quietGap }
+func (p *pacer) isQuiet() bool { return !p.isPaced && p.meanGap >= quietGap }
 
 // recordIteration records an iteration that handled eventCount messages and posted callbacks.
 func (p *pacer) recordIteration(start time.Duration, eventCount int) {

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"io"
+	"math"
 	"net"
 	"os"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -59,6 +61,15 @@ func (s socket) send(data []byte) (int, error) {
 		return 0, os.NewSyscallError("sendto", errno)
 	}
 	return int(count), nil
+}
+
+// getMinRoundTrip returns the shortest round trip so far, or 0 if the kernel reports none.
+func (s socket) getMinRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Min_rtt == math.MaxUint32 {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 func (s socket) close() { _ = unix.Close(int(s)) }
