@@ -32,7 +32,7 @@ var nodeArguments = map[string][]string{
 		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s",
 	},
 	localcluster.RoleWitness: {"--memory=32MiB"},
-	localcluster.RoleCache:   {"--memory=64MiB", "--threads=2", "--max-entries=500", "--max-in-flight=200"},
+	localcluster.RoleCache:   {"--memory=64MiB", "--threads=2", "--max-entries=500", "--max-in-flight=100"},
 }
 
 // environment is a running cluster, its clients and the records that they share.

@@ -31,6 +31,7 @@ var faults = []fault{
 	{"mixed", func(i *injector) error {
 		return i.disturbNodes(i.killNode, i.pauseNode, i.isolateNode, i.partitionNode, i.terminateNode)
 	}},
+	{"crash loop", (*injector).crashStoresRepeatedly},
 	{"wipe", (*injector).wipeStore},
 	{"rollback", (*injector).rollBackStore},
 	{"kill all", (*injector).killAllNodes},
@@ -123,6 +124,18 @@ func (i *injector) disturbNodes(kinds ...disturbance) (err error) {
 	return err
 }
 
+// crashStoresRepeatedly restarts stores while the cell is still recovering from the last restart,
+// so that crashes hit log replay, snapshots and half-finished changes.
+func (i *injector) crashStoresRepeatedly() (err error) {
+	cell := i.pickUserRange().Cell
+	for end := readClock() + i.maxHoldTime; err == nil && readClock() < end; time.Sleep(pickDuration(i.random, 5*pollInterval)) {
+		name := i.pickNodes(cell, localcluster.RoleStore)[0]
+		i.logAction("restart %s", name)
+		err = i.restartNode(name)
+	}
+	return err
+}
+
 // pickStore prefers the leader of a user range.
 func (i *injector) pickStore() string {
 	r := i.pickUserRange()
@@ -144,8 +157,15 @@ func (i *injector) rollBackStore() error {
 		return err
 	}
 	time.Sleep(rollbackAge)
-	i.logAction("roll back %s", name)
-	return i.replaceDisk(name, i.cluster.RestoreDisk)
+	// After a restart of all nodes, only the marks on the peers' disks reveal the rollback.
+	restartsAll := i.random.IntN(2) == 0
+	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
+	return i.replaceDisk(name, func(string) error {
+		if err := i.cluster.RestoreDisk(name); err != nil || !restartsAll {
+			return err
+		}
+		return i.killAllNodes()
+	})
 }
 
 // replaceDisk returns once the store has a new ID. Until then the status can look healthy, and

@@ -47,9 +47,12 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
 	stopLoad := e.startLoad(ctx, random, config.loadUnits)
 	err = faultInjector.runFaults(config)
+	faultInjector.logAction("stop the load")
 	stopLoad()
 	if err == nil {
+		faultInjector.logAction("audit all keys")
 		e.auditAllKeys()
+		faultInjector.logAction("verify the replicas")
 		err = e.verifyReplicas()
 	}
 	if err != nil {
