@@ -114,9 +114,20 @@ func runNode(ctx context.Context, config node.Config) error {
 		skipDrain()
 	}()
 
-	running, err := node.Start(config)
-	if err != nil {
-		return err
+	var running *node.Node
+	started := make(chan error, 1)
+	go func() {
+		var err error
+		running, err = node.Start(config)
+		started <- err
+	}()
+	select {
+	case err := <-started:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return nil // a store may be waiting for disk space, and has nothing to hand off yet
 	}
 	for {
 		select {
