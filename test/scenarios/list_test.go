@@ -12,16 +12,22 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// listPage returns the next keys and common prefixes, and advances the page token of request.
-func (s *scenario) listPage(request *zephyrv1.ListRequest) (items []string) {
+// fetchPage returns the next page, and advances the page token of request.
+func (s *scenario) fetchPage(request *zephyrv1.ListRequest) *zephyrv1.ListResponse {
 	request.Bucket = simulation.Bucket
 	reply := s.requireSuccess(s.startCall(s.readerCache, &wire.Message{Body: &wire.Message_List{List: request.CloneVT()}}, callTimeout)).GetListReply()
 	page := &zephyrv1.ListResponse{}
 	require.NoError(s.t, page.UnmarshalVT(reply.Items))
+	request.PageToken = reply.NextPageToken
+	return page
+}
+
+// listPage returns the keys of the next page, and then its common prefixes.
+func (s *scenario) listPage(request *zephyrv1.ListRequest) (items []string) {
+	page := s.fetchPage(request)
 	for _, object := range page.Objects {
 		items = append(items, object.Key)
 	}
-	request.PageToken = reply.NextPageToken
 	return append(items, page.CommonPrefixes...)
 }
 

@@ -124,23 +124,16 @@ func TestCacheWithOldWitnessSetSeesNewWrite(t *testing.T) {
 
 func TestOverwriteReplacesEveryFieldInOtherCache(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
-	getObject := func(cache *node) (object *zephyrv1.Object, isHit bool) {
-		request := &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: leftKey}}}
-		reply := s.requireSuccess(s.startCall(cache, request, callTimeout)).GetGetReply()
-		object = &zephyrv1.Object{}
-		require.NoError(t, object.UnmarshalVT(reply.Value))
-		return object, reply.IsCacheHit
-	}
 	for _, put := range []*zephyrv1.PutRequest{
 		{Size: 1, Checksum: []byte("sum-1"), Location: []byte("location-1"), UserMetadata: map[string]string{"a": "1", "b": "1"}},
 		{Size: 2, Checksum: []byte("sum-2"), Location: []byte("location-2"), UserMetadata: map[string]string{"a": "2"}},
 		{},
 	} {
-		put.Bucket, put.Key = simulation.Bucket, leftKey
-		written := s.requireSuccess(s.startCall(s.writerCache, &wire.Message{Body: &wire.Message_Put{Put: put}}, callTimeout)).GetWriteReply()
+		put.Key = leftKey
+		written := s.putObject(put)
 		for _, cache := range []*node{s.readerCache, s.writerCache} {
 			s.pollUntil("the entry is warm", func() bool {
-				object, isHit := getObject(cache)
+				object, isHit := s.getObject(cache, leftKey)
 				require.Equal(t, written.ModifiedUnixNanoseconds, object.ModifiedAt.AsTime().UnixNano())
 				require.EqualExportedValues(t, &zephyrv1.Object{
 					Version: written.Version, ModifiedAt: object.ModifiedAt,

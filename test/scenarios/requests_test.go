@@ -46,6 +46,22 @@ func (s *scenario) requireError(call *pendingCall, expected wire.Code) {
 	require.Equal(s.t, expected, s.waitForReply(call).GetError().GetCode(), "reply: %v", call.reply)
 }
 
+func (s *scenario) putObject(put *zephyrv1.PutRequest) *wire.WriteReply {
+	s.t.Helper()
+	put.Bucket = simulation.Bucket
+	return s.requireSuccess(s.startCall(s.writerCache, &wire.Message{Body: &wire.Message_Put{Put: put}}, callTimeout)).GetWriteReply()
+}
+
+// getObject returns the object without its key.
+func (s *scenario) getObject(cache *node, key string) (object *zephyrv1.Object, isHit bool) {
+	s.t.Helper()
+	request := &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: key}}}
+	reply := s.requireSuccess(s.startCall(cache, request, callTimeout)).GetGetReply()
+	object = &zephyrv1.Object{}
+	require.NoError(s.t, object.UnmarshalVT(reply.Value))
+	return object, reply.IsCacheHit
+}
+
 // startRead reads key from the replica of d on store, at or after minPosition.
 func (s *scenario) startRead(store *node, d *wire.Descriptor, key string, minPosition uint64) *pendingCall {
 	request := newReadRequest(d, key)

@@ -56,6 +56,13 @@ type scenario struct {
 }
 
 func newScenario(t *testing.T, options simulation.Options) *scenario {
+	s := newScenarioWithoutBootstrap(t, options)
+	require.NoError(t, s.Bootstrap())
+	s.RunFor(settleDelay)
+	return s
+}
+
+func newScenarioWithoutBootstrap(t *testing.T, options simulation.Options) *scenario {
 	if *printsLog || *printsMessages {
 		options.Log = simulation.LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}
 	} else {
@@ -66,8 +73,6 @@ func newScenario(t *testing.T, options simulation.Options) *scenario {
 	t.Cleanup(s.checkOutcome)
 	s.process, s.peers, s.Filter = s.StartProcess(scriptAddress), map[*simloop.Process]*rpc.Peer{}, s.filterPacket
 	s.controller = s.holdMessages(isPlacementRequest)
-	require.NoError(t, s.Bootstrap())
-	s.RunFor(settleDelay)
 	caches := s.GetNodes(1, simulation.RoleCache)
 	s.readerCache, s.writerCache = caches[0], caches[1]
 	s.reader, s.writer = s.NewPinnedClient(s.readerCache), s.NewPinnedClient(s.writerCache)
