@@ -37,6 +37,8 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 	case routing.IsSettled(d) && votingCount > len(voters)/2:
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d has a majority on stores that are not dead; a store is dead after %s of silence",
 			d.RangeId, c.config.DeadTimeout)
+	case isFromBeforeSplit(c, d):
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
 	default:
 		findBestSurvivor(c, d, survivors, func(survivor *node, state *wire.RangeState) {
 			if survivor == nil {
@@ -46,6 +48,20 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 			}
 		})
 	}
+}
+
+// isFromBeforeSplit reports whether d is from before a split. The table has such a descriptor if only an
+// outdated replica has reported the range. Its recovery would outrank, and so destroy, the ranges
+// that were split off.
+func isFromBeforeSplit(c *cellController, d *wire.Descriptor) (isOutdated bool) {
+	c.ranges.routes.Ascend(d.StartKey, func(route *wire.Route) bool {
+		isOverlapping := routing.IsOverlapping(route.Range, d)
+		isOutdated = isOverlapping && route.Range.RangeId != d.RangeId
+		return isOverlapping && !isOutdated
+	})
+	return isOutdated || slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool {
+		return span.Cell != c.term.Cell && span.Generation > d.Generation
+	})
 }
 
 // findBestSurvivor calls done with the replica that has applied the most, or with nil. One with

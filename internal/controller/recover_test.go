@@ -2,11 +2,13 @@ package controller_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -60,4 +62,47 @@ func TestRecoverWaitsWhileTwoWitnessesAreUnreachable(t *testing.T) {
 	f.Heal()
 	f.waitUntil("the recovery", func() bool { return f.call(control).GetError() == nil })
 	f.requireService("key")
+}
+
+func TestRecoverRefusesAReplicaFromBeforeASplit(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	moveRange := func(key string, targets ...*simulation.Node) {
+		change := &wire.Reconfigure{}
+		for _, store := range targets {
+			change.Stores = append(change.Stores, store.GetMember())
+		}
+		f.waitUntil("the move", func() bool {
+			route := f.Ranges.Find(keys.Encode(simulation.Bucket, key))
+			return f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(route, change, done) }).GetError() == nil
+		})
+		f.RunFor(time.Second)
+	}
+	moveRange("left", stores[3:]...)
+	require.NoError(t, f.WaitUntilConsistent())
+	parent, survivor := f.listUserRanges()[0], stores[5]
+	survivor.Kill()
+	f.waitUntil("the split", func() bool {
+		return f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "m"}}}).GetError() == nil
+	})
+	moveRange("right", stores[:3]...)
+	f.requireService("right")
+
+	// The next controller knows the parent only from the survivor, with its bounds before the split.
+	stores[3].Wipe()
+	stores[4].Wipe()
+	for _, store := range stores[:3] {
+		store.Kill()
+		store.Start()
+	}
+	survivor.Start()
+	f.RunFor(10 * time.Second)
+	f.waitUntil("the dead timeout", func() bool { return f.getNodeState(stores[3]) == "dead" && f.getNodeState(stores[4]) == "dead" })
+
+	request := &zephyrv1.RecoverRequest{RangeId: parent.Range.RangeId, Confirm: true}
+	failure := f.call(&wire.Control{Cell: 1, Body: &wire.Control_Recover{Recover: request}}).GetError()
+	f.RunFor(10 * time.Second)
+	f.waitUntil("a read of the right range", func() bool { return f.client.GetAndWait("right") == nil })
+	require.NoError(t, f.History.Check())
+	require.Contains(t, failure.GetMessage(), "current bounds")
 }
