@@ -58,13 +58,15 @@ func (r *report) countHistory(h *history) {
 	for _, read := range h.reads {
 		responses[read.code]++
 	}
-	retriedCount, unresolvedCount, refusedCount, pageCount := 0, 0, 0, 0
+	retriedCount, unresolvedCount, refusedCount, shedCount, pageCount := 0, 0, 0, 0, 0
 	for _, w := range h.writes {
 		for _, attempt := range w.attempts {
 			responses[attempt.code]++
 		}
-		if _, isStarted := w.findStart(); !isStarted {
+		if _, isStarted := w.findStart(); w.requiredCode != "" {
 			refusedCount++
+		} else if !isStarted {
+			shedCount++
 		} else if w.isUnresolved() {
 			unresolvedCount++
 		} else if len(w.attempts) > 1 {
@@ -78,8 +80,8 @@ func (r *report) countHistory(h *history) {
 		}
 	}
 	for name, count := range map[string]int{
-		"get": len(h.reads), "list page": pageCount, "write sent once": len(h.writes) - retriedCount - unresolvedCount - refusedCount,
-		"write retried": retriedCount, "write unresolved": unresolvedCount, "write refused": refusedCount,
+		"get": len(h.reads), "list page": pageCount, "write sent once": len(h.writes) - retriedCount - unresolvedCount - refusedCount - shedCount,
+		"write retried": retriedCount, "write unresolved": unresolvedCount, "write refused": refusedCount, "write shed": shedCount,
 	} {
 		r.addCount(groupOperations, name, count)
 	}
