@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
+	"github.com/zephyrline/zephyr/internal/offheap"
 )
 
 const (
@@ -15,27 +15,23 @@ const (
 // page is the unit in which tables take memory.
 type page [bucketsPerPage]bucket
 
-// arena is the memory budget of all tables. It lies outside the Go heap, so it does not raise the
-// collector's target, and the kernel backs it only as pages are first used.
+// arena is the memory budget of all tables.
 type arena struct {
-	pages []page
+	region *offheap.Region
+	pages  []page
 	// Pages from nextUnused on have never been allocated, and those in freePages were returned.
 	nextUnused uint32
 	freePages  []uint32
 }
 
 func newArena(pageCount int) *arena {
-	size := pageCount * pageBytes
-	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	region, err := offheap.Map(pageCount * pageBytes)
 	if err != nil {
 		// Like any other allocation, this one fails only if the process is out of memory.
-		panic("witness: map the table memory: " + err.Error())
+		panic("witness: " + err.Error())
 	}
-	// Huge pages save a TLB miss per lookup. Not every kernel has them.
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	a := &arena{pages: unsafe.Slice((*page)(unsafe.Pointer(unsafe.SliceData(memory))), pageCount)}
-	runtime.AddCleanup(a, func(memory []byte) { _ = unix.Munmap(memory) }, memory)
+	a := &arena{region: region, pages: unsafe.Slice((*page)(unsafe.Pointer(unsafe.SliceData(region.Bytes))), pageCount)}
+	runtime.AddCleanup(a, (*offheap.Region).Close, region)
 	return a
 }
 
@@ -52,6 +48,7 @@ func (a *arena) allocatePage() uint32 {
 		return index
 	}
 	a.nextUnused++
+	a.region.MarkUsed(int(a.nextUnused) * pageBytes)
 	return a.nextUnused - 1
 }
 

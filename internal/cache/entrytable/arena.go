@@ -1,13 +1,10 @@
 package entrytable
 
 import (
-	"fmt"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/zephyrline/zephyr/internal/offheap"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -23,31 +20,26 @@ type address uint32
 
 func (a address) add(byteCount int) address { return a + address(byteCount/recordAlignment) }
 
-// arena is one anonymous mapping. All shards take blocks from its low end, so the resident part is
-// contiguous and can use huge pages, which spare most lookups a TLB miss.
+// arena is the memory of all records. All shards take blocks from its low end.
 type arena struct {
-	memory         []byte
+	*offheap.Region
 	usedBlockCount atomic.Int64
-	release        func() // unmaps the memory; idempotent
 }
 
 func newArena(blockCount int) (*arena, error) {
-	memory, err := unix.Mmap(-1, 0, blockCount*blockBytes, unix.PROT_READ|unix.PROT_WRITE,
-		unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, fmt.Errorf("map %d bytes for cache entries: %w", blockCount*blockBytes, err)
-	}
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // a kernel without huge pages is only slower
-	return &arena{memory: memory, release: sync.OnceFunc(func() { _ = unix.Munmap(memory) })}, nil
+	region, err := offheap.Map(blockCount * blockBytes)
+	return &arena{Region: region}, err
 }
 
 // allocateBlock returns a block that was never used. The shards' quotas add up to the arena's size.
 func (a *arena) allocateBlock() address {
-	return address((a.usedBlockCount.Add(1) - 1) * (blockBytes / recordAlignment))
+	usedBlockCount := a.usedBlockCount.Add(1)
+	a.MarkUsed(int(usedBlockCount) * blockBytes)
+	return address((usedBlockCount - 1) * (blockBytes / recordAlignment))
 }
 
 func (a *arena) getRecord(at address) *record {
-	return (*record)(unsafe.Pointer(&a.memory[int(at)*recordAlignment]))
+	return (*record)(unsafe.Pointer(&a.Bytes[int(at)*recordAlignment]))
 }
 
 // record is the header of an entry in the arena. The key and the value follow it.

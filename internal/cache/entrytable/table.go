@@ -134,7 +134,7 @@ func (t *Table) Close() {
 		s.initialize(nil, 0, 0)
 		s.mutex.Unlock()
 	}
-	t.arena.release()
+	t.arena.Close()
 }
 
 // lockShard uses the upper half of hash. The shard uses the lower half.

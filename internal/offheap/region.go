@@ -1,0 +1,72 @@
+// Package offheap maps memory for large pointer-free tables, which the garbage collector neither
+// scans nor counts toward its target.
+package offheap
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	hugePageBytes = 2 << 20
+	// leadBytes is how much is kept resident beyond the used part, once that is a huge page or more.
+	leadBytes = 16 << 20
+)
+
+// Region is an anonymous mapping that is used from its low end. It asks for huge pages, which spare
+// a random access most of its page walk.
+//
+// The first touch of a huge page takes several milliseconds in a virtual machine. So that no event
+// loop pays this, a goroutine faults pages in ahead of their use. That has no other effect.
+type Region struct {
+	// Bytes is zeroed, and valid until Close.
+	Bytes []byte
+
+	// populatedBytes is the prefix that has been handed to populate.
+	populatedBytes atomic.Int64
+	// mutex orders populate and Close.
+	mutex    sync.Mutex
+	isClosed bool
+}
+
+// Map returns a region of size bytes, none of which is resident yet.
+func Map(size int) (*Region, error) {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes: %w", size, err)
+	}
+	// A small table stays in small pages, and a kernel without huge pages is only slower.
+	_ = unix.Madvise(memory[min(hugePageBytes, size):], unix.MADV_HUGEPAGE)
+	return &Region{Bytes: memory}, nil
+}
+
+// MarkUsed reports that the first usedBytes are in use. It is safe for concurrent use.
+func (r *Region) MarkUsed(usedBytes int) {
+	start := r.populatedBytes.Load()
+	end := min(int64(usedBytes+leadBytes)&^(hugePageBytes-1), int64(len(r.Bytes)))
+	if usedBytes >= hugePageBytes/2 && start < end && r.populatedBytes.CompareAndSwap(start, end) {
+		go r.populate(start, end)
+	}
+}
+
+func (r *Region) populate(start, end int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// One page per call, because the call blocks the process's other changes to its mappings.
+	for ; start < end && !r.isClosed; start += hugePageBytes {
+		_ = unix.Madvise(r.Bytes[start:min(start+hugePageBytes, end)], unix.MADV_POPULATE_WRITE) // or the first touch does it
+	}
+}
+
+// Close unmaps the region. It is idempotent.
+func (r *Region) Close() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isClosed {
+		r.isClosed = true
+		_ = unix.Munmap(r.Bytes) // fails only for an address that is not mapped
+	}
+}

@@ -1,0 +1,31 @@
+package offheap
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPopulatingKeepsTheContents(t *testing.T) {
+	region, err := Map(3*hugePageBytes + 100)
+	require.NoError(t, err)
+	defer region.Close()
+	for offset := 0; offset < len(region.Bytes); offset += 4096 {
+		region.Bytes[offset] = 7
+		region.MarkUsed(offset)
+	}
+	require.EqualValues(t, len(region.Bytes), region.populatedBytes.Load())
+	region.populate(0, int64(len(region.Bytes)))
+	for offset := 0; offset < len(region.Bytes); offset += 4096 {
+		require.Equal(t, []byte{7, 0}, region.Bytes[offset:offset+2])
+	}
+}
+
+func TestSmallUseFaultsNothingInAhead(t *testing.T) {
+	region, err := Map(64 * hugePageBytes)
+	require.NoError(t, err)
+	region.MarkUsed(64 << 10)
+	require.Zero(t, region.populatedBytes.Load())
+	region.Close()
+	region.Close()
+}
