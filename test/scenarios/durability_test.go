@@ -93,8 +93,10 @@ func (s *scenario) requireRebuilt(store *node, old *wire.Descriptor, expected si
 	s.requireValue(s.startRead(store, d, leftKey, 0), expected)
 }
 
-// observeOldIdentity records the Raft messages that store sends under its present ID.
+// observeOldIdentity records the Raft messages that a stopped store later sends under its last ID.
 func (s *scenario) observeOldIdentity(store *node) *interceptor {
+	require.False(s.t, store.IsRunning())
+	s.RunFor(time.Millisecond) // what it sent before it stopped is still in transit
 	id := store.GetID()
 	return s.observeRaftMessages(func(m raftMessage) bool { return m.packet.Message.GetStoreBatch().From.Id == id })
 }
