@@ -23,6 +23,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/systemrange"
 )
 
+// MinDeadTimeout is the lowest Config.DeadTimeout. A witness is revoked after half of it, which
+// must span several of the controller's ticks and a node's search for a new controller. Otherwise
+// healthy witnesses are revoked, and so are their replacements.
+const MinDeadTimeout = 2 * time.Second
+
 const defaultMergeMaxRate = 20
 
 // Config configures the controllers that one store may run. A zero field means the default.
@@ -30,7 +35,8 @@ type Config struct {
 	// SuspectTimeout is the silence after which a node receives no new work. Default: 3 s.
 	SuspectTimeout time.Duration
 	// DeadTimeout is the silence after which a store's replicas are rebuilt. A witness is revoked
-	// after half as long, because two dead ones block writes. Default: 30 s.
+	// after half as long, because two dead ones block writes. At least MinDeadTimeout.
+	// Default: 30 s.
 	DeadTimeout time.Duration
 	// LeaseDuration is the length of a witness's lease. It must be the same on all stores of a
 	// cell, because a controller waits out the leases of its predecessors. Default: 10 s.

@@ -15,6 +15,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/cgroup"
 	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/controller"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -97,8 +98,9 @@ func (c *Config) Validate() error {
 		return errors.New("--insecure and --certs-dir are mutually exclusive")
 	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
 		return fmt.Errorf("--memory is %d bytes, expected at least %d MiB", c.MemoryBytes, minMemoryBytes>>20)
-	case c.Store.DeadTimeout < 0:
-		return fmt.Errorf("--dead-timeout is %v, expected a positive duration", c.Store.DeadTimeout)
+	case c.Store.DeadTimeout != 0 && c.Store.DeadTimeout < controller.MinDeadTimeout:
+		return fmt.Errorf("--dead-timeout is %v, expected at least %v: a shorter one revokes healthy witnesses",
+			c.Store.DeadTimeout, controller.MinDeadTimeout)
 	case c.Store.MergeDelay < 0:
 		return fmt.Errorf("--merge-delay is %v, expected a positive duration", c.Store.MergeDelay)
 	case c.Store.SplitPinDuration < 0:
