@@ -47,7 +47,8 @@ func (p *planner) planMerges() {
 // getMaxMergedBytes returns the largest result of a merge: well below what a store splits for its
 // size, and below what splitCoarseRange would split again.
 func (p *planner) getMaxMergedBytes() uint64 {
-	coarseBytes := max(p.policy.MinSplitBytes, uint64(minSplitLevel/p.scale.perUnit[storedBytes]))
+	meanBytes := max(p.scale.meanLevel[storedBytes]/p.scale.perUnit[storedBytes], float64(p.policy.MinStoreBytes))
+	coarseBytes := max(p.policy.MinSplitBytes, uint64(minSplitLevel*meanBytes))
 	return min(p.policy.MaxRangeBytes/4, coarseBytes/2)
 }
 

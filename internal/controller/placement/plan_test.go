@@ -66,6 +66,25 @@ func TestNoisyLoadRarelyCausesActions(t *testing.T) {
 	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
 }
 
+func TestSizeJumpsUnderHeavyWritesMoveNothing(t *testing.T) {
+	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
+	for range 24 {
+		c.addRange(Load{Writes: 8000, SizeBytes: 32 * mebibyte}, 1, 2, 3)
+	}
+	for range 24 {
+		c.addRange(Load{SizeBytes: 32 * mebibyte}, 1, 2, 3)
+	}
+	c.runUntilStable(t, 1000)
+	clear(c.actionCounts)
+	for range 100 {
+		for _, r := range c.Ranges[:24] {
+			r.SizeBytes = uint64(32+random.IntN(32)) * mebibyte
+		}
+		c.runPlan(t)
+	}
+	require.Zero(t, c.actionCounts[Move])
+}
+
 func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {
 	c := newLoadedCell(1, 6, 1, 24)
 	c.runUntilStable(t, 1000)

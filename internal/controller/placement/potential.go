@@ -32,6 +32,10 @@ const (
 
 	// minMeanCount is the lowest mean against which an imbalance of counts is measured.
 	minMeanCount = 4
+	// minBytesPerWriteRate raises the lowest mean of bytes for each write per second on a store, to
+	// about five minutes of its writes. Sizes jump with every flush and compaction, by an amount
+	// that follows the write rate and not the stored bytes.
+	minBytesPerWriteRate = 48 << 10
 	// minFriction is the difference between two levels that any action must leave behind.
 	minFriction = 0.025
 	// minSizeRatio is the part of the average replica's usage below which moving a replica does not
@@ -100,8 +104,10 @@ type scale struct {
 }
 
 func newScale(total bin, policy Policy) scale {
+	meanWriteRate := total.usage[writeLoad] / replicaWriteCost / max(1, total.share[writeLoad])
 	minimum := vector{
-		leaderLoad: policy.MinStoreLoad, writeLoad: policy.MinStoreLoad, storedBytes: float64(policy.MinStoreBytes),
+		leaderLoad: policy.MinStoreLoad, writeLoad: policy.MinStoreLoad,
+		storedBytes:  max(float64(policy.MinStoreBytes), meanWriteRate*minBytesPerWriteRate),
 		replicaCount: minMeanCount, leaderCount: minMeanCount,
 	}
 	var s scale
