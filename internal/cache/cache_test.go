@@ -93,7 +93,7 @@ func TestWatcherReceivesSpansAndCellsButNoRoutes(t *testing.T) {
 
 	client.Crash(true)
 	h.world.RunFor(time.Second)
-	require.Empty(t, h.cache.workers[0].router.watchers)
+	require.Empty(t, h.cache.workers[0].router.feed.watchers)
 }
 
 func TestDrainStopsAdvertisingAndFinishesRequests(t *testing.T) {

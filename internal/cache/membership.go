@@ -71,7 +71,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 	for _, w := range m.workers {
 		w.loop.Post(func() {
-			wasComplete := w.router.isComplete
+			wasComplete := w.router.feed.isComplete
 			w.router.applyUpdate(update)
 			if !wasComplete && update.IsComplete && int(m.routedWorkerCount.Add(1)) == len(m.workers) {
 				m.logger.Info("cache has its routing tables", "range_count", w.router.routes.Len())

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,17 +13,15 @@ import (
 // rangeSweepInterval is how often the router forgets the state of tags that are no longer in use.
 const rangeSweepInterval = time.Minute
 
-// router holds one loop's routing tables and outbound connections, and passes changes of the span
-// map on to the clients that watch it. Routes are hints: a wrong one costs a retry.
+// router holds one loop's routing tables and outbound connections. Routes are hints: a wrong one
+// costs a retry.
 type router struct {
 	loop event.Loop
 	cell uint32
 
 	routes *routing.Table
 	spans  *routing.SpanMap
-	// isComplete is set once the controller has sent everything that it knew.
-	isComplete bool
-	watchers   []event.Conn
+	feed   *spanFeed
 
 	ranges  map[routing.Tag]*rangeState
 	sweeper *event.Trigger
@@ -45,6 +42,7 @@ func newRouter(loop event.Loop, node *wire.Node) *router {
 		stores:    map[uint32]*storeClient{},
 		witnesses: map[uint32]*witnessClient{},
 	}
+	r.feed = &spanFeed{loop: loop, spans: r.spans}
 	r.sweeper = event.NewTrigger(loop, r.sweepRanges)
 	return r
 }
@@ -125,32 +123,7 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	for _, route := range update.Routes {
 		r.routes.Update(route)
 	}
-	isChanged := r.spans.Apply(update) || update.IsComplete && !r.isComplete
-	r.isComplete = r.isComplete || update.IsComplete
-	if isChanged {
-		delta := wrapRoutingUpdate(&wire.RoutingUpdate{Spans: update.Spans, Cells: update.Cells, IsComplete: r.isComplete})
-		for _, conn := range r.watchers {
-			conn.Send(delta)
-		}
-	}
-}
-
-func (r *router) addWatcher(conn event.Conn) {
-	if !slices.Contains(r.watchers, conn) {
-		r.watchers = append(r.watchers, conn)
-	}
-	for _, update := range r.spans.Export() {
-		update.IsComplete = update.IsComplete && r.isComplete
-		conn.Send(wrapRoutingUpdate(update))
-	}
-}
-
-func (r *router) removeWatcher(conn event.Conn) {
-	r.watchers = slices.DeleteFunc(r.watchers, func(watcher event.Conn) bool { return watcher == conn })
-}
-
-func wrapRoutingUpdate(update *wire.RoutingUpdate) *wire.Message {
-	return &wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: update}}
+	r.feed.applyUpdate(update)
 }
 
 func (r *router) getStore(store *wire.Member) *storeClient {

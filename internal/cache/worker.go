@@ -54,14 +54,14 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *work
 func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 	switch {
 	case message.GetWatchRouting() != nil:
-		w.router.addWatcher(conn)
+		w.router.feed.addWatcher(conn)
 	case message.CallId != 0:
 		w.handleRequest(conn, message)
 	}
 }
 
 // HandleClose implements event.Handler. The connection's operations run to their end.
-func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.removeWatcher(conn) }
+func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
 
 func (w *worker) handleRequest(client replier, message *wire.Message) {
 	switch body := message.Body.(type) {

@@ -131,17 +131,3 @@ func (m *SpanMap) ExportSpans(from []byte) (spans []*wire.Span, next []byte) {
 	})
 	return spans, next
 }
-
-// Export returns the whole map in at least one chunk. The first holds the cells, and the last has
-// is_complete set.
-func (m *SpanMap) Export() []*wire.RoutingUpdate {
-	var updates []*wire.RoutingUpdate
-	for from, isComplete := []byte(nil), false; !isComplete; {
-		var spans []*wire.Span
-		spans, from = m.ExportSpans(from)
-		isComplete = from == nil
-		updates = append(updates, &wire.RoutingUpdate{Spans: spans, IsComplete: isComplete})
-	}
-	updates[0].Cells = m.cells
-	return updates
-}

@@ -109,10 +109,14 @@ func TestSpanMapExportRebuildsTheMap(t *testing.T) {
 	}
 	require.False(t, original.UpdateSpan(&wire.Span{StartKey: getKey(5), EndKey: getKey(9), Cell: 1, Generation: 5}))
 
-	updates, copied := original.Export(), NewSpanMap()
-	require.Len(t, updates, 3)
-	for index, update := range slices.Backward(updates) {
-		require.Equal(t, index == 2, update.IsComplete)
+	updates, copied := []*wire.RoutingUpdate{{Cells: original.Cells()}}, NewSpanMap()
+	for from := []byte{}; from != nil; {
+		update := &wire.RoutingUpdate{}
+		update.Spans, from = original.ExportSpans(from)
+		updates = append(updates, update)
+	}
+	require.Len(t, updates, 4)
+	for _, update := range slices.Backward(updates) {
 		require.True(t, copied.Apply(update))
 	}
 	for index := range spanCount {
