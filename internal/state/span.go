@@ -24,6 +24,20 @@ func (e *Engine) EstimateSize(start, end []byte) (uint64, error) {
 	return size, nil
 }
 
+// CountKeys returns the number of keys in [start, end), or limit if there are more.
+func (e *Engine) CountKeys(start, end []byte, limit int) (count int, err error) {
+	reader, err := e.NewReader()
+	if err != nil {
+		return 0, err
+	}
+	defer reader.Close()
+	err = reader.visitSpan(start, end, func(_, _ []byte) bool {
+		count++
+		return count < limit
+	})
+	return min(count, limit), err
+}
+
 // CompactSpan compacts [start, end) down to the bottom level, which frees the space of its
 // deleted keys.
 func (e *Engine) CompactSpan(start, end []byte) error {

@@ -13,9 +13,8 @@ const (
 	// puts and snapshots, and still serves deletes and reads.
 	diskReserveBytes = 512 << 20
 	// A range is compacted once its deletes have stopped, if there were at least minDeleteCount
-	// and, at assumedRecordBytes each, they cover half of its size.
-	minDeleteCount     = 1000
-	assumedRecordBytes = 100
+	// and they outnumber its remaining keys.
+	minDeleteCount = 1000
 )
 
 // upkeep does the periodic disk work: it expires request records, watches the free space, and
@@ -37,9 +36,8 @@ type deletingRange struct {
 }
 
 type compaction struct {
-	span *wire.Descriptor
-	// maxSizeBytes is the size of the span above which the compaction is not worth its cost.
-	maxSizeBytes uint64
+	span        *wire.Descriptor
+	deleteCount int
 }
 
 func newUpkeep(s *Store) *upkeep {
@@ -100,7 +98,7 @@ func (u *upkeep) collectFinishedDeletes() {
 			u.deleting = append(u.deleting, deletingRange{r, r.apply.deleteCount})
 			continue
 		}
-		u.compactions = append(u.compactions, compaction{r.descriptor(), 2 * assumedRecordBytes * uint64(r.apply.deleteCount)})
+		u.compactions = append(u.compactions, compaction{r.descriptor(), r.apply.deleteCount})
 		r.apply.deleteCount = 0
 	}
 }
@@ -110,8 +108,8 @@ func (u *upkeep) compact() {
 	u.compactions, u.isCompacting = nil, true
 	s.runOnWorker(func() (err error) {
 		for _, c := range compactions {
-			size, sizeErr := s.engine.EstimateSize(c.span.StartKey, c.span.EndKey)
-			if err = errors.Join(err, sizeErr); sizeErr == nil && size <= c.maxSizeBytes {
+			keyCount, countErr := s.engine.CountKeys(c.span.StartKey, c.span.EndKey, c.deleteCount)
+			if err = errors.Join(err, countErr); countErr == nil && keyCount < c.deleteCount {
 				err = errors.Join(err, s.engine.CompactSpan(c.span.StartKey, c.span.EndKey))
 			}
 		}
@@ -119,6 +117,11 @@ func (u *upkeep) compact() {
 	}, func(err error) {
 		if u.isCompacting = false; err != nil {
 			s.logger.Warn("compacting deleted keys failed", "error", err)
+		}
+		for _, c := range compactions {
+			if r := s.replicas.get(c.span.RangeId); r != nil && r.leader != nil {
+				s.load.markResized(r.leader)
+			}
 		}
 	})
 }
