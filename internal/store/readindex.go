@@ -36,7 +36,11 @@ func (q *readIndexQueue) isFull() bool  { return len(q.waiting) >= maxReadIndexW
 // confirm calls done after a round that starts after this call.
 func (l *leadership) confirm(done func(confirmation)) {
 	l.readIndex.waiting = append(l.readIndex.waiting, done)
+	// A round leaves nothing to replicate, so it does not postpone quiescence. Otherwise the witnesses'
+	// lease renewals would keep the system range sending heartbeats at every tick.
+	idleTicks := l.idleTicks
 	l.replica.wake()
+	l.idleTicks = idleTicks
 	l.replica.store.scheduler.schedule(l.replica)
 }
 
