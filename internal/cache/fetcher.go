@@ -87,7 +87,10 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 		fill.addWaiter(r)
 		return
 	}
-	store := f.acquireHealthyReplica(r.target, r.account, r.cost, nil)
+	var store *storeClient
+	if minPosition == 0 { // a follower learns of a commit only with the next append or heartbeat
+		store = f.acquireHealthyReplica(r.target, r.account, r.cost, nil)
+	}
 	if store == nil {
 		// A replica that is only slow is still better than a refusal.
 		if store = r.target.pickLeader(); store == nil {

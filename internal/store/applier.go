@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,14 @@ import (
 )
 
 const (
-	// maxApplyJobBytes keeps a flooded range from delaying the others that share its job.
-	maxApplyJobBytes = 256 << 10
+	// maxSharedJobBytes keeps a flooded range from delaying others: a larger task is a job of its own.
+	maxSharedJobBytes = 64 << 10
+	// maxApplyTaskBytes is large because a range applies nothing between two tasks, while it waits
+	// for a busy loop.
+	maxApplyTaskBytes = 1 << 20
+	// followerApplyDelay lets a follower that nobody waits for apply several entries at once, which
+	// share a job, a sort and the record of the applied position.
+	followerApplyDelay = 20 * time.Millisecond
 	// applyStallTicks without a finished job make the store report itself unhealthy.
 	applyStallTicks = 100
 	// maxHeldMessages bounds the messages that wait for a split to create their replica.
@@ -26,6 +33,8 @@ type applyQueue struct {
 	entries []*raftpb.Entry
 	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
 	isRunning, isQueued bool
+	// isDelayed records membership in the applier's delayed list.
+	isDelayed bool
 	// commitWrite numbers the log batch that records the commit of the newest admin entry. The
 	// entry waits for it, because a replica that forgot the commit in a crash might never learn it
 	// again: the voters of an old configuration, or the other replicas of a merged range, are gone.
@@ -39,6 +48,9 @@ type applier struct {
 	store   *Store
 	trigger *event.Trigger
 	queue   []*replica
+	// delayed holds the followers that delayTrigger will queue.
+	delayed      []*replica
+	delayTrigger *event.Trigger
 	// blocked holds the replicas whose next entry waits: a merge for its right range, or an admin
 	// entry for commitWrite.
 	blocked    []*replica
@@ -74,6 +86,7 @@ type applyTask struct {
 func newApplier(s *Store) *applier {
 	a := &applier{store: s}
 	a.trigger = event.NewTrigger(s.loop, a.startJobs)
+	a.delayTrigger = event.NewTrigger(s.loop, a.scheduleDelayed)
 	return a
 }
 
@@ -83,8 +96,27 @@ func (a *applier) enqueue(r *replica, storageApply *raftpb.Message) {
 	if log := a.store.log; slices.ContainsFunc(storageApply.Entries, isAdminEntry) {
 		r.apply.commitWrite = log.open.number
 		log.runAfterSync(log.open.number, a.unblock)
+	} else if r.leader == nil && len(r.waitingReads) == 0 && countEntryBytes(r.apply.entries) < maxSharedJobBytes {
+		a.delay(r)
+		return
 	}
 	a.schedule(r)
+}
+
+func (a *applier) delay(r *replica) {
+	if !r.apply.isDelayed {
+		r.apply.isDelayed = true
+		a.delayed = append(a.delayed, r)
+		a.delayTrigger.ScheduleAfter(followerApplyDelay)
+	}
+}
+
+func (a *applier) scheduleDelayed() {
+	for _, r := range a.delayed {
+		r.apply.isDelayed = false
+		a.schedule(r)
+	}
+	a.delayed = nil
 }
 
 func (a *applier) schedule(r *replica) {
@@ -115,8 +147,11 @@ func (a *applier) unblock() {
 func (a *applier) startJobs() {
 	for len(a.queue) > 0 && a.jobCount < a.store.config.WorkerCount {
 		var tasks []*applyTask
-		for byteCount := 0; len(a.queue) > 0 && byteCount < maxApplyJobBytes; {
+		for byteCount := 0; len(a.queue) > 0 && byteCount < maxSharedJobBytes; {
 			r := a.queue[0]
+			if len(tasks) > 0 && countEntryBytes(r.apply.entries) > maxSharedJobBytes {
+				break
+			}
 			a.queue, r.apply.isQueued = a.queue[1:], false
 			if task := a.takeTask(r); task != nil {
 				tasks = append(tasks, task)
@@ -152,7 +187,7 @@ func (a *applier) takeTask(r *replica) *applyTask {
 		}
 		task.commands = []*wire.Command{command}
 	} else {
-		for index, byteCount := 0, 0; index < len(entries) && !isAdminEntry(entries[index]) && byteCount < maxApplyJobBytes; index++ {
+		for index, byteCount := 0, 0; index < len(entries) && !isAdminEntry(entries[index]) && byteCount < maxApplyTaskBytes; index++ {
 			var command *wire.Command
 			if r.leader != nil {
 				command = r.leader.writes.findCommand(entries[index].GetIndex())

@@ -38,7 +38,9 @@ type leadership struct {
 	goal   *reconfiguration
 	load   rangeLoad
 
-	idleTicks int
+	// mayBeProbing means that an empty append in the next Ready may be looking for a follower's log end.
+	mayBeProbing bool
+	idleTicks    int
 	// transferTicks is positive while Raft drops proposals because of a transfer.
 	transferTicks int
 	// stuckTicks counts while the gate stays at stuckIndex, and stuckLimit backs off.
@@ -85,6 +87,13 @@ func (l *leadership) end() {
 func (l *leadership) canPropose() bool {
 	l.replica.drainReady()
 	return !l.hasEnded && l.isEstablished && l.change == nil && l.transferTicks == 0
+}
+
+// needsEmptyAppends reports whether appends without entries are worth sending. Raft sends one to
+// each follower after every commit, which doubles the messages of a range with small batches. For
+// writes, the next append or heartbeat carries the commit index soon enough.
+func (l *leadership) needsEmptyAppends() bool {
+	return l.mayBeProbing || !l.isEstablished || l.change != nil || l.transferTicks > 0
 }
 
 // newCommand returns a command with the stamp of the applied descriptor.

@@ -12,10 +12,13 @@ import (
 const (
 	// writeCapacity bounds the cost of the writes that are queued or in flight on a store.
 	writeCapacity = 32 << 10
-	// A round costs an fsync and a message per peer and witness whatever its size, so a busy store
-	// leaves a pause between rounds: pausePerWriteRate for each write per second, up to maxPause.
-	pausePerWriteRate = 100 * time.Nanosecond
-	maxPause          = 3 * time.Millisecond
+	// A round costs an fsync on three stores, a message per peer and witness, and a Raft entry per
+	// range, whatever its size. So a busy store leaves a pause between rounds: pausePerWriteRate for
+	// each write per second, up to maxPause. The pause ends early after maxArrivalGap without a new
+	// write, because then the callers are probably all waiting.
+	pausePerWriteRate = time.Microsecond
+	maxPause          = 5 * time.Millisecond
+	maxArrivalGap     = time.Millisecond
 )
 
 // proposer admits writes and starts the rounds in which every led range proposes its queue.
@@ -25,8 +28,8 @@ type proposer struct {
 	trigger *event.Trigger
 	queue   []*leadership
 
-	lastRoundAt time.Duration
-	pause       time.Duration
+	lastRoundAt, lastArrivalAt time.Duration
+	pause                      time.Duration
 	// writeCount counts the writes admitted since the last tick.
 	writeCount int
 }
@@ -73,6 +76,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 		return
 	}
 	p.writeCount += len(batch.admitted)
+	p.lastArrivalAt = s.loop.Now()
 	r.leader.enqueueWrites(batch)
 }
 
@@ -88,11 +92,19 @@ func (p *proposer) schedule(l *leadership) {
 	if len(l.writes.pending) > 0 && !l.writes.isScheduled {
 		l.writes.isScheduled = true
 		p.queue = append(p.queue, l)
-		p.trigger.ScheduleAfter(p.lastRoundAt + p.pause - p.store.loop.Now())
+		p.trigger.ScheduleAfter(p.getRemainingPause())
 	}
 }
 
+func (p *proposer) getRemainingPause() time.Duration {
+	return min(p.lastRoundAt+p.pause, p.lastArrivalAt+maxArrivalGap) - p.store.loop.Now()
+}
+
 func (p *proposer) runRound() {
+	if remaining := p.getRemainingPause(); remaining > 0 {
+		p.trigger.ScheduleAfter(remaining)
+		return
+	}
 	p.lastRoundAt = p.store.loop.Now()
 	queue := p.queue
 	p.queue = nil

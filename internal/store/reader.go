@@ -16,7 +16,7 @@ const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
 	// maxReadJobCost is the share of one worker, which reuses one iterator for all of it.
-	maxReadJobCost = 96
+	maxReadJobCost = 48
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
@@ -113,6 +113,7 @@ func (r *reader) wait(item *read) {
 	r.waitingCount++
 	item.replica.waitingReads = append(item.replica.waitingReads, item)
 	item.replica.wake()
+	r.store.applier.schedule(item.replica)
 }
 
 func (r *reader) retryWaitingReads(replica *replica) {
@@ -185,12 +186,16 @@ func (i *read) forEachAdmitted(visit func(index int)) {
 
 func (r *reader) startJobs() {
 	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
-		count := 0
-		for cost := 0; count < len(r.queue) && cost < maxReadJobCost; count++ {
-			cost += r.queue[count].cost
-		}
-		job := slices.Clone(r.queue[:count])
-		r.queue = slices.Delete(r.queue, 0, count)
+		// A scan takes as long as dozens of lookups, so the two never share a job.
+		isScan, cost := r.queue[0].request.Scan != nil, 0
+		var job []*read
+		r.queue = slices.DeleteFunc(r.queue, func(item *read) bool {
+			isTaken := cost < maxReadJobCost && (item.request.Scan != nil) == isScan
+			if isTaken {
+				job, cost = append(job, item), cost+item.cost
+			}
+			return isTaken
+		})
 		r.startJob(job)
 	}
 }

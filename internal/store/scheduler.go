@@ -109,6 +109,10 @@ func (r *replica) handleReady(ready raft.Ready) {
 			afterSync = append(afterSync, message)
 		case raftpb.MsgSnap:
 			r.store.sender.request(r, uint32(message.GetTo()))
+		case raftpb.MsgApp:
+			if len(message.GetEntries()) > 0 || r.leader == nil || r.leader.needsEmptyAppends() {
+				r.send(message)
+			}
 		default:
 			r.send(message)
 		}
@@ -123,6 +127,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		r.updateRole()
 	}
 	if r.leader != nil {
+		r.leader.mayBeProbing = false
 		r.leader.announceNewEntries()
 		r.leader.finishReadRound(ready.ReadStates)
 	}
@@ -156,6 +161,9 @@ func (r *replica) step(message *raftpb.Message) {
 			index = r.leader.gate.Clamp(message.GetFrom(), message.GetIndex())
 		}
 		message.Index = &index
+	}
+	if r.leader != nil && (message.GetType() == raftpb.MsgHeartbeatResp || message.GetReject()) {
+		r.leader.mayBeProbing = true
 	}
 	_ = r.raft.Step(message) // fails only for a response from a replica that was removed
 	r.store.scheduler.schedule(r)

@@ -54,6 +54,7 @@ func TestNewLeaderConfirmsNothingBeforeItsFirstCommit(t *testing.T) {
 	})
 	latest := s.putValue(leftKey)
 	position := s.getAppliedPosition(previous, leftKey)
+	s.waitUntil("the leader has tried to send its commit index", commitIndexes.hasMatched)
 	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == d.RangeId && m.hasType(raftpb.MsgAppResp) })
 	previous.Kill()
 	leader := s.waitForNewLeader(leftKey, previous)
