@@ -4,6 +4,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"math"
 	"net/http"
 
 	"connectrpc.com/connect"
@@ -24,7 +25,10 @@ type Backend interface {
 // Register adds MetadataService, gRPC reflection and /discovery to mux. Reflection also lists
 // otherServices, the full names of services that the caller adds to mux itself.
 func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
-	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput())
+	// Most HTTP and gRPC libraries accept gzip by default, and Connect would then compress every
+	// response, which costs more CPU than the rest of the call (journal/http-interfaces.md).
+	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
+	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput(), withoutCompression)
 	mux.Handle(path, rejectOversized(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)

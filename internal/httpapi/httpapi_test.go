@@ -151,3 +151,13 @@ func TestDiscoveryAndReflection(t *testing.T) {
 	_, err = stream.Close()
 	require.NoError(t, err)
 }
+
+func TestResponsesAreNotCompressed(t *testing.T) {
+	server := startServer(t, answerRequest)
+	// The client sends Accept-Encoding: gzip by default.
+	response, err := server.Client().Post(server.URL+zephyrv1connect.MetadataServiceListProcedure, "application/json", strings.NewReader("{}"))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.False(t, response.Uncompressed, "the client had to decompress the response")
+}

@@ -7,6 +7,8 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
 // maxRequestBytes is above the largest valid request in JSON, where escapes take 6 bytes for one.
@@ -42,12 +44,18 @@ type strictJSONCodec struct{ name string }
 
 func (c strictJSONCodec) Name() string { return c.name }
 
-func (strictJSONCodec) Marshal(value any) ([]byte, error) {
-	message, ok := value.(proto.Message)
-	if !ok {
+func (c strictJSONCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (strictJSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
+	switch message := value.(type) {
+	case *zephyrv1.ListResponse:
+		return appendPageJSON(buffer, message)
+	case proto.Message:
+		return protojson.MarshalOptions{}.MarshalAppend(buffer, message)
+	default:
 		return nil, fmt.Errorf("%T is not a protobuf message", value)
 	}
-	return protojson.Marshal(message)
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, value any) error {

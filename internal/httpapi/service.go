@@ -71,11 +71,7 @@ func (s service) List(ctx context.Context, request *connect.Request[zephyrv1.Lis
 	if err != nil {
 		return nil, err
 	}
-	page := &zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}
-	if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil {
-		return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("decode the page: %w", err))
-	}
-	return connect.NewResponse(page), nil
+	return connect.NewResponse(newEncodedPage(reply.GetListReply())), nil
 }
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.

@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
+	"pgregory.net/rapid"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+func drawObject(t *rapid.T) *zephyrv1.Object {
+	precision := rapid.SampledFrom([]time.Duration{1, time.Microsecond, time.Millisecond, time.Second}).Draw(t, "precision")
+	return &zephyrv1.Object{
+		Key:          rapid.String().Draw(t, "key"),
+		Version:      rapid.Uint64().Draw(t, "version"),
+		Size:         rapid.Uint64().Draw(t, "size"),
+		Checksum:     rapid.SliceOf(rapid.Byte()).Draw(t, "checksum"),
+		Location:     rapid.SliceOf(rapid.Byte()).Draw(t, "location"),
+		ModifiedAt:   timestamppb.New(time.Unix(0, rapid.Int64().Draw(t, "modified_at")).Truncate(precision)),
+		UserMetadata: rapid.MapOf(rapid.String(), rapid.String()).Draw(t, "user_metadata"),
+	}
+}
+
+func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
+	require.Equal(t, userMetadataField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
+	rapid.Check(t, func(t *rapid.T) {
+		// The items of a real page are interleaved, as are those of concatenated parts.
+		var items []byte
+		for range rapid.IntRange(0, 3).Draw(t, "part_count") {
+			part, err := (&zephyrv1.ListResponse{
+				Objects:        rapid.SliceOfN(rapid.Custom(drawObject), 0, 2).Draw(t, "objects"),
+				CommonPrefixes: rapid.SliceOfN(rapid.String(), 0, 2).Draw(t, "common_prefixes"),
+			}).MarshalVT()
+			require.NoError(t, err)
+			items = append(items, part...)
+		}
+		page := &zephyrv1.ListResponse{NextPageToken: rapid.String().Draw(t, "token")}
+		require.NoError(t, page.UnmarshalVT(items))
+		expected, err := protojson.Marshal(page)
+		require.NoError(t, err)
+		actual, err := appendPageJSON(nil, newEncodedPage(&wire.ListReply{Items: items, NextPageToken: page.NextPageToken}))
+		require.NoError(t, err)
+		require.JSONEq(t, string(expected), string(actual))
+	})
+}
+
+func TestMalformedPageIsAnError(t *testing.T) {
+	for items, expected := range map[string]string{
+		"\x0a\x05\x0a":     "decode the page",
+		"\x0a\x01\x10":     "decode the page",
+		"\x80":             "decode the page",
+		"\x12\x02\xff\xfe": "invalid UTF-8",
+	} {
+		_, err := appendPageJSON(nil, newEncodedPage(&wire.ListReply{Items: []byte(items)}))
+		require.ErrorContains(t, err, expected)
+	}
+}
