@@ -15,6 +15,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/bench"
 	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 )
@@ -115,6 +116,7 @@ func (f *benchFlags) addClusterFlags(command *cobra.Command) {
 func (f *benchFlags) addGeneratorFlags(command *cobra.Command) {
 	flags := command.Flags()
 	f.options.Share.Count = 1
+	flags.StringVar(&f.options.Interface, "interface", "native", "send the load through native (the Go client's asynchronous core), client, grpc or json")
 	flags.Var((*positiveCount)(&f.options.ThreadCount), "threads", "event loops of the generator (default: three quarters of its CPUs)")
 	flags.Var((*positiveCount)(&f.options.Share.Count), "generator-count", "number of generator processes that share the run")
 	flags.IntVar(&f.options.Share.Index, "generator-index", 0, "index of this generator, from 0")
@@ -199,6 +201,8 @@ func (f *benchFlags) parseRunFlags() (err error) {
 	switch share := options.Share; {
 	case !hasLimits:
 		return fmt.Errorf("--limits is %q, expected machine or fleet", f.limitsName)
+	case target.Interfaces[options.Interface] == nil:
+		return fmt.Errorf("--interface is %q, expected native, client, grpc or json", options.Interface)
 	case options.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", options.Timeout)
 	case share.Index < 0 || share.Index >= share.Count:

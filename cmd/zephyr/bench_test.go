@@ -19,6 +19,7 @@ func TestBenchUsageErrorsNameTheCause(t *testing.T) {
 		"main.json --local --key-scale 0":                      "--key-scale",
 		"main.json --local --duration 0s":                      "duration_s",
 		"main.json --local --limits strict":                    "--limits",
+		"main.json --local --interface thrift":                 "--interface",
 		"main.json --local --server-cpus 3-1":                  "--server-cpus",
 		"main.json --local --node-flag router:--x":             "--node-flag",
 		"main.json --local --preload-only":                     "needs --dir",

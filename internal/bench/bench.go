@@ -38,6 +38,11 @@ type Options struct {
 	Endpoints            []string
 	CertificateDirectory string
 	Target               target.Target
+	// Interface is a key of target.Interfaces, for Local and Endpoints. The default is native,
+	// which the preload always uses.
+	Interface string
+	// GetTargetCPUTime, if set, returns the CPU time that the servers of Target have used.
+	GetTargetCPUTime func() time.Duration
 	// ServerCoreCount is the number of cores that the servers may use, or 0 if unknown.
 	ServerCoreCount int
 
@@ -90,13 +95,13 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if err := b.cluster.open(ctx, b.Options); err != nil {
 		return nil, err
 	}
-	if err := b.connect(ctx); err != nil {
-		return nil, err
-	}
 	if !b.SkipPreload {
 		if err := b.preload(ctx); err != nil || b.PreloadOnly {
 			return nil, err
 		}
+	}
+	if err := b.connect(ctx, b.cluster.target); err != nil {
+		return nil, err
 	}
 	if err := b.prepareChecker(ctx); err != nil {
 		return nil, err
@@ -115,9 +120,9 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	return measurement, context.Cause(ctx)
 }
 
-func (b *benchmark) connect(ctx context.Context) (err error) {
+func (b *benchmark) connect(ctx context.Context, system target.Target) (err error) {
 	b.driver, err = driver.New(ctx, driver.Config{
-		Target: b.cluster.target, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
+		Target: system, Workload: b.Workload, Dataset: b.dataset, Share: b.Share,
 		ThreadCount: b.ThreadCount, PreloadStreamCount: b.PreloadStreamCount, Timeout: b.Timeout, Progress: b.Progress,
 	})
 	return err
@@ -136,11 +141,15 @@ func (b *benchmark) preload(ctx context.Context) error {
 		ctx, cancel = context.WithDeadlineCause(ctx, b.StartAt.Add(-markerLeadTime), errors.New("not finished by the start time"))
 		defer cancel()
 	}
+	if err := b.connect(ctx, b.cluster.preloadTarget); err != nil {
+		return err
+	}
 	startedAt := time.Now()
 	if err := b.driver.Preload(ctx); err != nil {
 		return err
 	}
 	b.preloadDuration = time.Since(startedAt)
+	b.disconnect()
 	if b.cluster.monitor != nil && b.Share.Count == 1 && b.StartAt.IsZero() {
 		if err := b.cluster.monitor.WaitUntilSettled(ctx, b.SettleTimeout, b.Progress); err != nil {
 			return err
@@ -149,11 +158,10 @@ func (b *benchmark) preload(ctx context.Context) error {
 	if b.cluster.local == nil || b.PreloadOnly {
 		return nil
 	}
-	b.disconnect()
 	if err := b.cluster.emptyCaches(ctx); err != nil {
 		return fmt.Errorf("restart the caches: %w", err)
 	}
-	return b.connect(ctx)
+	return nil
 }
 
 // prepareChecker waits for the whole preload, and finds out what else the cluster may hold.

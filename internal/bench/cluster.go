@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/zephyrline/zephyr/internal/adminclient"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
-	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
@@ -23,7 +22,10 @@ const restartTimeout = time.Minute
 
 // cluster is the system under test.
 type cluster struct {
-	target target.Target
+	// target carries the measured load, and preloadTarget the preload.
+	target, preloadTarget target.Target
+	// getCPUTime returns the kernel's figure for all servers. It is nil if they run elsewhere.
+	getCPUTime func() time.Duration
 	// admin and monitor are nil if this process does not observe the servers.
 	admin   *monitor.Admin
 	monitor *monitor.Monitor
@@ -46,15 +48,17 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 			return err
 		}
 		endpoints, certificateDirectory = c.local.Endpoints(), c.local.CertificateDirectory()
+		c.getCPUTime = c.local.GetCPUTime
 	}
-	if c.target = options.Target; c.target != nil {
+	if options.Target != nil {
+		c.target, c.preloadTarget, c.getCPUTime = options.Target, options.Target, options.GetTargetCPUTime
 		return nil
 	}
-	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
-	if err != nil {
+	if c.preloadTarget, err = target.NewNative(ctx, endpoints, certificateDirectory); err != nil {
 		return err
 	}
-	if c.target, err = target.NewNative(ctx, endpoints, credentials); err != nil || options.Share.Index > 0 {
+	newTarget := target.Interfaces[cmp.Or(options.Interface, "native")]
+	if c.target, err = newTarget(ctx, endpoints, certificateDirectory); err != nil || options.Share.Index > 0 {
 		return err
 	}
 	if err := c.openMonitor(ctx, endpoints, certificateDirectory); err != nil {
@@ -110,7 +114,7 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 	if c.local, err = localcluster.Start(ctx, local); err != nil || len(local.ServerCPUs) == 0 {
 		return err
 	}
-	return avoidCPUs(local.ServerCPUs)
+	return AvoidCPUs(local.ServerCPUs)
 }
 
 // copyDirectory copies the files of source into destination and keeps private keys private.

@@ -1,6 +1,7 @@
 package bench_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -76,8 +77,8 @@ func (t *memoryTarget) NewLoop() (*transport.Loop, error) {
 	return transport.NewLoop(transport.LoopConfig{})
 }
 
-func (t *memoryTarget) NewClient(loop event.Loop) target.Client {
-	return &memoryClient{target: t, loop: loop}
+func (t *memoryTarget) NewClient(_ context.Context, loop event.Loop) (target.Client, error) {
+	return &memoryClient{target: t, loop: loop}, nil
 }
 
 // triggers reports whether defect occurs now. It spares the benchmark's own markers.
@@ -267,3 +268,5 @@ func (c *memoryClient) List(request *zephyrv1.ListRequest, _ time.Duration, done
 }
 
 func (c *memoryClient) IsReady() bool { return true }
+
+func (c *memoryClient) Close() {}

@@ -39,8 +39,8 @@ func ParseCPUList(text string) ([]int, error) {
 	return slices.Compact(cpus), nil
 }
 
-// avoidCPUs restricts every thread of this process to the CPUs that it may use, except excluded.
-func avoidCPUs(excluded []int) error {
+// AvoidCPUs restricts every thread of this process to the CPUs that it may use, except excluded.
+func AvoidCPUs(excluded []int) error {
 	var remaining unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &remaining); err != nil {
 		return err

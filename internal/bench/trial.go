@@ -50,8 +50,8 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	var group errgroup.Group
 	var localCPUSeconds float64
 	group.Go(measureCPU(getOwnCPUTime, &m.ClientCPUSeconds))
-	if b.cluster.local != nil {
-		group.Go(measureCPU(b.cluster.local.GetCPUTime, &localCPUSeconds))
+	if b.cluster.getCPUTime != nil {
+		group.Go(measureCPU(b.cluster.getCPUTime, &localCPUSeconds))
 	}
 	if b.cluster.monitor != nil {
 		group.Go(func() (err error) {
@@ -74,6 +74,9 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if m.Server == nil && b.cluster.getCPUTime != nil {
+		m.Server = &report.Server{}
 	}
 	if m.Server != nil {
 		// The kernel's figure also covers the last moments of the nodes that were killed.

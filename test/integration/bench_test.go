@@ -40,3 +40,12 @@ func TestBenchRunsRepeatedlyAgainstOneCluster(t *testing.T) {
 	runBench(t, append(arguments, "--seed", "2")...)
 	runBench(t, append(arguments, "--seed", "2", "--skip-preload")...)
 }
+
+func TestBenchChecksEveryInterface(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{TLS: true})
+	for _, name := range []string{"client", "grpc", "json"} {
+		result := runBench(t, "--workload", "../../internal/bench/testdata/contended.json", "--rate-scale", "0.1", "--interface", name,
+			"--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory())
+		require.NotZero(t, result.Classes["hot"].Write.OK, name)
+	}
+}

@@ -106,9 +106,16 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 	d.workers = append(d.workers, w)
 	loop.Run(func() {
 		for range clientCount {
-			w.clients = append(w.clients, d.config.Target.NewClient(loop))
+			var client target.Client
+			if client, err = d.config.Target.NewClient(ctx, loop); err != nil {
+				return
+			}
+			w.clients = append(w.clients, client)
 		}
 	})
+	if err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(connectTimeout); time.Now().Before(deadline); {
 		isReady := true
 		loop.Run(func() {
@@ -129,6 +136,11 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 // Close closes all connections.
 func (d *Driver) Close() {
 	for _, w := range d.workers {
+		w.loop.Run(func() {
+			for _, client := range w.clients {
+				client.Close()
+			}
+		})
 		w.loop.Close()
 	}
 }

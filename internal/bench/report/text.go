@@ -41,7 +41,10 @@ func (r *Result) getFigures() []figure {
 	}
 	if r.CPUMicroseconds > 0 {
 		add("server", "%.0f ops/s per core on %.1f cores, %.1f of them used", r.GoodputPerCore, r.CoreCount, r.UsedCoreCount)
-		add("server CPU", "%.1f µs/op (%s)", r.CPUMicroseconds, formatMap(r.CPUMicrosecondsByRole, "%.1f"))
+		add("server CPU", "%.1f µs/op", r.CPUMicroseconds)
+	}
+	if len(r.CPUMicrosecondsByRole) > 0 {
+		add("CPU by role", "%s", formatMap(r.CPUMicrosecondsByRole, "%.1f"))
 		add("server traffic", "%.2f messages and %.2f socket writes per op, %d elections",
 			r.MessagesPerOperation, r.WritesPerOperation, r.ElectionCount)
 		add("storage", "%.0f disk bytes per key and replica, %.0f memory bytes per key, compaction debt %.0f, %.0f, %.0f MB",

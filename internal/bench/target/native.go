@@ -1,0 +1,64 @@
+package target
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/adminclient"
+	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/clientcore"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/transport"
+)
+
+type nativeTarget struct {
+	credentials *certs.Credentials
+	config      clientcore.Config
+}
+
+// NewNative returns a Zephyr cluster that is reached through the core of the Go client.
+func NewNative(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := clientcore.Discover(ctx, endpoints, credentials)
+	if err != nil {
+		return nil, err
+	}
+	// Failures are counted in the result. Hundreds of clients would each log them as well.
+	config := clientcore.Config{CacheAddresses: addresses, Logger: slog.New(slog.DiscardHandler)}
+	return &nativeTarget{credentials: credentials, config: config}, nil
+}
+
+// NewLoop implements Target.
+func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
+	return transport.NewLoop(transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger})
+}
+
+// NewClient implements Target.
+func (n *nativeTarget) NewClient(_ context.Context, loop event.Loop) (Client, error) {
+	return nativeClient{clientcore.New(loop, n.config)}, nil
+}
+
+// nativeClient drops the cancellation handles of clientcore.
+type nativeClient struct{ *clientcore.Client }
+
+func (c nativeClient) Get(request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error)) {
+	c.Client.Get(request, timeout, done)
+}
+
+func (c nativeClient) Put(request *zephyrv1.PutRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error)) {
+	c.Client.Put(request, timeout, done)
+}
+
+func (c nativeClient) Delete(request *zephyrv1.DeleteRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error)) {
+	c.Client.Delete(request, timeout, done)
+}
+
+func (c nativeClient) List(request *zephyrv1.ListRequest, timeout time.Duration, done func(*wire.ListReply, *wire.Error)) {
+	c.Client.List(request, timeout, done)
+}
