@@ -1,7 +1,7 @@
 TOOLS := $(CURDIR)/bin/tools
 GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
 # Every module that holds code. The tools module only pins versions.
-MODULES := . $(patsubst %/go.mod,%,$(wildcard examples/*/go.mod))
+MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
 SEEDS ?= 100000
 
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
