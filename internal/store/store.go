@@ -97,32 +97,13 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		OnResponse:    s.reporter.handleResponse,
 	})
 	s.openReplicas(disk.ranges)
-	event.Every(loop, tickInterval, s.tick)
+	s.scheduleTicks()
 	return s, nil
 }
 
 func (s *Store) adoptIdentity() {
 	identity := s.config.Identity.Get()
 	s.self, s.clusterID = &wire.Member{Id: identity.NodeId, Address: s.self.Address}, identity.ClusterId
-}
-
-func (s *Store) tick() bool {
-	if s.isHalted {
-		return false
-	}
-	s.tickCount++
-	s.log.tick()
-	s.applier.tick()
-	s.peers.tick()
-	s.scheduler.tick()
-	s.proposer.tick()
-	s.checkpoints.tick()
-	s.load.tick()
-	s.upkeep.tick()
-	if s.onDrained != nil {
-		s.handOffLeaderships()
-	}
-	return true
 }
 
 // HandleMessage implements event.Handler.

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"slices"
+	"time"
+)
+
+// scheduleTicks runs the next tick. An idle store instead sleeps until its next heartbeats are due
+// and then runs the ticks together, because wake-ups are most of its CPU time.
+func (s *Store) scheduleTicks() {
+	count := 1
+	if s.isIdle() {
+		count = peerHeartbeatTicks - s.tickCount%peerHeartbeatTicks
+	}
+	s.loop.After(time.Duration(count)*tickInterval, func() {
+		for index := 0; index < count && !s.isHalted; index++ {
+			s.tick(index == count-1)
+		}
+		if !s.isHalted {
+			s.scheduleTicks()
+		}
+	})
+}
+
+// isIdle reports whether no timeout is running. A peer that has missed a heartbeat starts one, so
+// sleeping does not delay the detection of its failure.
+func (s *Store) isIdle() bool {
+	return len(s.scheduler.ticking) == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
+		!slices.ContainsFunc(s.peers.ordered, func(p *peer) bool { return p.isLive && p.silentTicks > peerHeartbeatTicks })
+}
+
+// tick advances all timeouts. The ticks that an idle store catches up on do not count for a
+// replica, which may have woken only after them.
+func (s *Store) tick(isCurrent bool) {
+	s.tickCount++
+	s.log.tick()
+	s.applier.tick()
+	s.peers.tick()
+	if isCurrent {
+		s.scheduler.tick()
+	}
+	s.proposer.tick()
+	s.checkpoints.tick()
+	s.load.tick()
+	s.upkeep.tick()
+	if s.onDrained != nil {
+		s.handOffLeaderships()
+	}
+}
