@@ -35,12 +35,8 @@ var faults = []fault{
 	{"wipe", (*injector).wipeStore},
 	{"rollback", (*injector).rollBackStore},
 	{"kill all", (*injector).killAllNodes},
-	{"majority loss", func(i *injector) error {
-		return i.stopMajority(func(r *zephyrv1.RangeStatus) bool { return !r.IsSystem })
-	}},
-	{"root loss", func(i *injector) error {
-		return i.stopMajority(func(r *zephyrv1.RangeStatus) bool { return r.Id == rootRangeID })
-	}},
+	{"majority loss", func(i *injector) error { return i.stopMajority(i.pickUserRange()) }},
+	{"root loss", func(i *injector) error { return i.stopMajority(i.ranges[0]) }},
 	{"witness loss", (*injector).loseWitnesses},
 	{"drain", (*injector).drainNode},
 }
@@ -51,13 +47,14 @@ type injector struct {
 	random *rand.Rand
 	// maxHoldTime bounds how long a kill, pause or partition lasts.
 	maxHoldTime time.Duration
-	// ranges was listed just before the current fault.
+	// ranges was listed just before the current fault. It starts with the root range, and has a
+	// settled user range.
 	ranges []*zephyrv1.RangeStatus
 }
 
 // runFault injects f, and then requires that every range serves and is fully replicated again.
-func (i *injector) runFault(f fault) (err error) {
-	if i.ranges, err = i.listRanges(); err != nil {
+func (i *injector) runFault(f fault) error {
+	if err := waitUntil(progressTimeout, i.refreshRanges); err != nil {
 		return err
 	}
 	i.logAction("fault %q with %d ranges", f.name, len(i.ranges))
@@ -72,19 +69,38 @@ func (i *injector) runFault(f fault) (err error) {
 	return waitUntil(progressTimeout, i.checkReplication)
 }
 
+func (i *injector) refreshRanges() (err error) {
+	if i.ranges, err = i.listRanges(); err == nil && (len(i.buildSettledProbes()) == 0 || i.ranges[0].Id != rootRangeID) {
+		return fmt.Errorf("the list lacks the root range or a settled user range: %v", i.ranges)
+	}
+	return err
+}
+
+// buildSettledProbes leaves out moving ranges, which need a majority of both their old and their
+// new voters, and ranges with a revoked witness, which is listed by its address.
+func (i *injector) buildSettledProbes() []*probe {
+	return buildProbes(slices.DeleteFunc(slices.Clone(i.ranges), func(r *zephyrv1.RangeStatus) bool {
+		return isMoving(r) || slices.ContainsFunc(slices.Concat(r.Voters, r.Witnesses), i.isUnknownName)
+	}))
+}
+
+func (i *injector) isUnknownName(name string) bool {
+	return !slices.ContainsFunc(i.cluster.Nodes(), func(node localcluster.Node) bool { return node.Name == name })
+}
+
 // logAction prints both clocks, to relate histories to the nodes' logs.
 func (i *injector) logAction(format string, arguments ...any) {
 	i.report.logf("%s %8.3fs %s", time.Now().Format("15:04:05.000"), readClock().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 func (i *injector) pickUserRange() *zephyrv1.RangeStatus {
-	return pickElement(i.random, slices.DeleteFunc(slices.Clone(i.ranges), func(r *zephyrv1.RangeStatus) bool { return r.IsSystem }))
+	return pickElement(i.random, i.buildSettledProbes()).target
 }
 
-// pickNodes returns the names of the nodes of a cell that have one of roles, in random order.
-func (i *injector) pickNodes(cell uint32, roles ...string) (names []string) {
+// pickNodes returns the names of the nodes of a cell that have role, in random order.
+func (i *injector) pickNodes(cell uint32, role string) (names []string) {
 	for _, node := range shuffleCopy(i.random, i.cluster.Nodes()) {
-		if node.Cell == int(cell) && slices.Contains(roles, node.Role) {
+		if node.Cell == int(cell) && node.Role == role {
 			names = append(names, node.Name)
 		}
 	}
@@ -98,10 +114,8 @@ func (i *injector) pickTargets() []string {
 	if index := slices.Index(names, r.Leader); index >= 0 && i.random.IntN(3) > 0 {
 		names[0], names[index] = names[index], names[0]
 	}
-	// A retired node can remain in a descriptor, under a name that is not its process's.
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !slices.ContainsFunc(i.cluster.Nodes(), func(node localcluster.Node) bool { return node.Name == name })
-	})
+	// A range that moves between cells lists the other cell's nodes by address.
+	names = slices.DeleteFunc(names, i.isUnknownName)
 	return slices.Compact(slices.Sorted(slices.Values(names[:1+i.random.IntN(min(3, len(names)))])))
 }
 
@@ -213,14 +227,9 @@ func (i *injector) killAllNodes() error {
 	return errors.Join(err, restarts.Wait())
 }
 
-// stopMajority stops two voters of a range for which isTarget is true, and probes all ranges.
-func (i *injector) stopMajority(isTarget func(*zephyrv1.RangeStatus) bool) (err error) {
-	candidates := shuffleCopy(i.random, i.ranges)
-	index := slices.IndexFunc(candidates, isTarget)
-	if index < 0 {
-		return fmt.Errorf("none of the %d listed ranges is a target", len(candidates))
-	}
-	o := &outage{before: i.ranges, stoppedNames: shuffleCopy(i.random, candidates[index].Voters)[:2]}
+// stopMajority stops two voters of target, and probes the ranges.
+func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
+	o := &outage{before: i.ranges, stoppedNames: shuffleCopy(i.random, target.Voters)[:2]}
 	var undoSteps []func() error
 	for _, name := range o.stoppedNames {
 		undo, stopError := pickElement(i.random, []disturbance{i.killNode, i.pauseNode, i.isolateNode})(name)
@@ -228,8 +237,7 @@ func (i *injector) stopMajority(isTarget func(*zephyrv1.RangeStatus) bool) (err 
 	}
 	// A pause or partition takes effect shortly after its call returns.
 	time.Sleep(3 * pollInterval)
-	// A moving range needs a majority of both its old and its new voters, which the list does not tell apart.
-	probes := buildProbes(slices.DeleteFunc(slices.Clone(i.ranges), isMoving))
+	probes := i.buildSettledProbes()
 	i.runProbes(probes, func(p *probe) time.Duration {
 		if o.hasMajority(p.target) {
 			return containmentTimeout
@@ -262,8 +270,7 @@ func (i *injector) stopMajority(isTarget func(*zephyrv1.RangeStatus) bool) (err 
 // their revocation. A killed one is replaced by an empty one. The others return with revoked IDs.
 func (i *injector) loseWitnesses() (err error) {
 	var undoSteps []func() error
-	// Any two of a cell's four witnesses share ranges.
-	for _, name := range i.pickNodes(i.pickUserRange().Cell, localcluster.RoleWitness)[:2] {
+	for _, name := range shuffleCopy(i.random, i.pickUserRange().Witnesses)[:2] {
 		undo, stopError := pickElement(i.random, []disturbance{i.destroyNode, i.destroyNode, i.pauseNode, i.partitionFromStores})(name)
 		undoSteps, err = append(undoSteps, undo), errors.Join(err, stopError)
 	}
@@ -277,7 +284,8 @@ func (i *injector) loseWitnesses() (err error) {
 
 // drainNode empties a store or witness, and returns it to service.
 func (i *injector) drainNode() error {
-	name := i.pickNodes(i.pickUserRange().Cell, localcluster.RoleStore, localcluster.RoleWitness)[0]
+	r := i.pickUserRange()
+	name := pickElement(i.random, slices.Concat(r.Voters, r.Witnesses))
 	i.logAction("drain %s", name)
 	sendDrain := func(request *zephyrv1.DrainRequest) error {
 		return waitUntil(progressTimeout, func() error {

@@ -23,8 +23,9 @@ var (
 	backgroundShape = laneShape{writerCount: 1, readerCount: 1, meanThinkTime: 10 * time.Millisecond}
 )
 
-// requiredEvents are the kinds of cluster events without which a run proves too little.
-var requiredEvents = []string{"split", "merge", "move", "drain", "revoke", "retire"}
+// requiredEvents are the kinds of cluster events without which a run proves too little. The
+// faults that cause drains, revocations and retirements wait for those themselves.
+var requiredEvents = []string{"split", "merge", "move"}
 
 // runConfig configures a run.
 type runConfig struct {

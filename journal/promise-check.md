@@ -1,0 +1,53 @@
+# An independent check of the promises
+
+## Problem
+
+The simulation and the integration tests were written together with the product, and share its assumptions. `docs/guarantees.md` and `test/promises` were written by a model that wrote none of the product, from the design, the manual and the API. It shares no checking code with the other tests.
+
+## Design
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| How to check 30 minutes | Rounds of 2 to 6 s per group of 12 keys. A final read is the next round's initial state. | The search is exponential in concurrency, and one long history needs memory for every call. After 8 minutes the test process had peaked at 36 MB. |
+| Fresh keys for each round? | No: keys stay for 4 rounds on average. | With fresh keys no cache is warm and no version has a past, so stale entries and reused versions could not show. |
+| Unknown outcomes | Retry with the request ID for up to 25 s. A key with an unresolved write is retired. | An unresolved write stays concurrent with everything after it. At most 15 per run remained. |
+| LIST | Each key that a page shows or skips becomes a read in the key's history. | A skipped key may have been passed by any page between its neighbours, so its interval spans those pages. |
+| Merges under load | New flags: `--merge-delay`, `--merge-max-rate`, `--split-pin`, `--witness-lease`. | By default only ranges under 20 operations per second merge, and a manual split is pinned for an hour. |
+| Shedding | New flag `--max-in-flight`. | At the default no request of 281,493 was shed, at 200 there were 62 of 459,425, and at 100 there were 409 of 322,022. |
+
+The checker's own tests have 34 invalid and 7 valid histories. Five builds with one rule removed all had findings, in 24 to 47 s with the build. The exception was "an uncertain write is reported as shed", which took 244 s at `--max-in-flight=200`. That is why the limit is now 100.
+
+## Runs
+
+All ran on 6 cores that other builds and tests shared, at a load average of 60 to 120. So the load is low: 400 to 750 operations per second.
+
+| Seed | Time | Operations | Faults | Splits | Merges | Moves | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7018193868484354726 | 8 min | 282,241 | 75 | 432 | 409 | 1,332 | 0 |
+| 10138600248344264729 | 10 min | 459,141 | 106 | 715 | 699 | 2,179 | 0 |
+| 15527508507063339777 | 12 min | 325,306 | 126 | 766 | 738 | 2,348 | 0 |
+| 4457404943651334246 | 11 min | 362,866 | 110 | 648 | 636 | 2,036 | 0 |
+| 10700302113842129698 | 7 min | 187,077 | 66 | 473 | 442 | 1,418 | 0 |
+
+Some runs overlapped. The last two came after both fixes below. A further run was stopped after a few seconds to change the test.
+
+The default run took 48 s on 2 of those cores.
+
+## Findings
+
+Random faults found nothing. Reading the code found two bugs, both in `recover`, which no random fault runs. Each has a test that failed before the fix.
+
+1. **Stale reads after `recover`.** Every other way for a range to end is a log entry that raises the witnesses' floor. `recover` has no log, so the old tag stayed valid. A cache that missed the new route kept serving its entries after the recovered range had acknowledged writes. The controller now makes the witnesses forget the range first. Announcing a floor from the survivor was the other option, but its descriptor may have an older epoch than the caches.
+2. **`recover` destroyed a healthy range.** If the survivor had missed a split and the controller had failed over, the survivor's descriptor was the only one known. The recovered range took the old bounds with a generation higher by 2^20, so the range that had been split off counted as obsolete and was deleted. `recover` now refuses. Trimming the bounds would make this range recoverable, and is not done.
+
+## Limits that the check brought out
+
+They are now in `docs/guarantees.md`.
+
+- A range with a majority can stall when other stores fail. In the first long run, 4 probes timed out on ranges that were listed with learners or in a joint configuration, one of them moving between cells: such a range needs two majorities. The list does not tell old voters from new, so moving ranges are no longer probed. A probe is "inconclusive" if its range's voters changed, or if it may have been frozen while the controller was down. Three other timeouts ended as inconclusive without a confirmed cause, at least two of them while the controller was down. A move or freeze that began between the listing and the fault would explain them.
+- Without `first_sent_at`, a retry that is sent in time and reaches the leader after the first record has expired applies again. This is from reading the code.
+- The old-disk check accepts a majority after 1 s. "Every voter with the later mark is gone" therefore includes voters that are only unreachable.
+
+## Not covered
+
+Power loss, clock skew and separate machines: the processes share a kernel. Load splits and size splits do not happen at this load.
