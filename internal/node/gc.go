@@ -9,8 +9,8 @@ import (
 
 const (
 	// The garbage allowed between two collections is this fraction of the node's memory.
-	headroomDivisor  = 16
-	maxHeadroomBytes = 256 << 20
+	headroomDivisor  = 8
+	maxHeadroomBytes = 1 << 30
 	// baseHeapBytes is the runtime's smallest heap goal, which it scales by GOGC/100.
 	baseHeapBytes = 4 << 20
 )
