@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/admin"
 	"github.com/zephyrline/zephyr/internal/cache"
@@ -8,6 +10,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/httpapi"
 	"github.com/zephyrline/zephyr/internal/statuspage"
 )
+
+// cachePacingInterval is longer than that of other loops, because each iteration of a cache costs a
+// round trip to two witnesses and to most stores of the cell.
+const cachePacingInterval = 600 * time.Microsecond
 
 type cacheService struct{ *cache.Cache }
 
