@@ -44,7 +44,7 @@ Random faults found nothing. Reading the code found two bugs, both in `recover`,
 
 They are now in `docs/guarantees.md`.
 
-- A range with a majority can stall when other stores fail. In the first long run, 4 probes timed out on ranges that were listed with learners or in a joint configuration, one of them moving between cells: such a range needs two majorities. The list does not tell old voters from new, so moving ranges are no longer probed. A probe is "inconclusive" if its range's voters changed, or if it may have been frozen while the controller was down. Three other timeouts ended as inconclusive without a confirmed cause, at least two of them while the controller was down. A move or freeze that began between the listing and the fault would explain them.
+- A range with a majority can stall when other stores fail. In the first long run, 4 probes timed out on ranges that were listed with learners or in a joint configuration, one of them moving between cells: such a range needs two majorities. The list does not tell old voters from new, so moving ranges are no longer probed. A probe is "inconclusive" if its range's voters changed, or if it may have been frozen while the controller was down. Three other timeouts ended as inconclusive without a confirmed cause, at least two of them while the controller was down. A move or freeze that began between the listing and the fault would explain them. In 50 further root losses there was one such timeout. That range kept its voters and gained one generation, which fits a freeze that only the controller could end. The list does not show freezes, so this is not proven.
 - Without `first_sent_at`, a retry that is sent in time and reaches the leader after the first record has expired applies again. This is from reading the code.
 - The old-disk check accepts a majority after 1 s. "Every voter with the later mark is gone" therefore includes voters that are only unreachable.
 
