@@ -1,0 +1,37 @@
+# Faults on separate machines
+
+## Problem
+Killing a process on one machine leaves its page cache, so it does not test fsync. Injected
+partitions are not real ones, and all local nodes share one clock.
+
+## Method
+Ten virtual machines with TLS: 4 stores in 3 zones, 3 witnesses, 2 caches and one generator. A power
+loss kills the processes without closing their connections and drops unsynced writes. The load was
+`workloads/main.json` at `--key-scale 0.02`, 10,000 arrivals per second from 16 clients for 200 s. With
+one generator, the checker tests every answer for freshness.
+
+## Result
+**0 violations in 2,328,458 operations**, of which 366,503 were the read-back. Afterwards
+`zephyr verify` found all 23 ranges consistent. This is one run, of a build from the first hour in
+which the cluster worked.
+
+| Fault | Errors | Effect |
+| --- | --- | --- |
+| Power loss of one store, 4 s | 0 | Write p99 0.7 s for two seconds. |
+| Power loss of all stores, 3 s, twice | 10,663 and 10,913 | Cached keys stayed readable. Full service about 2 s after the restart. |
+| 8 s partition with 2 stores, 1 witness and 1 cache on one side | 40,930 | 36% goodput. Full service 2 s after healing. |
+| One-way partition of a store, 7 s | 0 | Write p99 0.74 s for one second. |
+| 200 to 300 ms delay and 5% loss at a store, 8 s | 11 | Get p99 up to 160 ms, write p99 up to 2.4 s. |
+| Clocks for 10 s: stores +20 s and -20 s, a witness and a cache +1 h, a witness -10 min | 0 | None. |
+| Clock of one store +1 h, 8 s | 3,101 | Writes to the ranges that it led failed until its clock returned. |
+| A store's machine destroyed | 0 | Write p99 0.9 s for one second. Its replicas were rebuilt on the other store of its zone. |
+| Power loss of the three remaining stores, after the repair | 8,622 | As above. |
+
+## What cost more time than it should
+None of these is a wrong answer, and none was changed.
+- **A leader with a wrong clock keeps its ranges.** It refuses every write as outside the
+  deduplication window, although its followers would accept them. It could compare its clock with
+  its peers' and hand over.
+- **A client does not leave a cache that is cut off from the stores.** Both caches were reachable and
+  answered, so each kept its half of the keys, and served only ranges with a majority on its side.
+- **A slow, lossy store keeps its leaderships,** because it stays inside the 700 ms failure timeout.
