@@ -173,6 +173,9 @@ func (d *segmentDirectory) releaseSegment(id segmentID) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.freeNames = append(d.freeNames, id.getFileName()+freeSuffix)
+	// A crash during an earlier release of this segment may have left both of its names.
+	if name := id.getFileName() + freeSuffix; !slices.Contains(d.freeNames, name) {
+		d.freeNames = append(d.freeNames, name)
+	}
 	return nil
 }

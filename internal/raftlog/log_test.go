@@ -334,6 +334,18 @@ func TestWriteIsRepeatableWhileDiskIsFull(t *testing.T) {
 	}
 }
 
+func TestReleaseToleratesBothNamesOfInterruptedRename(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _ := openLog(t, fs)
+	writeBatch(t, log, true, func(*Batch) {})
+	path := listFiles(t, fs, "")[0]
+	require.NoError(t, vfs.Copy(fs, path, path+freeSuffix))
+
+	log, _ = openLog(t, fs)
+	require.NoError(t, log.directory.releaseSegment(log.segments[0]))
+	require.Len(t, log.directory.freeNames, 1)
+}
+
 func TestReleaseRunsConcurrentlyAndBoundsFiles(t *testing.T) {
 	fs := vfs.NewMem()
 	log, _ := openLog(t, fs)
