@@ -147,7 +147,7 @@ func TestOverwriteReplacesEveryFieldInOtherCache(t *testing.T) {
 }
 
 func TestFallbackReadsAreShedAndSplitFinishes(t *testing.T) {
-	const burstSize = 2000
+	const burstSize = 6000 // above the cache's limit for fallback reads
 	s := newScenario(t, simulation.Options{Controller: controller.Config{
 		SuspectTimeout: time.Second, DeadTimeout: 2 * time.Second, LeaseDuration: time.Second,
 	}})
@@ -165,7 +165,7 @@ func TestFallbackReadsAreShedAndSplitFinishes(t *testing.T) {
 			request := &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: fmt.Sprint("key", index)}
 			gets = append(gets, s.startCall(s.readerCache, &wire.Message{Body: &wire.Message_Get{Get: request}}, time.Second))
 		}
-		s.RunFor(250 * time.Millisecond)
+		s.RunFor(500 * time.Millisecond)
 	}
 	s.requireSuccess(split)
 
