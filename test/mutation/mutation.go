@@ -62,25 +62,47 @@ func FindModuleRoot(ctx context.Context) (string, error) {
 	return filepath.Dir(strings.TrimSpace(string(output))), nil
 }
 
+// Check returns an error unless every mutation still applies to the source. It builds nothing.
+func Check(ctx context.Context, mutations ...Mutation) error {
+	root, err := FindModuleRoot(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = applyMutations(root, mutations)
+	return err
+}
+
+// applyMutations returns the mutated source of each affected file, by absolute path.
+func applyMutations(root string, mutations []Mutation) (map[string]string, error) {
+	sources := map[string]string{}
+	for _, mutation := range mutations {
+		path := filepath.Join(root, mutation.File)
+		source, isMutated := sources[path]
+		if !isMutated {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			source = string(content)
+		}
+		if count := strings.Count(source, mutation.Original); count != 1 {
+			return nil, fmt.Errorf("%s has %d occurrences of %q, expected 1", mutation.File, count, mutation.Original)
+		}
+		sources[path] = strings.Replace(source, mutation.Original, mutation.Replacement, 1)
+	}
+	return sources, nil
+}
+
 // writeOverlay writes the mutated files and their overlay file to directory.
 func writeOverlay(root, directory string, mutations []Mutation) (overlayPath string, err error) {
+	sources, err := applyMutations(root, mutations)
+	if err != nil {
+		return "", err
+	}
 	replacements := map[string]string{}
-	for index, mutation := range mutations {
-		originalPath := filepath.Join(root, mutation.File)
-		sourcePath, isMutated := replacements[originalPath]
-		if !isMutated {
-			sourcePath = originalPath
-		}
-		source, err := os.ReadFile(sourcePath)
-		if err != nil {
-			return "", err
-		}
-		if count := strings.Count(string(source), mutation.Original); count != 1 {
-			return "", fmt.Errorf("%s has %d occurrences of %q, expected 1", mutation.File, count, mutation.Original)
-		}
-		mutated := strings.Replace(string(source), mutation.Original, mutation.Replacement, 1)
-		replacements[originalPath] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
-		if err := os.WriteFile(replacements[originalPath], []byte(mutated), 0o600); err != nil {
+	for path, source := range sources {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		if err := os.WriteFile(replacements[path], []byte(source), 0o600); err != nil {
 			return "", err
 		}
 	}

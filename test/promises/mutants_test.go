@@ -13,34 +13,42 @@ import (
 
 var mutantsFlag = flag.Bool("mutants", false, "also check that builds with a safety rule removed have findings")
 
+var mutants = []struct {
+	name string
+	// expected has the promises of which at least one must be violated.
+	expected []promise
+	mutation.Mutation
+}{
+	{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
+		File: "internal/cache/read.go", Original: "	r.target.quorumLostAt = 0\n",
+		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
+	}},
+	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
+		File: "internal/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
+	}},
+	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
+		File: "internal/state/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+	}},
+	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
+		File: "internal/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
+	}},
+	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
+		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind", Replacement: "",
+	}},
+}
+
+func TestMutantsApply(t *testing.T) {
+	for _, mutant := range mutants {
+		assert.NoError(t, mutation.Check(t.Context(), mutant.Mutation), mutant.name)
+	}
+}
+
 // TestMutantsHaveFindings tests the recorder, the workload and the checker together.
 func TestMutantsHaveFindings(t *testing.T) {
 	if !*mutantsFlag {
 		t.Skip("needs -mutants, because each mutant takes a build and a cluster")
 	}
-	for _, mutant := range []struct {
-		name string
-		// expected has the promises of which at least one must be violated.
-		expected []promise
-		mutation.Mutation
-	}{
-		{"entries are served unchecked", []promise{promiseLinearizability}, mutation.Mutation{
-			File: "internal/cache/read.go", Original: "	r.target.quorumLostAt = 0\n",
-			Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
-		}},
-		{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
-			File: "internal/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
-		}},
-		{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-			File: "internal/state/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
-		}},
-		{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
-			File: "internal/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
-		}},
-		{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
-			File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind", Replacement: "",
-		}},
-	} {
+	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
 			runReport := runWithReport(t, runConfig{
 				binaryPath: buildBinary(t, mutant.Mutation), seed: *seedFlag, faults: faults,
