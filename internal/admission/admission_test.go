@@ -8,18 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFairLimiterAdmitsLightAccountAmongGreedyOnes(t *testing.T) {
-	for _, greedyCount := range []uint32{1, 3, 20} {
+func TestFairLimiterAdmitsLightAccountAmongHeavyOnes(t *testing.T) {
+	for _, heavyCount := range []uint32{1, 3, 20} {
 		limiter := NewFairLimiter(1000)
 		for range 1000 {
-			for account := range greedyCount {
+			for account := range heavyCount {
 				limiter.TryAcquire(account, 1)
 			}
 		}
 		require.GreaterOrEqual(t, limiter.GetTotalCost(), 800)
 		require.False(t, limiter.TryAcquire(0, 1))
 		for range 5 {
-			require.True(t, limiter.TryAcquire(greedyCount, 1))
+			require.True(t, limiter.TryAcquire(heavyCount, 1))
 		}
 	}
 }

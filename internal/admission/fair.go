@@ -3,7 +3,7 @@
 package admission
 
 // headroomFactor is how many times the free capacity one account may hold. A lone account can use
-// 80% of the capacity, and n greedy accounts leave 1/(4n+1) of it to the others.
+// 80% of the capacity, and n heavy accounts leave 1/(4n+1) of it to the others.
 const headroomFactor = 4
 
 // FairLimiter bounds the cost of in-flight work and shares it among accounts.

@@ -190,12 +190,12 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 	}
 	b.checker = checker.New(checker.Config{
 		Dataset: b.dataset, Share: b.Share,
-		HasLeftovers: isDirty, IsPreloadModified: isDirty && (b.SkipPreload || b.Share.Count > 1),
+		HasResidualKeys: isDirty, IsPreloadModified: isDirty && (b.SkipPreload || b.Share.Count > 1),
 		OnViolation: func(description string) { fmt.Fprintf(b.Progress, "VIOLATION %s\n", description) },
 	})
 	if !b.StartAt.IsZero() {
-		if lateness := time.Since(b.StartAt); lateness > 0 {
-			return fmt.Errorf("the generator was ready %v after the start time", lateness.Round(time.Millisecond))
+		if startDelay := time.Since(b.StartAt); startDelay > 0 {
+			return fmt.Errorf("the generator was ready %v after the start time", startDelay.Round(time.Millisecond))
 		}
 		if err := driver.SleepUntil(ctx, b.StartAt.Add(-markerLeadTime/2)); err != nil {
 			return err

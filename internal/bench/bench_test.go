@@ -87,7 +87,7 @@ func TestEachDefectIsDetected(t *testing.T) {
 	}
 }
 
-func TestLeftoversOfEarlierRunsAreNotViolations(t *testing.T) {
+func TestKeysOfEarlierRunsAreNotViolations(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, newMemoryTarget(noDefect))
 	runBenchmark(t, options)

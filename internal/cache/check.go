@@ -10,7 +10,7 @@ import (
 type witnessStatus uint8
 
 const (
-	witnessUnasked witnessStatus = iota
+	witnessNotQueried witnessStatus = iota
 	witnessPending
 	witnessAnswered // with a bound
 	witnessUninitialized
@@ -55,7 +55,7 @@ func getMedian[T cmp.Ordered](a, b, c T) T { return max(min(a, b), min(max(a, b)
 func (c *check) findTieBreaker(position routing.Position) int {
 	tieBreaker, isSupported := -1, false
 	for index, status := range c.statuses {
-		if status == witnessUnasked || status == witnessPending {
+		if status == witnessNotQueried || status == witnessPending {
 			tieBreaker = index
 		}
 		isSupported = isSupported || status == witnessAnswered && c.bounds[index] <= position

@@ -63,7 +63,7 @@ func (o *operation) pollForward() {
 }
 
 func (o *operation) abandonForward(cause string) {
-	o.noteUncertainAttempt()
+	o.recordUncertainAttempt()
 	o.isWaitingForLeader = false
 	o.retryLater(cause)
 }

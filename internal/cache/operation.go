@@ -106,13 +106,13 @@ func (o *operation) acquireStallShare() bool {
 
 func (o *operation) shedAfterStall() {
 	if !o.isRetryDue {
-		o.noteUncertainAttempt()
+		o.recordUncertainAttempt()
 	}
 	o.shed(shedByStall)
 }
 
-// noteUncertainAttempt records that the current attempt is given up without a definite answer.
-func (o *operation) noteUncertainAttempt() {
+// recordUncertainAttempt records that the current attempt is given up without a definite answer.
+func (o *operation) recordUncertainAttempt() {
 	o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind
 }
 

@@ -164,7 +164,7 @@ func (r *read) awaitTieBreaker() bool {
 		return false
 	}
 	now := r.worker.loop.Now()
-	if r.check.statuses[index] == witnessUnasked && r.target.witnesses[index].isPreferred(now) {
+	if r.check.statuses[index] == witnessNotQueried && r.target.witnesses[index].isPreferred(now) {
 		r.askWitness(index)
 	}
 	return r.check.statuses[index] == witnessPending && !r.isOverdue(index, now)
@@ -180,7 +180,7 @@ func (r *read) seekQuorum() {
 	if countLive() >= routing.WitnessQuorum {
 		return
 	}
-	r.askWitnesses(witnessUnasked)
+	r.askWitnesses(witnessNotQueried)
 	if countLive() >= routing.WitnessQuorum {
 		return
 	}
@@ -228,7 +228,7 @@ func (r *read) pollAttempt(now time.Duration) {
 func (r *read) hedgeCheck(now time.Duration) {
 	for index, status := range r.check.statuses {
 		if status == witnessPending && r.isOverdue(index, now) {
-			r.askWitnesses(witnessUnasked)
+			r.askWitnesses(witnessNotQueried)
 		}
 	}
 	r.askWitnesses(witnessUninitialized)

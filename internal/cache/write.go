@@ -99,7 +99,7 @@ func (w *write) startAttempt() {
 // pollAttempt implements task. A paused or isolated leader sends no error.
 func (w *write) pollAttempt(now time.Duration) {
 	if now-w.arrivedAt >= maxPollInterval && w.worker.router.hasLeaderChanged(w.encoded.Key, w.store) {
-		w.noteUncertainAttempt()
+		w.recordUncertainAttempt()
 		w.isWaitingForLeader = true
 		w.retryNow("the leader has changed or is unresponsive")
 	}
@@ -118,7 +118,7 @@ func (w *write) handleFailure(failure *wire.Error) {
 	case wire.Code_CODE_NOT_LEADER:
 		w.isWaitingForLeader = true
 	default:
-		w.noteUncertainAttempt()
+		w.recordUncertainAttempt()
 		w.isWaitingForLeader = true
 	}
 	w.retryNow(failure.Message)
@@ -155,7 +155,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
 		w.handleShed()
 	default:
-		w.noteUncertainAttempt()
+		w.recordUncertainAttempt()
 		w.retryLater("an earlier attempt is still in flight")
 	}
 }

@@ -45,7 +45,7 @@ func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
 	require.LessOrEqual(t, maxDelay, DefaultMaxBatchDelay+schedulingTolerance)
 }
 
-func TestQuietConnectionHasNoDelay(t *testing.T) {
+func TestIdleConnectionHasNoDelay(t *testing.T) {
 	_, maxDelay := measureBatching(t, Config{}, 20*time.Millisecond)
 	require.Less(t, maxDelay, schedulingTolerance)
 }

@@ -52,7 +52,7 @@ func (l *cleaner) tick() {
 	}
 }
 
-// cleanRange returns the number of leftovers that it has acted on.
+// cleanRange returns the number of obsolete replicas that it has acted on.
 func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 	c := l.cell
 	if record := c.ranges.find(rangeID); record != nil && record.route.Range.FrozenFor != nil {

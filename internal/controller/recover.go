@@ -90,8 +90,8 @@ func recoverRange(c *cellController, r request, survivor *node, state *wire.Rang
 	rangeID := state.Range.RangeId
 	replicationFactor := len(c.term.Bootstrap.Stores)
 	recovery := &wire.Recover{
-		Stores:    append([]*wire.Member{survivor.getMember()}, pickEmptiest(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor)...),
-		Witnesses: pickEmptiest(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, nil),
+		Stores:    append([]*wire.Member{survivor.getMember()}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor)...),
+		Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, nil),
 	}
 	if len(recovery.Stores) < replicationFactor {
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "recovery needs %d live stores in cell %d", replicationFactor, c.term.Cell)
@@ -151,9 +151,9 @@ func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
 	}
 }
 
-// pickEmptiest returns the count live nodes of a role with the fewest ranges, or none if there are
+// pickLeastLoaded returns the count live nodes of a role with the fewest ranges, or none if there are
 // fewer. Placement corrects their machines and zones once the range has a majority again.
-func pickEmptiest(c *cellController, role wire.NodeRole, count int, except *node) (members []*wire.Member) {
+func pickLeastLoaded(c *cellController, role wire.NodeRole, count int, except *node) (members []*wire.Member) {
 	nodes := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
 		return n.Node.Role != role || n.state != placement.Live || n == except
 	})

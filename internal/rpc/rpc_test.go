@@ -12,12 +12,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
-// fixture is a peer and a server that acknowledges every call unless isMute is set.
+// fixture is a peer and a server that acknowledges every call unless isUnresponsive is set.
 type fixture struct {
 	*simloop.World
 	client, server  *simloop.Process
 	peer            *rpc.Peer
-	isMute          bool
+	isUnresponsive  bool
 	codes           []wire.Code
 	disconnectCount int
 }
@@ -34,7 +34,7 @@ func newFixture() *fixture {
 func (f *fixture) startServer() {
 	f.server = f.StartProcess("server")
 	f.server.Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, message *wire.Message) {
-		if !f.isMute {
+		if !f.isUnresponsive {
 			rpc.Reply(conn, message, &wire.Message{})
 		}
 	})))
@@ -57,7 +57,7 @@ func TestDuplicateReplyCompletesCallOnce(t *testing.T) {
 
 func TestSlowCallTimesOutOnResponsivePeer(t *testing.T) {
 	f := newFixture()
-	f.isMute = true
+	f.isUnresponsive = true
 	f.call(10 * time.Second)
 	f.RunFor(9 * time.Second)
 	require.Empty(t, f.codes)
@@ -81,7 +81,7 @@ func TestSilentPeerIsUnresponsiveAndThenDisconnected(t *testing.T) {
 
 func TestOwnPauseDoesNotCountAgainstPeer(t *testing.T) {
 	f := newFixture()
-	f.isMute = true
+	f.isUnresponsive = true
 	f.call(time.Hour)
 	f.client.Pause()
 	f.RunFor(time.Minute)

@@ -30,7 +30,7 @@ type Outcome struct {
 //
 // An error, such as a failed lookup, is local to this replica and ends the batch without effect.
 func (b *Batch) Apply(
-	current *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState, wantsResults bool,
+	current *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState, returnsResults bool,
 ) (Outcome, error) {
 	if b.err != nil {
 		return Outcome{}, b.err
@@ -47,7 +47,7 @@ func (b *Batch) Apply(
 	case command.GetChange() != nil:
 		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
 	case len(command.GetWrites()) > 0:
-		outcome.Results, err = b.applyWrites(outcome.State, command, wantsResults)
+		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
 	}
 	if err != nil {
 		b.endOnError(fmt.Errorf("apply entry %v of range %d: %w", position, current.Range.RangeId, err))
@@ -94,14 +94,14 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 }
 
 // applyWrites evaluates the writes of command in order and advances state.LastVersion.
-func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, wantsResults bool) ([]*wire.WriteResult, error) {
+func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, returnsResults bool) ([]*wire.WriteResult, error) {
 	if b.sectionRangeID != state.Range.RangeId {
 		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
 	}
 	b.entryCount++
 	var results []*wire.WriteResult
 	var resultValues []wire.WriteResult
-	if wantsResults {
+	if returnsResults {
 		results = make([]*wire.WriteResult, len(command.Writes))
 		resultValues = make([]wire.WriteResult, len(command.Writes))
 	}
@@ -112,7 +112,7 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, wants
 			return nil, err
 		}
 		b.section.Add(write, &result)
-		if !wantsResults {
+		if !returnsResults {
 			continue
 		}
 		results[index] = &resultValues[index]

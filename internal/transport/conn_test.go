@@ -62,13 +62,13 @@ func TestRoleComesFromCertificate(t *testing.T) {
 	})
 }
 
-// trickleConn writes in small pieces, so that the peer reads partial TLS records.
-type trickleConn struct {
+// fragmentingConn writes in small pieces, so that the peer reads partial TLS records.
+type fragmentingConn struct {
 	net.Conn
 	isEnabled bool
 }
 
-func (c *trickleConn) Write(data []byte) (int, error) {
+func (c *fragmentingConn) Write(data []byte) (int, error) {
 	if !c.isEnabled {
 		return c.Conn.Write(data)
 	}
@@ -87,7 +87,7 @@ func TestTLSHandlesPipelinedAndPartialRecords(t *testing.T) {
 	_, address := startServer(t, LoopConfig{Credentials: node}, requests)
 	config := client.ClientConfig()
 	config.ServerName = "localhost"
-	tcp := &trickleConn{Conn: dialTCP(t, address)}
+	tcp := &fragmentingConn{Conn: dialTCP(t, address)}
 	conn := tls.Client(tcp, config)
 
 	_, err := conn.Write(append([]byte("ZPHR\x00\x01\x00"), encodeFrame(t, newMessage(1, 10))...))

@@ -8,9 +8,9 @@ type inbox struct {
 
 	mutex     sync.Mutex
 	callbacks []func()
-	// isAsleep is set while the loop may be blocked in the poller and no wake-up is under way.
-	isAsleep bool
-	isClosed bool
+	// isSleeping is set while the loop may be blocked in the poller and no wake-up is under way.
+	isSleeping bool
+	isClosed   bool
 
 	// taken is the slice that take returned last. It belongs to the loop.
 	taken []func()
@@ -34,10 +34,10 @@ func (b *inbox) close() {
 }
 
 func (b *inbox) unlockAndWake() {
-	wasAsleep := b.isAsleep
-	b.isAsleep = false
+	wasSleeping := b.isSleeping
+	b.isSleeping = false
 	b.mutex.Unlock()
-	if wasAsleep {
+	if wasSleeping {
 		b.wake()
 	}
 }
@@ -46,15 +46,15 @@ func (b *inbox) unlockAndWake() {
 func (b *inbox) trySleep() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isAsleep = len(b.callbacks) == 0 && !b.isClosed
-	return b.isAsleep
+	b.isSleeping = len(b.callbacks) == 0 && !b.isClosed
+	return b.isSleeping
 }
 
 // take returns the pending callbacks, in a slice that is valid until the next call.
 func (b *inbox) take() (callbacks []func(), isOpen bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isAsleep = false
+	b.isSleeping = false
 	b.taken, b.callbacks = b.callbacks, b.taken[:0]
 	return b.taken, !b.isClosed
 }

@@ -182,11 +182,11 @@ func (s *tagSet) pickRandomTag() *tagState { return s.list[s.random.IntN(len(s.l
 // pickStaleTag approximates the least recently checked tag by sampling.
 func (s *tagSet) pickStaleTag() *tagState {
 	const sampleCount = 5
-	stalest := s.pickRandomTag()
+	leastRecent := s.pickRandomTag()
 	for range sampleCount - 1 {
-		if other := s.pickRandomTag(); other.lastCheckedAt < stalest.lastCheckedAt {
-			stalest = other
+		if other := s.pickRandomTag(); other.lastCheckedAt < leastRecent.lastCheckedAt {
+			leastRecent = other
 		}
 	}
-	return stalest
+	return leastRecent
 }

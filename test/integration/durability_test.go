@@ -44,11 +44,11 @@ func TestAcknowledgedWritesSurviveKillingEveryProcess(t *testing.T) {
 		})
 		cluster.splitRange(bucket, fmt.Sprintf("%02d", 4*(round+1)))
 
-		var killers sync.WaitGroup
+		var killGroup sync.WaitGroup
 		for _, node := range cluster.Nodes() {
-			killers.Go(func() { assert.NoError(t, cluster.Kill(node.Name)) })
+			killGroup.Go(func() { assert.NoError(t, cluster.Kill(node.Name)) })
 		}
-		killers.Wait()
+		killGroup.Wait()
 		// No retry may repeat a write that the restart lost.
 		cancel()
 		writers.Wait()

@@ -260,15 +260,15 @@ func TestOutageVerdicts(t *testing.T) {
 	majority := &zephyrv1.RangeStatus{Id: 11, Voters: []string{"s2", "s3", "s4"}}
 	ranges := []*zephyrv1.RangeStatus{minority, majority}
 	o, timeout := &outage{stoppedNames: []string{"s1", "s2"}, before: ranges, after: ranges}, errors.New("timeout")
-	judge := func(p probe) []promise {
-		_, findings := o.judgeProbe(&p)
+	classify := func(p probe) []promise {
+		_, findings := o.classifyProbe(&p)
 		return listPromises(findings)
 	}
-	require.Empty(t, judge(probe{target: minority, failure: timeout}))
-	require.Empty(t, judge(probe{target: majority, isAcknowledged: true}))
-	require.Equal(t, []promise{promiseMajority}, judge(probe{target: minority, isAcknowledged: true}))
-	require.Equal(t, []promise{promiseContainment}, judge(probe{target: majority, failure: timeout}))
+	require.Empty(t, classify(probe{target: minority, failure: timeout}))
+	require.Empty(t, classify(probe{target: majority, isAcknowledged: true}))
+	require.Equal(t, []promise{promiseMajority}, classify(probe{target: minority, isAcknowledged: true}))
+	require.Equal(t, []promise{promiseContainment}, classify(probe{target: majority, failure: timeout}))
 
 	o.after = []*zephyrv1.RangeStatus{{Id: 10, Generation: 3, Voters: []string{"s3", "s4", "s5"}}}
-	require.Empty(t, judge(probe{target: minority, isAcknowledged: true}), "the range had begun to move to running stores")
+	require.Empty(t, classify(probe{target: minority, isAcknowledged: true}), "the range had begun to move to running stores")
 }

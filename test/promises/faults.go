@@ -257,7 +257,7 @@ func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
 		return err
 	}
 	for _, p := range probes {
-		verdict, findings := o.judgeProbe(p)
+		verdict, findings := o.classifyProbe(p)
 		if i.report.addCount(groupProbes, verdict, 1); verdict == verdictInconclusive {
 			after := slices.DeleteFunc(slices.Clone(o.after), func(r *zephyrv1.RangeStatus) bool { return r.Id != p.target.Id })
 			i.logAction("inconclusive probe of %v, afterwards %v, with controller %t: %v", p.target, after, o.hasController(p.target.Cell), p.failure)

@@ -119,8 +119,8 @@ func (o *outage) isConclusive(p *probe) bool {
 	return p.isAcknowledged || o.hasController(p.target.Cell) || o.after[index].Generation == p.target.Generation
 }
 
-// judgeProbe returns the name under which to count p, and its findings.
-func (o *outage) judgeProbe(p *probe) (verdict string, findings []finding) {
+// classifyProbe returns the name under which to count p, and its findings.
+func (o *outage) classifyProbe(p *probe) (verdict string, findings []finding) {
 	switch hasMajority := o.hasMajority(p.target); {
 	case hasMajority && p.failure == nil:
 		return fmt.Sprintf("served by cell %d during an outage", p.target.Cell), nil

@@ -130,20 +130,20 @@ func TestStalledFsyncOfMajorityAcknowledgesNothing(t *testing.T) {
 	second.Process.SetWorkStalled(false)
 }
 
-func TestLeaderWithStuckGateHandsOver(t *testing.T) {
+func TestLeaderWithBlockedGateTransfersLeadership(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader := s.getLeader(leftKey)
 	announcements := s.holdMessages(func(p *simloop.Packet) bool {
 		return p.From == leader.Address && len(p.Message.GetAnnounceRequest().GetAnnouncements()) > 0
 	})
-	handOvers := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.hasType(raftpb.MsgTimeoutNow) })
+	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.hasType(raftpb.MsgTimeoutNow) })
 	responses := s.observeMessages(func(p *simloop.Packet) bool { return p.From == leader.Address && p.Message.GetWriteResponse() != nil })
 
 	startedAt := s.Now()
 	s.putValue(leftKey)
 	require.Less(t, s.Now()-startedAt, maxFailoverDuration)
 	require.True(t, announcements.hasMatched())
-	require.True(t, handOvers.hasMatched())
+	require.True(t, transfers.hasMatched())
 	for _, packet := range responses.packets {
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, packet.Message.GetWriteResponse().Results[0].Code)
 	}

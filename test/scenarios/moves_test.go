@@ -113,13 +113,13 @@ func TestOneSnapshotSufficesOverSlowLink(t *testing.T) {
 	require.Greater(t, s.readGroup(leader, leftKey).Base, routing.Position(offered.AppliedPosition))
 }
 
-func TestStuckSnapshotDoesNotPinTheLog(t *testing.T) {
+func TestStalledSnapshotDoesNotPinTheLog(t *testing.T) {
 	s := newScenario(t, withSmallLogMemory(simulation.Options{StoreCount: 4}))
 	leader, follower, _ := s.getReplicas(leftKey)
 	spare := s.getSpareStores(leftKey)[0]
 	offers, chunks := s.observeSnapshotOffers(spare), s.holdSnapshotChunks(spare)
 	move := s.startMove(leftKey, leader, follower, spare)
-	s.waitUntil("the transfer is stuck", chunks.hasMatched)
+	s.waitUntil("the transfer has stalled", chunks.hasMatched)
 	s.overflowLogMemory(leftKey)
 	require.Len(t, offers.packets, 1)
 

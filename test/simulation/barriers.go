@@ -45,11 +45,11 @@ type keyView struct {
 	position routing.Position
 	// stalePosition is the highest at which a version was shown that is now superseded.
 	stalePosition routing.Position
-	// lapses holds, per witness, the highest stalePosition that its bound has failed to exceed.
-	lapses []lapse
+	// missedWrites holds, per witness, the highest stalePosition that its bound has failed to exceed.
+	missedWrites []missedWrite
 }
 
-type lapse struct {
+type missedWrite struct {
 	witnessID     uint32
 	stalePosition routing.Position
 }
@@ -187,24 +187,24 @@ func (m *barrierMonitor) expectBounds(request *wire.CheckRequest) func(reply *wi
 	return func(reply *wire.Message) {
 		for i, bound := range reply.GetCheckResponse().GetBounds() {
 			if bound != 0 && routing.Position(bound) <= stalePositions[i] {
-				m.recordLapse(views[i], lapse{witnessID, stalePositions[i]}, routing.Position(bound))
+				m.recordMissedWrite(views[i], missedWrite{witnessID, stalePositions[i]}, routing.Position(bound))
 			}
 		}
 	}
 }
 
-// recordLapse permits one witness to miss a write, and fails if another has missed the same one.
-func (m *barrierMonitor) recordLapse(view *keyView, added lapse, bound routing.Position) {
+// recordMissedWrite permits one witness to miss a write, and fails if another has missed the same one.
+func (m *barrierMonitor) recordMissedWrite(view *keyView, added missedWrite, bound routing.Position) {
 	isKnown := false
-	for i, earlier := range view.lapses {
+	for i, earlier := range view.missedWrites {
 		if earlier.witnessID == added.witnessID {
-			view.lapses[i].stalePosition, isKnown = max(earlier.stalePosition, added.stalePosition), true
+			view.missedWrites[i].stalePosition, isKnown = max(earlier.stalePosition, added.stalePosition), true
 		} else if bound <= earlier.stalePosition && earlier.stalePosition <= added.stalePosition {
 			m.cluster.Failf("witnesses %d and %d both pass a superseded version of %s at position %v under tag %v",
 				earlier.witnessID, added.witnessID, keys.Format(view.key), earlier.stalePosition, view.tag)
 		}
 	}
 	if !isKnown {
-		view.lapses = append(view.lapses, added)
+		view.missedWrites = append(view.missedWrites, added)
 	}
 }

@@ -51,8 +51,8 @@ const maxExampleCount = 20
 type Config struct {
 	Dataset keyspace.Dataset
 	Share   keyspace.Share
-	// HasLeftovers: an earlier run may have written keys beyond the preloaded ones.
-	HasLeftovers bool
+	// HasResidualKeys: an earlier run may have written keys beyond the preloaded ones.
+	HasResidualKeys bool
 	// IsPreloadModified: an earlier run may have overwritten or deleted preloaded keys.
 	IsPreloadModified bool
 	// OnViolation, if set, receives the description of each of the first violations.

@@ -158,7 +158,7 @@ func (p *pageChecker) checkObject(encoded []byte) error {
 		p.numbers[key.Number] = struct{}{}
 		h := p.getHistory(key, p.listing.pageStartedAt)
 		p.checker.checkValue("List", &h, &seen)
-	} else if !p.checker.config.HasLeftovers {
+	} else if !p.checker.config.HasResidualKeys {
 		p.checker.report(KindCorruptValue, "List returned an object for %s/%s that no put to that key produces",
 			p.listing.directory.Anchor.GetBucket(), text)
 	}
@@ -195,7 +195,7 @@ func (p *pageChecker) checkCompleteness(last *item) {
 		}
 	})
 	config := &p.checker.config
-	if index := slices.Index(p.isPrefixBacked, false); index >= 0 && isComplete && config.Share.Count == 1 && !config.HasLeftovers {
+	if index := slices.Index(p.isPrefixBacked, false); index >= 0 && isComplete && config.Share.Count == 1 && !config.HasResidualKeys {
 		p.reportShape(fmt.Errorf("no key exists under common prefix %q", p.commonPrefixes[index]))
 	}
 }

@@ -29,7 +29,7 @@ func (c *Checker) EndRead(read Read, value []byte) (version uint64) {
 	}
 	_, seen := decodeObject(read.Key.Account, value)
 	seen.isIdentified = seen.isIdentified && seen.write.Key == read.Key
-	if c.judgeValue(&h, &seen) != noViolation {
+	if c.classifyValue(&h, &seen) != noViolation {
 		h.after = c.table.get(h.key.GetID())
 	}
 	c.checkValue("Get", &h, &seen)

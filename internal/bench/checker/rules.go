@@ -23,7 +23,7 @@ func (c *Checker) isInitialKnown(key keyspace.Key) bool {
 	if key.IsPreloaded() {
 		return !c.config.IsPreloadModified
 	}
-	return !c.config.HasLeftovers
+	return !c.config.HasResidualKeys
 }
 
 // mayBeAbsent reports whether the key can have been absent at some time during the request.
@@ -44,12 +44,12 @@ func (c *Checker) mayExist(h *history) bool {
 	case h.before.isInitialSuperseded:
 		return h.before.version != 0 && !h.before.isVersionDeleted
 	default:
-		return h.key.IsPreloaded() || c.config.HasLeftovers
+		return h.key.IsPreloaded() || c.config.HasResidualKeys
 	}
 }
 
-// judgeValue returns the violation, if any, of returning the observed object for the key.
-func (c *Checker) judgeValue(h *history, seen *observation) Kind {
+// classifyValue returns the violation, if any, of returning the observed object for the key.
+func (c *Checker) classifyValue(h *history, seen *observation) Kind {
 	before := &h.before
 	isInitialKnown := c.isInitialKnown(h.key)
 	switch {
@@ -91,7 +91,7 @@ func (s *keyState) classifySuperseded() Kind {
 // checkValue reports the violation, if any, of an object that operation returned. A valid object
 // of a put that is still pending shows that the put has taken effect, which binds later requests.
 func (c *Checker) checkValue(operation string, h *history, seen *observation) {
-	if kind := c.judgeValue(h, seen); kind != noViolation {
+	if kind := c.classifyValue(h, seen); kind != noViolation {
 		c.report(kind, "%s of %s returned version %d (put %d of run %#x; this run is %#x); state before %+v, after %+v",
 			operation, h.key, seen.version, seen.write.Ordinal, seen.write.RunID, c.runID, h.before, h.after)
 	} else if seen.isIdentified && seen.write.RunID == c.runID && seen.version > h.after.version {

@@ -21,11 +21,11 @@ type index struct {
 
 func (x *index) wrap(slotIndex int) int { return slotIndex & (len(x.slots) - 1) }
 
-func (x *index) getHome(s slot) int { return x.wrap(int(s >> 32)) }
+func (x *index) getInitialIndex(s slot) int { return x.wrap(int(s >> 32)) }
 
-// findSlot returns the index of the first slot that equals target, starting at the home of s.
+// findSlot returns the index of the first slot that equals target, starting at the initial index of s.
 func (x *index) findSlot(s, target slot) int {
-	i := x.getHome(s)
+	i := x.getInitialIndex(s)
 	for x.slots[i] != target {
 		i = x.wrap(i + 1)
 	}
@@ -48,7 +48,7 @@ func (x *index) insertSlot(s slot) {
 // deleteSlot shifts later slots back into the gap, so that the table needs no tombstones.
 func (x *index) deleteSlot(gap int) {
 	for i := x.wrap(gap + 1); x.slots[i] != 0; i = x.wrap(i + 1) {
-		if x.wrap(i-x.getHome(x.slots[i])) >= x.wrap(i-gap) {
+		if x.wrap(i-x.getInitialIndex(x.slots[i])) >= x.wrap(i-gap) {
 			x.slots[gap], gap = x.slots[i], i
 		}
 	}

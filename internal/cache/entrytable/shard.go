@@ -38,7 +38,7 @@ func (s *shard) initialize(memory *arena, blockCount, maxEntries int) {
 
 // findRecord returns the record of key and the index of its slot, or nil.
 func (s *shard) findRecord(hash uint32, key []byte) (slotIndex int, found *record) {
-	for i := s.index.getHome(newSlot(hash, 0)); s.index.slots[i] != 0; i = s.index.wrap(i + 1) {
+	for i := s.index.getInitialIndex(newSlot(hash, 0)); s.index.slots[i] != 0; i = s.index.wrap(i + 1) {
 		if candidate := s.index.slots[i]; candidate.hasHash(hash) {
 			if r := s.pool.arena.getRecord(candidate.getAddress()); bytes.Equal(r.getKey(), key) {
 				return i, r

@@ -8,7 +8,7 @@ import (
 // repairReplicas replaces the replicas on dead and draining stores, the ranges closest to losing
 // their quorum first, and then separates replicas that share a machine or zone.
 func (p *planner) repairReplicas() {
-	var crowded []*Range
+	var conflicting []*Range
 	damaged := map[int][]*Range{} // by urgency
 	achievableConflicts := p.getAchievableConflicts()
 	for _, r := range p.Ranges {
@@ -18,7 +18,7 @@ func (p *planner) repairReplicas() {
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
 		case p.sumConflicts(r.Stores) > achievableConflicts:
-			crowded = append(crowded, r)
+			conflicting = append(conflicting, r)
 		}
 	}
 	for _, urgency := range slices.Backward(slices.Sorted(maps.Keys(damaged))) {
@@ -26,7 +26,7 @@ func (p *planner) repairReplicas() {
 			p.repairRange(r)
 		}
 	}
-	for _, r := range crowded {
+	for _, r := range conflicting {
 		p.diversifyRange(r)
 	}
 }
