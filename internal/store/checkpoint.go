@@ -49,7 +49,7 @@ func (c *checkpointer) tick() {
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that
-// needed those entries get snapshots, so neither a dead store nor a stuck transfer pins a log.
+// needed those entries get snapshots, so neither a dead store nor a stalled transfer pins a log.
 func (c *checkpointer) limitLogMemory() {
 	s := c.store
 	if s.applier.retainedBytes <= s.config.MaxLogMemoryBytes {

@@ -34,8 +34,8 @@ type peer struct {
 	// then it gets no new mark, which would replace the evidence of a rollback.
 	hasConfirmed bool
 
-	outbox        []*wire.RaftMessage
-	owesHeartbeat bool
+	outbox         []*wire.RaftMessage
+	isHeartbeatDue bool
 }
 
 func (p *peer) reportsWitness(witnessID uint32) bool {

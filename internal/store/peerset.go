@@ -170,7 +170,7 @@ func (s *peerSet) send(storeID uint32, message *wire.RaftMessage) (isQueued bool
 }
 
 func (s *peerSet) sendHeartbeat(p *peer) {
-	p.owesHeartbeat = true
+	p.isHeartbeatDue = true
 	s.flusher.Schedule()
 }
 
@@ -183,13 +183,13 @@ func (s *peerSet) sendHeartbeats() {
 func (s *peerSet) flush() {
 	store := s.store
 	for _, p := range s.ordered {
-		for !store.isHalted && (p.owesHeartbeat || len(p.outbox) > 0) {
+		for !store.isHalted && (p.isHeartbeatDue || len(p.outbox) > 0) {
 			batch := &wire.StoreBatch{From: store.self, ToStoreId: p.member.Id, ClusterId: store.clusterID, Messages: p.takeMessages()}
 			if p.hasConfirmed {
 				batch.Mark = store.log.mark
 			}
-			if p.owesHeartbeat {
-				batch.Heartbeat, p.owesHeartbeat = s.newHeartbeat(p), false
+			if p.isHeartbeatDue {
+				batch.Heartbeat, p.isHeartbeatDue = s.newHeartbeat(p), false
 			}
 			p.outbound.Send(&wire.Message{Body: &wire.Message_StoreBatch{StoreBatch: batch}})
 		}
@@ -288,7 +288,7 @@ func (s *peerSet) markSilent(p *peer) {
 	s.setLive(p, false)
 }
 
-// setLive tells the shared ranges about a change. Quiescent ranges depend on it: they stay asleep
+// setLive tells the shared ranges about a change. Quiescent ranges depend on it: they stay quiescent
 // only for as long as no message between the two stores can have been lost.
 func (s *peerSet) setLive(p *peer, isLive bool) {
 	if p.isLive == isLive || s.store.isHalted {

@@ -176,7 +176,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return hardState, getConfState(s.replica.descriptor()), nil
 }
 
-// raftLogger keeps the library's panics and drops its per-range chatter.
+// raftLogger keeps the library's panics and drops its per-range log lines.
 var raftLogger = silentLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
 
 type silentLogger struct{ raft.Logger }

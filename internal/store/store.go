@@ -50,10 +50,10 @@ type Store struct {
 	reporter    *reporter
 	controllers *controllerHost
 
-	tickCount   int
-	workerCount int // calls of runOnWorker that have not finished
-	onDrained   func()
-	isStopping  bool
+	tickCount        int
+	runningWorkCount int // calls of runOnWorker that have not finished
+	onDrained        func()
+	isStopping       bool
 	// isHalted is set by a fatal error or by Close. No callback of the store runs afterwards.
 	isHalted bool
 	onIdle   func()
@@ -146,14 +146,14 @@ func (s *Store) IsReady() bool {
 // isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
 func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }
 
-// Drain hands off leadership and calls done when no range that this store leads has a successor.
+// Drain transfers leadership and calls done when no range that this store leads has a successor.
 func (s *Store) Drain(done func()) {
 	s.isStopping, s.onDrained = true, done
 	s.peers.sendHeartbeats()
 	s.link.Expedite()
 }
 
-func (s *Store) handOffLeaderships() {
+func (s *Store) transferLeaderships() {
 	isDone := true
 	for _, r := range s.replicas.list() {
 		if r.leader == nil {
@@ -191,7 +191,7 @@ func (s *Store) Close(done func()) {
 			done()
 		})
 	}
-	if s.workerCount == 0 {
+	if s.runningWorkCount == 0 {
 		s.onIdle()
 	}
 }
@@ -233,14 +233,14 @@ func (s *Store) runOnWorker(work func() error, done func(err error)) {
 	if s.isHalted {
 		return
 	}
-	s.workerCount++
+	s.runningWorkCount++
 	var err error
 	s.loop.Go(func() { err = work() }, func() {
-		s.workerCount--
+		s.runningWorkCount--
 		switch {
 		case !s.isHalted:
 			done(err)
-		case s.workerCount == 0 && s.onIdle != nil:
+		case s.runningWorkCount == 0 && s.onIdle != nil:
 			s.onIdle()
 		}
 	})

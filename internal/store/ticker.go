@@ -44,6 +44,6 @@ func (s *Store) tick(isCurrent bool) {
 	s.load.tick()
 	s.upkeep.tick()
 	if s.onDrained != nil {
-		s.handOffLeaderships()
+		s.transferLeaderships()
 	}
 }
