@@ -259,7 +259,7 @@ func (t *applyTask) finish() {
 	r := t.replica
 	previous := r.descriptor()
 	r.state, r.apply.isRunning = t.outcomes[len(t.outcomes)-1].State, false
-	r.store.upkeep.countDeletes(r, t.deleteCount)
+	r.store.compactor.countDeletes(r, t.deleteCount)
 	if isAdminEntry(t.entries[0]) {
 		r.finishAdminEntry(t.entries[0], t.commands[0], previous, t.outcomes[0], t.absorbed)
 	} else {

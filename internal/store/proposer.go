@@ -63,7 +63,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	}
 	batch := &writeBatch{call: c, writes: request.Writes, results: make([]*wire.WriteResult, len(request.Writes))}
 	for index, write := range request.Writes {
-		hasSpace := write.IsDelete || !s.upkeep.isDiskFull
+		hasSpace := write.IsDelete || !s.disk.isFull
 		if hasSpace && p.limiter.TryAcquire(write.Account, getWriteCost(write)) {
 			batch.admitted = append(batch.admitted, write)
 		} else {

@@ -64,7 +64,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	}
 	report := &wire.StoreReport{
 		IsFirst: isFirst, IsStopping: s.isStopping, ShedPerSecond: r.measureShedRate(),
-		DiskCapacityBytes: s.upkeep.diskCapacityBytes, DiskAvailableBytes: s.upkeep.diskAvailableBytes,
+		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes,
 	}
 	for _, rangeID := range r.changedRanges.pop(maxReportedRanges) {
 		if replica := s.replicas.get(rangeID); replica != nil {

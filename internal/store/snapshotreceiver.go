@@ -78,7 +78,7 @@ func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
 	case offer.GetState().GetRange() == nil || offer.ToStoreId != store.self.Id || offer.ClusterId != store.clusterID:
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "the snapshot is not addressed to store %d", store.self.Id)
 		return
-	case len(s.transfers) >= maxIncomingSnapshots || store.upkeep.isDiskFull || s.find(c.conn) != nil:
+	case len(s.transfers) >= maxIncomingSnapshots || store.disk.isFull || s.find(c.conn) != nil:
 		c.shed("the store has no capacity for another snapshot")
 		return
 	}

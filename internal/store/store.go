@@ -46,7 +46,8 @@ type Store struct {
 	receiver    *snapshotReceiver
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
-	upkeep      *upkeep
+	disk        *diskMonitor
+	compactor   *compactor
 	reporter    *reporter
 	controllers *controllerHost
 
@@ -82,7 +83,8 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.receiver = &snapshotReceiver{store: s}
 	s.rangeIDs = newRangeIDAllocator(s, disk.log.GetRangeIDEpoch())
 	s.load = newLoadMonitor(s)
-	s.upkeep = newUpkeep(s)
+	s.disk = newDiskMonitor(s)
+	s.compactor = &compactor{store: s}
 	s.reporter = &reporter{store: s}
 	s.controllers = &controllerHost{store: s}
 	s.announcer = witness.NewAnnouncer(loop, witness.AnnouncerConfig{

@@ -42,7 +42,8 @@ func (s *Store) tick(isCurrent bool) {
 	s.proposer.tick()
 	s.checkpoints.tick()
 	s.load.tick()
-	s.upkeep.tick()
+	s.disk.tick()
+	s.compactor.tick()
 	if s.onDrained != nil {
 		s.transferLeaderships()
 	}

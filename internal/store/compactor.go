@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	// A range is compacted once it has had no delete for compactorTicks, if there were at least
+	// minDeleteCount and they outnumber its remaining keys.
+	compactorTicks = int(time.Second / tickInterval)
+	minDeleteCount = 1000
+)
+
+// compactor compacts spans that deletes have emptied. Pebble would otherwise keep their tombstones
+// until further writes reach them.
+type compactor struct {
+	store *Store
+	// deleting holds the ranges that have reached minDeleteCount and may get more deletes.
+	deleting []deletingRange
+	// compactions wait for the running ones to finish.
+	compactions  []compaction
+	isCompacting bool
+}
+
+type deletingRange struct {
+	replica         *replica
+	lastDeleteCount int
+}
+
+type compaction struct {
+	span        *wire.Descriptor
+	deleteCount int
+}
+
+func (c *compactor) tick() {
+	if c.store.tickCount%compactorTicks != 0 {
+		return
+	}
+	c.collectFinishedDeletes()
+	if !c.isCompacting && len(c.compactions) > 0 {
+		c.compact()
+	}
+}
+
+func (c *compactor) countDeletes(r *replica, count int) {
+	if r.apply.deleteCount < minDeleteCount && r.apply.deleteCount+count >= minDeleteCount {
+		c.deleting = append(c.deleting, deletingRange{replica: r})
+	}
+	r.apply.deleteCount += count
+}
+
+func (c *compactor) collectFinishedDeletes() {
+	deleting := c.deleting
+	c.deleting = nil
+	for _, entry := range deleting {
+		r := entry.replica
+		if r.apply.deleteCount > entry.lastDeleteCount {
+			c.deleting = append(c.deleting, deletingRange{r, r.apply.deleteCount})
+			continue
+		}
+		c.compactions = append(c.compactions, compaction{r.descriptor(), r.apply.deleteCount})
+		r.apply.deleteCount = 0
+	}
+}
+
+func (c *compactor) compact() {
+	s, compactions := c.store, c.compactions
+	c.compactions, c.isCompacting = nil, true
+	s.runOnWorker(func() (err error) {
+		for _, job := range compactions {
+			keyCount, countErr := s.engine.CountKeys(job.span.StartKey, job.span.EndKey, job.deleteCount)
+			if err = errors.Join(err, countErr); countErr == nil && keyCount < job.deleteCount {
+				err = errors.Join(err, s.engine.CompactSpan(job.span.StartKey, job.span.EndKey))
+			}
+		}
+		return err
+	}, func(err error) {
+		c.isCompacting = false
+		if err != nil {
+			s.logger.Warn("compacting deleted keys failed", "error", err)
+		}
+		for _, job := range compactions {
+			if r := s.replicas.get(job.span.RangeId); r != nil && r.leader != nil {
+				s.load.markResized(r.leader)
+			}
+		}
+	})
+}
