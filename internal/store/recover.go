@@ -1,0 +1,55 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+// A recovered range skips this many generations and versions, so that it outranks whatever the
+// lost replicas went on to do, and no version that a client holds can match again.
+const (
+	recoveryGenerationGap = 1 << 20
+	recoveryVersionGap    = 1 << 40
+)
+
+// handleRecover makes the applied state of this replica a new range. The other stores have no
+// replica of it yet, so they answer its first campaign with a request for a snapshot.
+func (r *replica) handleRecover(c call, request *wire.Recover) {
+	s, old := r.store, r.descriptor()
+	stores := request.GetStores()
+	switch {
+	case !isPlacementValid(old, stores, request.GetWitnesses()) || !containsMember(stores, s.self):
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", minReplicaCount)
+		return
+	case r.leaderID != 0 || r.hasLiveQuorum():
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", old.RangeId)
+		return
+	case !r.isIdle() || !s.rangeIDs.canAllocate(1):
+		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
+		return
+	}
+	d := old.CloneVT()
+	d.RangeId, d.Generation, d.FrozenFor = s.rangeIDs.allocate(), old.Generation+recoveryGenerationGap, nil
+	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
+	assignVoters(d, stores)
+	recovered := &wire.RangeState{
+		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition), LastVersion: r.state.LastVersion + recoveryVersionGap,
+	}
+	r.stop()
+	s.mustRunOnWorker("recover a range", func() error {
+		batch := s.engine.NewBatch()
+		batch.DestroyRange(old, math.MaxUint32, false)
+		batch.CreateRange(recovered)
+		if err := batch.Commit(); err != nil {
+			return err
+		}
+		return s.engine.Flush() // no log entry would repeat this after a crash
+	}, func() {
+		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
+		s.forgetReplica(r, math.MaxUint32)
+		c.replyWithRoute(s.addReplica(recovered, nil))
+	})
+}
