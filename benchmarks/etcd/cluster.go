@@ -113,7 +113,8 @@ func (c *cluster) getTLSFlags(prefix string) []string {
 // dial returns a client with one connection, to each member in turn, once that member answers.
 func (c *cluster) dial(ctx context.Context) (target.BlockingClient, error) {
 	address := c.clientAddresses[c.dialCount.Add(1)%memberCount]
-	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(c.credentials.ClientConfig())))
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(c.credentials.ClientConfig())))
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,8 @@ func runBenchmarks(ctx context.Context) (err error) {
 			return err
 		}
 		if result.ViolationCount > 0 || len(result.Failures) > 0 {
-			return fmt.Errorf("the run at %v ops/s has %d violations and %d failures", load.Rate, result.ViolationCount, len(result.Failures))
+			return fmt.Errorf("the run at %v ops/s has %d violations and %d failures",
+				load.Rate, result.ViolationCount, len(result.Failures))
 		}
 	}
 	return nil

@@ -78,7 +78,8 @@ func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags.StringVar(&f.limitsName, "limits", "machine", "latency limits: machine, or fleet for machines 2 ms apart")
 	flags.DurationVar(&f.options.Timeout, "timeout", 5*time.Second, "time limit of one operation, retries included")
 	f.options.PreloadStreamCount = 4
-	flags.Var((*positiveCount)(&f.options.PreloadStreamCount), "preload-streams", "ascending key sequences that each generator preloads at once")
+	flags.Var((*positiveCount)(&f.options.PreloadStreamCount), "preload-streams",
+		"ascending key sequences that each generator preloads at once")
 	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", 2*time.Minute, "longest wait for compactions and moves after the preload")
 	flags.BoolVar(&f.options.PreloadOnly, "preload-only", false, "stop after the preload")
 	flags.BoolVar(&f.options.SkipPreload, "skip-preload", false, "use the keys of an earlier --preload-only")
@@ -98,11 +99,13 @@ func (f *benchFlags) addClusterFlags(command *cobra.Command) {
 	flags.StringVar(&f.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, such as 0-11, and the generator to the rest")
 	flags.Var((*byteSize)(&f.local.ServerMemoryBytes), "server-memory", "cap all nodes together, page cache included")
 	flags.BoolVar(&f.local.DisableLoadSplits, "no-load-splits", false, "split ranges only by size")
-	flags.Int64Var(&f.local.CacheEntries, "cache-entries", 0, "entries of all caches together; -1 turns caching off (default: half the preloaded keys)")
+	flags.Int64Var(&f.local.CacheEntries, "cache-entries", 0,
+		"entries of all caches together; -1 turns caching off (default: half the preloaded keys)")
 	flags.StringVar(&f.local.Directory, "dir", "", "keep the cluster's data and logs in `DIR` (default: a temporary directory)")
 	flags.StringVar(&f.options.TemplateDirectory, "from-dir", "", "start from a copy of `DIR`, the --dir of a --preload-only run")
 	flags.StringVar(&f.local.Binary, "server-binary", "", "run the nodes from this executable `FILE` (default: this one)")
-	flags.StringArrayVar(&f.nodeFlags, "node-flag", nil, "pass `ROLE:FLAG` to the nodes of a role, such as cache:--threads=4; may be repeated")
+	flags.StringArrayVar(&f.nodeFlags, "node-flag", nil,
+		"pass `ROLE:FLAG` to the nodes of a role, such as cache:--threads=4; may be repeated")
 
 	command.MarkFlagsOneRequired("local", "endpoint")
 	for _, name := range append([]string{"local"}, localBenchFlags...) {
@@ -116,7 +119,8 @@ func (f *benchFlags) addClusterFlags(command *cobra.Command) {
 func (f *benchFlags) addGeneratorFlags(command *cobra.Command) {
 	flags := command.Flags()
 	f.options.Share.Count = 1
-	flags.StringVar(&f.options.Interface, "interface", "native", "send the load through native (the Go client's asynchronous core), client, grpc or json")
+	flags.StringVar(&f.options.Interface, "interface", "native",
+		"send the load through native (the Go client's asynchronous core), client, grpc or json")
 	flags.Var((*positiveCount)(&f.options.ThreadCount), "threads", "event loops of the generator (default: three quarters of its CPUs)")
 	flags.Var((*positiveCount)(&f.options.Share.Count), "generator-count", "number of generator processes that share the run")
 	flags.IntVar(&f.options.Share.Index, "generator-index", 0, "index of this generator, from 0")

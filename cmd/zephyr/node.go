@@ -30,11 +30,14 @@ The first stores of a cell wait for "zephyr init". Later ones register through
 	flags := command.Flags()
 	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 512MiB)")
 	flags.BoolVar(&config.Store.DisableLoadSplits, "no-load-splits", false, "split ranges only by size and by command")
-	flags.DurationVar(&config.Store.DeadTimeout, "dead-timeout", 0, "silence after which a store's replicas are rebuilt; half of it for a witness (default 30s)")
-	flags.DurationVar(&config.Store.MergeDelay, "merge-delay", 0, "how long nearly empty neighbours are cold before they merge; 10 times as long for others (default 30s)")
+	flags.DurationVar(&config.Store.DeadTimeout, "dead-timeout", 0,
+		"silence after which a store's replicas are rebuilt; half of it for a witness (default 30s)")
+	flags.DurationVar(&config.Store.MergeDelay, "merge-delay", 0,
+		"how long nearly empty neighbours are cold before they merge; 10 times as long for others (default 30s)")
 	flags.Var((*positiveCount)(&config.Store.MergeMaxRate), "merge-max-rate", "most operations per second of a cold range (default 20)")
 	flags.DurationVar(&config.Store.SplitPinDuration, "split-pin", 0, "how long a split by command is exempt from merges (default 1h)")
-	flags.DurationVar(&config.Store.WitnessLease, "witness-lease", 0, "length of a witness's lease, the same on all stores; for tests (default 10s)")
+	flags.DurationVar(&config.Store.WitnessLease, "witness-lease", 0,
+		"length of a witness's lease, the same on all stores; for tests (default 10s)")
 	return command
 }
 
@@ -54,7 +57,8 @@ func newCacheCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: the usable CPUs)")
 	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
-	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight", "requests per thread at which the cache sheds, in units of one Get (default 32768)")
+	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight",
+		"requests per thread at which the cache sheds, in units of one Get (default 32768)")
 	return command
 }
 

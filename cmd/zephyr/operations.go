@@ -79,7 +79,9 @@ Interrupting the command does not stop the drain; --cancel does.`,
 	return command
 }
 
-func waitUntilDrained(command *cobra.Command, endpoint *endpointFlags, request *zephyrv1.DrainRequest, latest *zephyrv1.DrainResponse) (*zephyrv1.DrainResponse, error) {
+func waitUntilDrained(
+	command *cobra.Command, endpoint *endpointFlags, request *zephyrv1.DrainRequest, latest *zephyrv1.DrainResponse,
+) (*zephyrv1.DrainResponse, error) {
 	for printedCount := uint32(0); latest.RemainingRangeCount > 0; {
 		if printedCount != latest.RemainingRangeCount {
 			printedCount = latest.RemainingRangeCount

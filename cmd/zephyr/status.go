@@ -91,7 +91,8 @@ func newRangesCommand() *cobra.Command {
 		rows := newTable(command.OutOrStdout())
 		rows.addRow("ID", "CELL", "START", "SIZE", "READS/S", "WRITES/S", "LEADER", "VOTERS", "LEARNERS", "WITNESSES")
 		for _, r := range response.Ranges {
-			rows.addRow(r.Id, r.Cell, keys.Format(r.StartKey), formatByteCount(r.SizeBytes), roundRate(r.ReadsPerSecond), roundRate(r.WritesPerSecond),
+			rows.addRow(r.Id, r.Cell, keys.Format(r.StartKey), formatByteCount(r.SizeBytes),
+				roundRate(r.ReadsPerSecond), roundRate(r.WritesPerSecond),
 				cmp.Or(r.Leader, "-"), joinNames(r.Voters), joinNames(r.Learners), joinNames(r.Witnesses))
 		}
 		return rows.Flush()

@@ -64,7 +64,8 @@ The exit code is 1 if replicas differ, or if a replica gave no checksum.`,
 			if verdicts, err = verifyRanges(command.Context(), endpoint, verdicts); err != nil {
 				return err
 			}
-			if round == verifyRoundCount || !slices.ContainsFunc(verdicts, func(v rangeVerdict) bool { return v.Result == resultUnverified }) {
+			if round == verifyRoundCount ||
+				!slices.ContainsFunc(verdicts, func(v rangeVerdict) bool { return v.Result == resultUnverified }) {
 				break
 			}
 			time.Sleep(verifyRetryInterval)
@@ -120,7 +121,9 @@ func verifyRange(ctx context.Context, endpoint *endpointFlags, status *zephyrv1.
 	}
 	checksums := map[string]bool{}
 	for _, replica := range response.Replicas {
-		verdict.Replicas = append(verdict.Replicas, replicaVerdict{replica.Address, hex.EncodeToString(replica.Checksum), replica.KeyCount, replica.Error})
+		verdict.Replicas = append(verdict.Replicas, replicaVerdict{
+			replica.Address, hex.EncodeToString(replica.Checksum), replica.KeyCount, replica.Error,
+		})
 		if replica.Error == "" {
 			checksums[string(replica.Checksum)] = true
 		}

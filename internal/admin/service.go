@@ -39,7 +39,9 @@ func NewService(loop event.Loop, link *member.Link) zephyrv1connect.AdminService
 	return service{controllers{loop: loop, link: link}}
 }
 
-func (s service) GetStatus(ctx context.Context, _ *connect.Request[zephyrv1.GetStatusRequest]) (*connect.Response[zephyrv1.GetStatusResponse], error) {
+func (s service) GetStatus(
+	ctx context.Context, _ *connect.Request[zephyrv1.GetStatusRequest],
+) (*connect.Response[zephyrv1.GetStatusResponse], error) {
 	cells, err := s.getCellStatuses(ctx)
 	if err != nil {
 		return nil, err
@@ -50,7 +52,9 @@ func (s service) GetStatus(ctx context.Context, _ *connect.Request[zephyrv1.GetS
 // getCellStatuses reports a cell that does not answer in that cell's status.
 func (s service) getCellStatuses(ctx context.Context) ([]*zephyrv1.CellStatus, error) {
 	return mapCells(ctx, s.controllers, func(cell uint32) (*zephyrv1.CellStatus, error) {
-		response, err := s.call(ctx, &wire.Control{Cell: cell, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}}}, queryTimeout)
+		response, err := s.call(ctx, &wire.Control{
+			Cell: cell, Body: &wire.Control_GetStatus{GetStatus: &zephyrv1.GetStatusRequest{}},
+		}, queryTimeout)
 		if statuses := response.GetGetStatus().GetCells(); len(statuses) == 1 {
 			return statuses[0], nil
 		}
@@ -58,7 +62,9 @@ func (s service) getCellStatuses(ctx context.Context) ([]*zephyrv1.CellStatus, e
 	})
 }
 
-func (s service) ListRanges(ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+func (s service) ListRanges(
+	ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest],
+) (*connect.Response[zephyrv1.ListRangesResponse], error) {
 	lists, err := mapCells(ctx, s.controllers, func(cell uint32) ([]*zephyrv1.RangeStatus, error) {
 		return s.listCellRanges(ctx, cell, request.Msg.IncludeSystem)
 	})
@@ -92,7 +98,9 @@ func (s service) listCellRanges(ctx context.Context, cell uint32, includesSystem
 	}
 }
 
-func (s service) Split(ctx context.Context, request *connect.Request[zephyrv1.SplitRequest]) (*connect.Response[zephyrv1.SplitResponse], error) {
+func (s service) Split(
+	ctx context.Context, request *connect.Request[zephyrv1.SplitRequest],
+) (*connect.Response[zephyrv1.SplitResponse], error) {
 	split := request.Msg
 	err := keys.ValidateBucket(split.Bucket)
 	if err == nil && split.Key != "" { // An empty key splits at the start of the bucket.
@@ -123,7 +131,9 @@ func (s service) Split(ctx context.Context, request *connect.Request[zephyrv1.Sp
 	}
 }
 
-func (s service) Drain(ctx context.Context, request *connect.Request[zephyrv1.DrainRequest]) (*connect.Response[zephyrv1.DrainResponse], error) {
+func (s service) Drain(
+	ctx context.Context, request *connect.Request[zephyrv1.DrainRequest],
+) (*connect.Response[zephyrv1.DrainResponse], error) {
 	cell, err := s.findNodeCell(ctx, request.Msg.Node)
 	if err != nil {
 		return nil, err
@@ -146,7 +156,8 @@ func (s service) findNodeCell(ctx context.Context, name string) (uint32, error) 
 	notFound := connect.NewError(connect.CodeNotFound, fmt.Errorf("no node has the name or address %q", name))
 	for _, status := range statuses {
 		if status.Error != "" {
-			notFound = connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %q may be in cell %d: %s", name, status.Cell, status.Error))
+			notFound = connect.NewError(connect.CodeUnavailable,
+				fmt.Errorf("node %q may be in cell %d: %s", name, status.Cell, status.Error))
 		}
 		for _, node := range status.Nodes {
 			if (node.Name == name || node.Address == name) && !slices.Contains(addresses, node.Address) {
@@ -160,10 +171,13 @@ func (s service) findNodeCell(ctx context.Context, name string) (uint32, error) 
 	case 1:
 		return cell, nil
 	}
-	return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("several nodes have the name %q; use one of the addresses %v", name, addresses))
+	return 0, connect.NewError(connect.CodeInvalidArgument,
+		fmt.Errorf("several nodes have the name %q; use one of the addresses %v", name, addresses))
 }
 
-func (s service) Verify(ctx context.Context, request *connect.Request[zephyrv1.VerifyRequest]) (*connect.Response[zephyrv1.VerifyResponse], error) {
+func (s service) Verify(
+	ctx context.Context, request *connect.Request[zephyrv1.VerifyRequest],
+) (*connect.Response[zephyrv1.VerifyResponse], error) {
 	response, err := s.callRangeCell(ctx, request.Msg.Cell, &wire.Control{Body: &wire.Control_Verify{Verify: request.Msg}}, verifyTimeout)
 	if err != nil {
 		return nil, err
@@ -171,8 +185,11 @@ func (s service) Verify(ctx context.Context, request *connect.Request[zephyrv1.V
 	return connect.NewResponse(response.GetVerify()), nil
 }
 
-func (s service) Recover(ctx context.Context, request *connect.Request[zephyrv1.RecoverRequest]) (*connect.Response[zephyrv1.RecoverResponse], error) {
-	response, err := s.callRangeCell(ctx, request.Msg.Cell, &wire.Control{Body: &wire.Control_Recover{Recover: request.Msg}}, operationTimeout)
+func (s service) Recover(
+	ctx context.Context, request *connect.Request[zephyrv1.RecoverRequest],
+) (*connect.Response[zephyrv1.RecoverResponse], error) {
+	response, err := s.callRangeCell(ctx, request.Msg.Cell,
+		&wire.Control{Body: &wire.Control_Recover{Recover: request.Msg}}, operationTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +198,9 @@ func (s service) Recover(ctx context.Context, request *connect.Request[zephyrv1.
 
 // callRangeCell sends a request about one range to the given cell. If that is 0 or does not have
 // the range, which may have moved, it tries the other cells.
-func (s service) callRangeCell(ctx context.Context, cell uint32, control *wire.Control, timeout time.Duration) (response *wire.ControlResponse, err error) {
+func (s service) callRangeCell(
+	ctx context.Context, cell uint32, control *wire.Control, timeout time.Duration,
+) (response *wire.ControlResponse, err error) {
 	directory, err := s.listCells(ctx, nil)
 	if err != nil {
 		return nil, err

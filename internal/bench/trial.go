@@ -95,7 +95,9 @@ const (
 
 // findMaxRate scales all rates of load until it has bracketed the highest that meets the limits.
 // It returns the measurement at that rate, or at the lowest rate if none met them.
-func findMaxRate(load *workload.Workload, progress io.Writer, runTrial func(*workload.Workload) (*report.Measurement, error)) (*report.Measurement, error) {
+func findMaxRate(
+	load *workload.Workload, progress io.Writer, runTrial func(*workload.Workload) (*report.Measurement, error),
+) (*report.Measurement, error) {
 	var best *report.Measurement
 	var trials []report.Trial
 	scale, highestMet, lowestMissed := 1.0, 0.0, math.Inf(1)

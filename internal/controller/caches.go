@@ -109,7 +109,9 @@ func (s *cacheSet) publishCell() {
 	if slices.Equal(controllerAddresses, s.published.ControllerAddresses) && slices.Equal(cacheAddresses, s.published.CacheAddresses) {
 		return
 	}
-	s.published = &wire.Cell{Id: c.term.Cell, Version: s.published.Version + 1, ControllerAddresses: controllerAddresses, CacheAddresses: cacheAddresses}
+	s.published = &wire.Cell{
+		Id: c.term.Cell, Version: s.published.Version + 1, ControllerAddresses: controllerAddresses, CacheAddresses: cacheAddresses,
+	}
 	c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
 	c.uplink.expedite()
 }

@@ -50,7 +50,8 @@ func drainMember(c *cellController, r request, n *node, isDraining bool) {
 func drainCache(c *cellController, r request, cache *cacheNode, isDraining bool) {
 	if c.caches.isDraining(cache) != isDraining {
 		if isDraining && slices.Equal(c.caches.getServingAddresses(), []string{cache.node.Address}) {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%s is the only serving cache of cell %d; add one first", getNodeName(cache.node), c.term.Cell)
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%s is the only serving cache of cell %d; add one first",
+				getNodeName(cache.node), c.term.Cell)
 			return
 		}
 		c.caches.setDraining(cache, isDraining)

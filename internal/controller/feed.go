@@ -43,7 +43,9 @@ func newFeed(c *cellController) *feed {
 
 func (f *feed) subscribe(conn event.Conn) {
 	if !slices.ContainsFunc(f.subscribers, func(s *subscriber) bool { return s.conn == conn }) {
-		f.subscribers = append(f.subscribers, &subscriber{conn: conn, nextRouteKey: []byte(keys.UserStart), nextSpanKey: []byte(keys.UserStart)})
+		f.subscribers = append(f.subscribers, &subscriber{
+			conn: conn, nextRouteKey: []byte(keys.UserStart), nextSpanKey: []byte(keys.UserStart),
+		})
 		f.resumeSynchronization()
 	}
 }

@@ -122,7 +122,9 @@ func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
 		}
 	}
 	m.record.LastIssuedId++
-	n := newNode(&wire.MemberRecord{Id: m.record.LastIssuedId, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, c.uptime)
+	n := newNode(&wire.MemberRecord{
+		Id: m.record.LastIssuedId, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node),
+	}, c.uptime)
 	m.nodes = append(m.nodes, n)
 	m.save()
 	c.events.add("join", 0, "%s %s joined with ID %d", member.FormatRole(n.Node.Role), n.getName(), n.Id)

@@ -14,7 +14,8 @@ const mergeRetryDelay = 50 * time.Millisecond
 func (o *operator) startMerge(left *rangeRecord) {
 	c := o.cell
 	right := c.ranges.find(left.route.Range.NextRangeId)
-	if right == nil || right.operation != nil || c.pins.contains(right.route.Range.StartKey) || !routing.CanMerge(left.route.Range, right.route.Range) {
+	if right == nil || right.operation != nil || c.pins.contains(right.route.Range.StartKey) ||
+		!routing.CanMerge(left.route.Range, right.route.Range) {
 		return
 	}
 	o.beginOperation(left, getPlacement(left.route), false)
@@ -87,7 +88,9 @@ func (o *operator) getMergeRequest(right *wire.Descriptor) *wire.StoreRequest {
 		return &wire.StoreRequest{RangeId: right.RangeId, Operation: &wire.StoreRequest_Unfreeze{Unfreeze: &wire.Unfreeze{Evidence: left}}}
 	}
 	if left.GetRangeId() == intent.LeftRangeId && left.Generation == intent.LeftGeneration && c.ranges.find(left.RangeId) != nil {
-		return &wire.StoreRequest{RangeId: left.RangeId, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: right}}}
+		return &wire.StoreRequest{
+			RangeId: left.RangeId, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: right}},
+		}
 	}
 	// The left range may have left the cell before a delayed freeze applied.
 	c.uplink.lookUpRange(c.directory.FindCellIDBefore(right.StartKey), &wire.LookupRange{Key: right.StartKey, IsBefore: true})

@@ -53,7 +53,8 @@ type operation struct {
 // summary's.
 func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 	record := o.cell.ranges.find(action.Range.ID)
-	if record == nil || record.operation != nil || record.route.Range.Generation != action.Range.Generation || o.runningCount >= maxOperations {
+	if record == nil || record.operation != nil ||
+		record.route.Range.Generation != action.Range.Generation || o.runningCount >= maxOperations {
 		o.cell.scheduler.requestPlan()
 		return
 	}
@@ -202,7 +203,9 @@ func (o *operator) startExport(record *rangeRecord, action placement.Action, tot
 		Source: action.Source, Total: total,
 	}
 	o.beginOperation(record, placement.Placement{}, true)
-	c.uplink.caller.Call(&wire.Control{Cell: action.Cell, Body: &wire.Control_ImportRange{ImportRange: offer}}, offerTimeout, func(reply *wire.Message) {
+	c.uplink.caller.Call(&wire.Control{
+		Cell: action.Cell, Body: &wire.Control_ImportRange{ImportRange: offer},
+	}, offerTimeout, func(reply *wire.Message) {
 		change := reply.GetControlResponse().GetImportRange()
 		if change == nil {
 			// A refusal says nothing about the range, so the target waits and the range does not.

@@ -90,7 +90,8 @@ func (t *rangeTable) updateRoute(route *wire.Route) {
 	if !isChanged {
 		return
 	}
-	if c.hasAllReports && previous.GetCell() == c.term.Cell && previous.Generation < d.Generation && !bytes.Equal(previous.StartKey, d.StartKey) {
+	if c.hasAllReports && previous.GetCell() == c.term.Cell &&
+		previous.Generation < d.Generation && !bytes.Equal(previous.StartKey, d.StartKey) {
 		c.events.add("split", d.RangeId, "split from range %d at %s", previous.RangeId, keys.Format(d.StartKey))
 	}
 	for _, rangeID := range removedRangeIDs {

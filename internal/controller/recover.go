@@ -35,14 +35,17 @@ func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest)
 	case routing.IsSystem(d):
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot be recovered", d.RangeId)
 	case routing.IsSettled(d) && votingCount > len(voters)/2:
-		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d has a majority on stores that are not dead; a store is dead after %s of silence",
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION,
+			"range %d has a majority on stores that are not dead; a store is dead after %s of silence",
 			d.RangeId, c.config.DeadTimeout)
 	case isFromBeforeSplit(c, d):
-		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION,
+			"no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
 	default:
 		findBestSurvivor(c, d, survivors, func(survivor *node, state *wire.RangeState) {
 			if survivor == nil {
-				r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no reachable store has a replica of range %d with its current bounds", d.RangeId)
+				r.fail(wire.Code_CODE_FAILED_PRECONDITION,
+					"no reachable store has a replica of range %d with its current bounds", d.RangeId)
 			} else {
 				recoverRange(c, r, survivor, state, query.Confirm)
 			}
@@ -75,9 +78,12 @@ func findBestSurvivor(c *cellController, d *wire.Descriptor, survivors []*node, 
 			done(best, bestState)
 			return
 		}
-		request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}}}
+		request := &wire.StoreRequest{
+			RangeId: d.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}},
+		}
 		c.stores.call(survivors[index].Node.Address, request, offerTimeout, func(reply *wire.Message) {
-			if state := reply.GetRangeState(); bytes.Equal(state.GetRange().GetEndKey(), d.EndKey) && state.AppliedPosition > bestState.GetAppliedPosition() {
+			if state := reply.GetRangeState(); bytes.Equal(state.GetRange().GetEndKey(), d.EndKey) &&
+				state.AppliedPosition > bestState.GetAppliedPosition() {
 				best, bestState = survivors[index], state
 			}
 			inspect(index + 1)
@@ -90,7 +96,8 @@ func recoverRange(c *cellController, r request, survivor *node, state *wire.Rang
 	rangeID := state.Range.RangeId
 	replicationFactor := len(c.term.Bootstrap.Stores)
 	recovery := &wire.Recover{
-		Stores:    append([]*wire.Member{survivor.getMember()}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor)...),
+		Stores: append([]*wire.Member{survivor.getMember()},
+			pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor)...),
 		Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, nil),
 	}
 	if len(recovery.Stores) < replicationFactor {
@@ -130,7 +137,8 @@ func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
 	pendingCount, failureCount := len(witnesses), 0
 	finish := func() {
 		if failureCount >= routing.WitnessQuorum {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%d witnesses of cell %d do not answer; retry when they are back or revoked", failureCount, c.term.Cell)
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION,
+				"%d witnesses of cell %d do not answer; retry when they are back or revoked", failureCount, c.term.Cell)
 		} else {
 			done()
 		}
@@ -139,8 +147,12 @@ func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
 		finish()
 	}
 	for _, witness := range witnesses {
-		check := &wire.CheckRequest{WitnessId: witness.Id, RangeIds: []uint64{rangeID}, WitnessEpochs: []uint32{math.MaxUint32}, KeyHashes: []uint64{0}}
-		c.stores.peers.Get(witness.Node.Address).Call(&wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: check}}, offerTimeout, func(reply *wire.Message) {
+		check := &wire.CheckRequest{
+			WitnessId: witness.Id, RangeIds: []uint64{rangeID}, WitnessEpochs: []uint32{math.MaxUint32}, KeyHashes: []uint64{0},
+		}
+		c.stores.peers.Get(witness.Node.Address).Call(&wire.Message{
+			Body: &wire.Message_CheckRequest{CheckRequest: check},
+		}, offerTimeout, func(reply *wire.Message) {
 			if reply.GetCheckResponse() == nil {
 				failureCount++
 			}

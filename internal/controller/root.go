@@ -51,7 +51,9 @@ func newRootController(env *environment, state *persistentState) *rootController
 	if c.directory.header.Version == 0 {
 		first := env.term.Bootstrap
 		c.addCell(first.Cell, first.Incarnations[0])
-		c.updateDirectory(&wire.RoutingUpdate{Spans: []*wire.Span{{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Cell: first.Cell}}})
+		c.updateDirectory(&wire.RoutingUpdate{Spans: []*wire.Span{{
+			StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Cell: first.Cell,
+		}}})
 	}
 	c.publishMetrics()
 	return c
@@ -77,7 +79,8 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	founder, isKnown := c.founders[cell]
 	switch {
 	case report.GetClusterId() != c.term.Bootstrap.ClusterId:
-		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d belongs to cluster %016x, not %016x", cell, report.GetClusterId(), c.term.Bootstrap.ClusterId)
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d belongs to cluster %016x, not %016x",
+			cell, report.GetClusterId(), c.term.Bootstrap.ClusterId)
 		return
 	case cell == rootCell || cell > routing.MaxCell:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell number %d is not between 1 and %d", cell, routing.MaxCell)

@@ -25,7 +25,9 @@ func handleGetStatus(c *cellController, r request) {
 		InconsistentRangeIds:      c.verifier.getInconsistentRangeIDs(),
 		Events:                    c.events.events,
 	}
-	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}}}})
+	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
+		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
+	}})
 }
 
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {

@@ -103,7 +103,9 @@ func (u *uplink) sendReport() {
 	if len(u.exportKey) > 0 {
 		report.DirectoryVersion, report.ExportKey = u.exportVersion, u.exportKey
 	}
-	u.caller.Call(&wire.Control{Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report}}, reportTimeout, func(reply *wire.Message) {
+	u.caller.Call(&wire.Control{
+		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
+	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
 		u.total, u.exportTargets = response.GetTotal(), response.GetExportTargets()
 		if response != nil {
@@ -161,7 +163,9 @@ func (u *uplink) updateDirectory(update *wire.RoutingUpdate, extraRecords ...sys
 	c.feed.publish(change)
 	c.coverage.expect(change.Spans)
 	u.unconfirmedSpans = slices.DeleteFunc(u.unconfirmedSpans, func(span *wire.Span) bool {
-		return !c.directory.isOutdatedBy(&wire.Descriptor{StartKey: span.StartKey, EndKey: span.EndKey, Cell: span.Cell, Generation: span.Generation})
+		return !c.directory.isOutdatedBy(&wire.Descriptor{
+			StartKey: span.StartKey, EndKey: span.EndKey, Cell: span.Cell, Generation: span.Generation,
+		})
 	})
 	for _, span := range change.Spans {
 		c.ranges.reviewSpan(span)

@@ -105,7 +105,9 @@ func (v *verifier) verifyRange(rangeID uint64, timeout time.Duration, done func(
 }
 
 func hasDifferentChecksums(replicas []*zephyrv1.ReplicaChecksum) bool {
-	answered := slices.DeleteFunc(slices.Clone(replicas), func(replica *zephyrv1.ReplicaChecksum) bool { return len(replica.Checksum) == 0 })
+	answered := slices.DeleteFunc(slices.Clone(replicas), func(replica *zephyrv1.ReplicaChecksum) bool {
+		return len(replica.Checksum) == 0
+	})
 	return slices.ContainsFunc(answered, func(replica *zephyrv1.ReplicaChecksum) bool {
 		return !bytes.Equal(replica.Checksum, answered[0].Checksum)
 	})

@@ -26,7 +26,8 @@ func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetR
 		return nil, err
 	}
 	if object == nil {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("key %q does not exist in bucket %q", request.Msg.Key, request.Msg.Bucket))
+		return nil, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("key %q does not exist in bucket %q", request.Msg.Key, request.Msg.Bucket))
 	}
 	return connect.NewResponse(&zephyrv1.GetResponse{Object: object}), nil
 }
@@ -54,7 +55,9 @@ func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutR
 	return connect.NewResponse(&zephyrv1.PutResponse{Object: object, Previous: previous}), nil
 }
 
-func (s service) Delete(ctx context.Context, request *connect.Request[zephyrv1.DeleteRequest]) (*connect.Response[zephyrv1.DeleteResponse], error) {
+func (s service) Delete(
+	ctx context.Context, request *connect.Request[zephyrv1.DeleteRequest],
+) (*connect.Response[zephyrv1.DeleteResponse], error) {
 	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Delete{Delete: request.Msg}})
 	if err != nil {
 		return nil, err
@@ -66,7 +69,9 @@ func (s service) Delete(ctx context.Context, request *connect.Request[zephyrv1.D
 	return connect.NewResponse(&zephyrv1.DeleteResponse{Previous: previous}), nil
 }
 
-func (s service) List(ctx context.Context, request *connect.Request[zephyrv1.ListRequest]) (*connect.Response[zephyrv1.ListResponse], error) {
+func (s service) List(
+	ctx context.Context, request *connect.Request[zephyrv1.ListRequest],
+) (*connect.Response[zephyrv1.ListResponse], error) {
 	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_List{List: request.Msg}})
 	if err != nil {
 		return nil, err

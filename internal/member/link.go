@@ -191,7 +191,8 @@ func (l *Link) handleFailure(failure *wire.Error) {
 	if l.search == nil {
 		l.search = &search{startedAt: now, queue: l.getSeeds(), tried: []string{l.address}}
 	}
-	if now-max(l.warnedAt, l.search.startedAt) >= warningInterval || failure.GetCode() == wire.Code_CODE_INVALID_ARGUMENT && l.warnedAt == 0 {
+	if now-max(l.warnedAt, l.search.startedAt) >= warningInterval ||
+		failure.GetCode() == wire.Code_CODE_INVALID_ARGUMENT && l.warnedAt == 0 {
 		l.warnedAt = now
 		l.logger.Warn("heartbeat to the cell controller failed", "address", l.address, "error", failure.GetMessage())
 	}

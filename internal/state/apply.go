@@ -131,7 +131,9 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 }
 
 // applyWrite fills result. It returns the key's new state, or nil if the condition failed.
-func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult) (*bufferedWrite, error) {
+func (b *Batch) applyWrite(
+	state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult,
+) (*bufferedWrite, error) {
 	if write.IfVersion != 0 || write.IfAbsent || write.ReturnPrevious {
 		value, err := b.readValue(write.Key)
 		if err != nil {

@@ -105,14 +105,18 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 		rows = history[index].spans
 	}
 	for _, s := range rows {
-		result.Rows = append(result.Rows, row{Start: keys.Format([]byte(s.start)), End: keys.Format([]byte(s.end)), RangeCount: s.rangeCount})
+		result.Rows = append(result.Rows, row{
+			Start: keys.Format([]byte(s.start)), End: keys.Format([]byte(s.end)), RangeCount: s.rangeCount,
+		})
 	}
 	for _, s := range history {
 		reads, writes := projectLoad(s.spans, rows)
 		for index := range rows {
 			reads[index], writes[index] = math.Round(reads[index]), math.Round(writes[index])
 		}
-		result.Columns = append(result.Columns, column{UnixMilliseconds: s.takenAt.UnixMilli(), traffic: s.traffic, Reads: reads, Writes: writes})
+		result.Columns = append(result.Columns, column{
+			UnixMilliseconds: s.takenAt.UnixMilli(), traffic: s.traffic, Reads: reads, Writes: writes,
+		})
 	}
 	return result, nil
 }

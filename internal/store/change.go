@@ -44,7 +44,9 @@ func (l *leadership) proposeChange(c call, change *wire.Change) {
 }
 
 // finishAdminEntry brings the loop's state in line with an admin entry that has been applied.
-func (r *replica) finishAdminEntry(entry *raftpb.Entry, command *wire.Command, previous *wire.Descriptor, outcome state.Outcome, absorbed *replica) {
+func (r *replica) finishAdminEntry(
+	entry *raftpb.Entry, command *wire.Command, previous *wire.Descriptor, outcome state.Outcome, absorbed *replica,
+) {
 	if command.ComputesChecksum {
 		r.computeChecksum()
 	} else if !outcome.IsRejected {

@@ -49,7 +49,8 @@ func isAwaitedBy(left, right *wire.Descriptor) bool {
 func (l *leadership) handleCommitMerge(c call, right *wire.Descriptor) {
 	s, left := l.replica.store, l.replica.descriptor()
 	if !isAwaitedBy(left, right) {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d", left.Generation, left.RangeId)
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d",
+			left.Generation, left.RangeId)
 		return
 	}
 	deadline := s.loop.Now() + freezeConfirmationTimeout

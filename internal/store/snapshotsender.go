@@ -96,7 +96,9 @@ func (s *snapshotSender) startTransfers() {
 				s.finish(transfer, err)
 				return
 			}
-			offer := &wire.OfferSnapshot{ToStoreId: transfer.target.Store.Id, ClusterId: s.store.clusterID, State: transfer.snapshot.State()}
+			offer := &wire.OfferSnapshot{
+				ToStoreId: transfer.target.Store.Id, ClusterId: s.store.clusterID, State: transfer.snapshot.State(),
+			}
 			s.call(transfer, &wire.StoreRequest{Operation: &wire.StoreRequest_OfferSnapshot{OfferSnapshot: offer}}, false)
 		})
 	}

@@ -37,7 +37,9 @@ func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
 // longer than the small new ranges will, unless that move is a repair.
 func (l *leadership) splitForLoad(splitKeys [][]byte) {
 	r := l.replica
-	isRepair := slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool { return !r.store.peers.isLive(member.Store.Id) })
+	isRepair := slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
+		return !r.store.peers.isLive(member.Store.Id)
+	})
 	if l.goal != nil && !isRepair {
 		l.abandonGoal(wire.Code_CODE_UNAVAILABLE, "it is hot and splits first")
 	}

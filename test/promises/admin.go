@@ -66,7 +66,8 @@ func (e *environment) checkReplication() error {
 	}
 	response, err := callAdmin(e.pickAdmin().ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true})
 	for _, r := range response.GetRanges() {
-		if len(r.Voters) < voterCount || slices.ContainsFunc(r.Voters, func(name string) bool { return !slices.Contains(liveNames, name) }) {
+		if len(r.Voters) < voterCount ||
+			slices.ContainsFunc(r.Voters, func(name string) bool { return !slices.Contains(liveNames, name) }) {
 			return fmt.Errorf("range %d has the voters %v", r.Id, r.Voters)
 		}
 	}
@@ -78,7 +79,9 @@ func (e *environment) checkReplication() error {
 func (e *environment) splitRandomly(ctx context.Context, random *rand.Rand, lanes []*lane) {
 	for ; ctx.Err() == nil; sleepFor(ctx, pickDuration(random, 2*meanSplitInterval)) {
 		target := pickElement(random, lanes)
-		_, _ = callAdmin(e.pickAdmin().Split, &zephyrv1.SplitRequest{Bucket: target.bucket, Key: target.getPrefix() + pickElement(random, keySuffixes)})
+		_, _ = callAdmin(e.pickAdmin().Split, &zephyrv1.SplitRequest{
+			Bucket: target.bucket, Key: target.getPrefix() + pickElement(random, keySuffixes),
+		})
 	}
 }
 

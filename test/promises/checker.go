@@ -112,7 +112,8 @@ func (c *checker) checkReads() {
 	for _, r := range c.reads {
 		c.checkCode(r.key, r.call, codeOK, codeNotFound)
 		if r.code == codeOK || r.code == codeNotFound {
-			c.observations = append(c.observations, observation{key: r.key, start: r.start, end: r.end, object: r.object, endpoint: r.endpoint})
+			c.observations = append(c.observations,
+				observation{key: r.key, start: r.start, end: r.end, object: r.object, endpoint: r.endpoint})
 		}
 	}
 }

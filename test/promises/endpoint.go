@@ -113,7 +113,8 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	})
 	converted := newNativeCall(err)
 	if err == nil {
-		converted.object, converted.previous = verifyObject(r.bucket, r.key, &response.Object), verifyObject(r.bucket, r.key, response.Previous)
+		converted.object = verifyObject(r.bucket, r.key, &response.Object)
+		converted.previous = verifyObject(r.bucket, r.key, response.Previous)
 	}
 	return converted
 }

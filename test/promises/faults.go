@@ -260,7 +260,8 @@ func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
 		verdict, findings := o.classifyProbe(p)
 		if i.report.addCount(groupProbes, verdict, 1); verdict == verdictInconclusive {
 			after := slices.DeleteFunc(slices.Clone(o.after), func(r *zephyrv1.RangeStatus) bool { return r.Id != p.target.Id })
-			i.logAction("inconclusive probe of %v, afterwards %v, with controller %t: %v", p.target, after, o.hasController(p.target.Cell), p.failure)
+			i.logAction("inconclusive probe of %v, afterwards %v, with controller %t: %v",
+				p.target, after, o.hasController(p.target.Cell), p.failure)
 		}
 		i.report.addFindings(findings...)
 	}

@@ -42,7 +42,8 @@ type jsonResponse struct {
 
 func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[string]any) (decoded jsonResponse) {
 	body, _ := json.Marshal(fields) // The values are strings, numbers and maps.
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+e.address+"/zephyr.v1.MetadataService/"+method, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost,
+		"http://"+e.address+"/zephyr.v1.MetadataService/"+method, bytes.NewReader(body))
 	if err != nil {
 		return jsonResponse{Code: "malformed request", Message: err.Error()}
 	}
@@ -79,7 +80,9 @@ func (e httpEndpoint) sendGet(ctx context.Context, bucket, key string) call {
 }
 
 func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
-	method, fields := "Delete", map[string]any{"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "request_id": r.requestID}
+	method, fields := "Delete", map[string]any{
+		"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "request_id": r.requestID,
+	}
 	if r.ifVersion != 0 {
 		fields["if_version"] = strconv.FormatUint(r.ifVersion, 10)
 	}
@@ -98,9 +101,12 @@ func (e httpEndpoint) sendList(ctx context.Context, r listRequest, pageToken str
 	response := e.postJSON(ctx, "List", map[string]any{
 		"bucket": r.bucket, "prefix": r.prefix, "delimiter": r.delimiter, "start_after": r.startAfter, "max_keys": r.maxKeys, "page_token": pageToken,
 	})
-	converted := page{call: e.convertResponse(r.bucket, "", response), commonPrefixes: response.CommonPrefixes, nextPageToken: response.NextPageToken}
+	converted := page{
+		call: e.convertResponse(r.bucket, "", response), commonPrefixes: response.CommonPrefixes, nextPageToken: response.NextPageToken,
+	}
 	for _, listed := range response.Objects {
-		converted.objects = append(converted.objects, listedObject{listed.Key, verifyObject(r.bucket, listed.Key, (*client.Object)(&listed))})
+		converted.objects = append(converted.objects,
+			listedObject{listed.Key, verifyObject(r.bucket, listed.Key, (*client.Object)(&listed))})
 	}
 	return converted
 }

@@ -66,7 +66,9 @@ func (l *lane) runRounds(ctx context.Context) {
 }
 
 func (l *lane) recordRound(ctx context.Context, initial map[string]keyState) *round {
-	r := &round{prefix: l.getPrefix(), seenVersions: make([]atomic.Uint64, len(keySuffixes)), history: history{bucket: l.bucket, initial: initial}}
+	r := &round{
+		prefix: l.getPrefix(), seenVersions: make([]atomic.Uint64, len(keySuffixes)), history: history{bucket: l.bucket, initial: initial},
+	}
 	for _, suffix := range keySuffixes {
 		r.keys = append(r.keys, r.prefix+suffix)
 	}

@@ -48,7 +48,9 @@ func (c *checker) checkListing(l *listing) {
 		}
 	}
 	for name, keys := range keysByName {
-		index, isListed := slices.BinarySearchFunc(items, name, func(item listItem, name string) int { return strings.Compare(item.name, name) })
+		index, isListed := slices.BinarySearchFunc(items, name, func(item listItem, name string) int {
+			return strings.Compare(item.name, name)
+		})
 		if isListed {
 			c.observeItem(items[index], keys)
 			continue
@@ -65,7 +67,9 @@ func (c *checker) checkListing(l *listing) {
 			continue
 		}
 		for _, key := range keys {
-			c.observations = append(c.observations, observation{key: key, start: from.start, end: to.end, isFromList: true, endpoint: to.endpoint})
+			c.observations = append(c.observations, observation{
+				key: key, start: from.start, end: to.end, isFromList: true, endpoint: to.endpoint,
+			})
 		}
 	}
 }
@@ -79,7 +83,8 @@ func (c *checker) collectItems(l *listing) (items []listItem, lastPage *page) {
 		}
 		isSorted := slices.IsSortedFunc(p.objects, func(a, b listedObject) int { return strings.Compare(a.key, b.key) })
 		if !isSorted || !slices.IsSorted(p.commonPrefixes) || len(p.objects)+len(p.commonPrefixes) > l.maxKeys {
-			c.addFinding(promiseListOrder, l.prefix, "%+v returned an unsorted or oversized page: %+v, %q", l.listRequest, p.objects, p.commonPrefixes)
+			c.addFinding(promiseListOrder, l.prefix, "%+v returned an unsorted or oversized page: %+v, %q",
+				l.listRequest, p.objects, p.commonPrefixes)
 		}
 		firstIndex := len(items)
 		for _, o := range p.objects {

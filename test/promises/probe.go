@@ -129,7 +129,9 @@ func (o *outage) classifyProbe(p *probe) (verdict string, findings []finding) {
 	case !o.isConclusive(p):
 		return verdictInconclusive, nil
 	case hasMajority:
-		return "violated", []finding{newFinding(promiseContainment, "with %v stopped and the voters %v: %v", o.stoppedNames, p.target.Voters, p.failure)}
+		return "violated", []finding{
+			newFinding(promiseContainment, "with %v stopped and the voters %v: %v", o.stoppedNames, p.target.Voters, p.failure),
+		}
 	default:
 		return "violated", []finding{newFinding(promiseMajority, "with %v stopped, range %d with the voters %v acknowledged a write", o.stoppedNames, p.target.Id, p.target.Voters)}
 	}

@@ -35,5 +35,7 @@ func checkReplay(request *writeRequest, answer, replay call) []finding {
 	if replay.code.isRetryable() || replay.result == answer.result {
 		return nil
 	}
-	return []finding{newFinding(promiseAtMostOnce, "%s/%s: write %d got %v, and its replay %v", request.bucket, request.key, request.id, answer, replay)}
+	return []finding{
+		newFinding(promiseAtMostOnce, "%s/%s: write %d got %v, and its replay %v", request.bucket, request.key, request.id, answer, replay),
+	}
 }

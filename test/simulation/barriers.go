@@ -86,7 +86,8 @@ func (m *barrierMonitor) probeView(view *keyView) {
 			WitnessId: witness.Id, RangeIds: []uint64{view.tag.RangeID},
 			WitnessEpochs: []uint32{view.tag.WitnessEpoch}, KeyHashes: []uint64{keys.Hash(view.key)},
 		}
-		m.prober.Get(witness.Address).Call(&wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: request}}, time.Second, func(*wire.Message) {})
+		m.prober.Get(witness.Address).Call(&wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: request}},
+			time.Second, func(*wire.Message) {})
 	}
 }
 

@@ -126,7 +126,8 @@ func (c *Cluster) Bootstrap() error {
 			record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)
 		}
 		for _, founder := range founders {
-			c.Operator.CallStore(founder.Address, &wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}, c.requireSuccess)
+			c.Operator.CallStore(founder.Address,
+				&wire.StoreRequest{Operation: &wire.StoreRequest_Bootstrap{Bootstrap: record}}, c.requireSuccess)
 		}
 		joinAddresses = getAddresses(c.GetNodes(1, RoleStore))
 	}

@@ -184,7 +184,8 @@ func (h *History) formatViolation(operations []*Operation, linearized []int) str
 }
 
 func (h *History) formatOperation(o *Operation) string {
-	text := fmt.Sprintf("%.6f to %.6f %s %s value %d version %d", o.start.time.Seconds(), o.end.time.Seconds(), o.source, o.Key, o.Value, h.versions[o.Value])
+	text := fmt.Sprintf("%.6f to %.6f %s %s value %d version %d",
+		o.start.time.Seconds(), o.end.time.Seconds(), o.source, o.Key, o.Value, h.versions[o.Value])
 	if o.IsConditional {
 		text += fmt.Sprintf(" if %d", o.Expected)
 	}

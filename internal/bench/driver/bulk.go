@@ -128,7 +128,8 @@ func (d *Driver) runBulkJob(ctx context.Context, job *bulkJob) error {
 		select {
 		case <-ticks:
 			count := job.completedCount.Load()
-			fmt.Fprintf(d.config.Progress, "%s: %d keys, %.0f per second\n", job.name, count, float64(count)/time.Since(startedAt).Seconds())
+			fmt.Fprintf(d.config.Progress, "%s: %d keys, %.0f per second\n",
+				job.name, count, float64(count)/time.Since(startedAt).Seconds())
 		case err := <-result:
 			if err != nil {
 				return fmt.Errorf("%s: %w", job.name, err)

@@ -74,11 +74,15 @@ func (r *Result) buildCharts() []chart {
 		cores.values = append(cores.values, second.UsedCoreCount)
 	}
 	return []chart{
-		r.buildChart("Goodput, operations per second", 0, r.getSeries(func(c class) float64 { return float64(c.Get.OK + c.List.OK + c.Write.OK) })),
+		r.buildChart("Goodput, operations per second", 0, r.getSeries(func(c class) float64 {
+			return float64(c.Get.OK + c.List.OK + c.Write.OK)
+		})),
 		r.buildChart("Get p99, ms", r.Limits.ReadP99, r.getSeries(func(c class) float64 { return getP99(c.Get) })),
 		r.buildChart("Write p99, ms", r.Limits.OtherP99, r.getSeries(func(c class) float64 { return getP99(c.Write) })),
 		r.buildChart("List p99, ms", r.Limits.OtherP99, r.getSeries(func(c class) float64 { return getP99(c.List) })),
-		r.buildChart("Errors per second", 0, r.getSeries(func(c class) float64 { return float64(c.Get.Errors + c.List.Errors + c.Write.Errors) })),
+		r.buildChart("Errors per second", 0, r.getSeries(func(c class) float64 {
+			return float64(c.Get.Errors + c.List.Errors + c.Write.Errors)
+		})),
 		r.buildChart("Cache hit rate, %", 0, r.getSeries(func(c class) float64 { return 100 * c.CacheHitRate })),
 		r.buildChart("Ranges", 0, r.getSeries(func(c class) float64 { return float64(c.RangeCount) })),
 		r.buildChart("Server cores used", 0, []series{cores}),

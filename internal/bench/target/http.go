@@ -35,7 +35,9 @@ func NewJSON(_ context.Context, endpoints []string, certificateDirectory string)
 
 // newHTTPTarget assigns the clients to endpoints in turn, as a TCP load balancer would. The
 // clients do not retry.
-func newHTTPTarget(endpoints []string, certificateDirectory string, protocols http.Protocols, encoding connect.ClientOption) (Target, error) {
+func newHTTPTarget(
+	endpoints []string, certificateDirectory string, protocols http.Protocols, encoding connect.ClientOption,
+) (Target, error) {
 	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
 	if err != nil {
 		return nil, err

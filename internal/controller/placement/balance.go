@@ -55,7 +55,9 @@ func (p *planner) balanceStores() (isStable bool) {
 	}
 	isMovable := func(r *Range) bool { return p.Now >= r.MovableAt && p.isMovable(r) }
 	if p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isTransferable, fraction: 1, minScore: minScore}) {
-		p.balanceReplicas(&criteria{tolerance: moveTolerance, isEligible: isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget})
+		p.balanceReplicas(&criteria{
+			tolerance: moveTolerance, isEligible: isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget,
+		})
 	}
 	return false
 }
@@ -63,7 +65,9 @@ func (p *planner) balanceStores() (isStable bool) {
 // findBestScore returns the score of the best action that is possible now or after a wait.
 func (p *planner) findBestScore() (score float64) {
 	isEligible := func(r *Range) bool { return p.isMovable(r) || r.Target != nil && p.hasOnlyLiveStores(r) }
-	transfers := &criteria{tolerance: transferTolerance, fraction: 1, isEligible: func(r *Range) bool { return p.isTransferable(r) || r.Target != nil }}
+	transfers := &criteria{tolerance: transferTolerance, fraction: 1, isEligible: func(r *Range) bool {
+		return p.isTransferable(r) || r.Target != nil
+	}}
 	for _, from := range p.findTransferSources() {
 		score = max(score, p.findTransfer(from, transfers).score)
 	}

@@ -156,7 +156,9 @@ func (p *planner) planExports() {
 	var targets []*exportTarget
 	for _, summary := range p.ExportTargets {
 		usage := decodeUsage(summary)
-		target := &exportTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
+		target := &exportTarget{
+			bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor,
+		}
 		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, isStaying); best.r != nil {
 			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
 		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
@@ -174,7 +176,8 @@ func (p *planner) planExports() {
 // addExport offers target one more range, or returns false.
 func (p *planner) addExport(f *fleet, source *bin, target *exportTarget) bool {
 	best := p.findExport(f.getGradient(source, &target.bin, &f.tolerance), 1, func(r *Range) bool {
-		return p.Now >= r.ExportableAt && r.getCopyCost() <= target.copyBudget && p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
+		return p.Now >= r.ExportableAt && r.getCopyCost() <= target.copyBudget &&
+			p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
 	})
 	if best.score < target.minScore {
 		return false

@@ -64,7 +64,8 @@ func Open(directory, owner string) (*Store, error) {
 		return nil, err
 	}
 	if actualOwner != owner {
-		return nil, fmt.Errorf("directory %s holds the objects of another cluster: its owner is %s, expected %s", directory, actualOwner, owner)
+		return nil, fmt.Errorf("directory %s holds the objects of another cluster: its owner is %s, expected %s",
+			directory, actualOwner, owner)
 	}
 	if err := errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return nil, err

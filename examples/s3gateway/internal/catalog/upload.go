@@ -46,7 +46,9 @@ func (b *Bucket) CreateUpload(ctx context.Context, key string, attributes map[st
 	fields := map[string]string{objectKeyField: key}
 	maps.Copy(fields, attributes)
 	uploads, id := b.getUploads(), uuid.NewString()
-	_, err := b.catalog.metadata.Put(ctx, client.PutRequest{Bucket: uploads.namespace, Account: uploads.account, Key: id, UserMetadata: fields})
+	_, err := b.catalog.metadata.Put(ctx, client.PutRequest{
+		Bucket: uploads.namespace, Account: uploads.account, Key: id, UserMetadata: fields,
+	})
 	return id, err
 }
 

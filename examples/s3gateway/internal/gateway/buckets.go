@@ -29,7 +29,9 @@ func (b *s3Backend) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (
 	return &s3.HeadBucketOutput{}, err
 }
 
-func (b *s3Backend) ListBuckets(ctx context.Context, input s3response.ListBucketsInput) (result s3response.ListAllMyBucketsResult, err error) {
+func (b *s3Backend) ListBuckets(
+	ctx context.Context, input s3response.ListBucketsInput,
+) (result s3response.ListAllMyBucketsResult, err error) {
 	defer translateError(&err)
 	buckets, err := b.catalog.ListBuckets(ctx)
 	if err != nil {
@@ -49,7 +51,8 @@ func (b *s3Backend) ListBuckets(ctx context.Context, input s3response.ListBucket
 		if err != nil {
 			return result, err
 		}
-		result.Buckets.Bucket = append(result.Buckets.Bucket, s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: b.region, CreationDate: createdAt})
+		result.Buckets.Bucket = append(result.Buckets.Bucket,
+			s3response.ListAllMyBucketsEntry{Name: name, BucketRegion: b.region, CreationDate: createdAt})
 	}
 	return result, nil
 }

@@ -164,7 +164,8 @@ func (b *s3Backend) ListMultipartUploads(
 	slices.SortFunc(matches, func(left, right s3response.Upload) int {
 		return cmp.Or(cmp.Compare(left.Key, right.Key), left.Initiated.Compare(right.Initiated), cmp.Compare(left.UploadID, right.UploadID))
 	})
-	page, err := backend.ListMultipartUploads(matches, result.Prefix, result.Delimiter, result.KeyMarker, result.UploadIDMarker, result.MaxUploads)
+	page, err := backend.ListMultipartUploads(matches, result.Prefix,
+		result.Delimiter, result.KeyMarker, result.UploadIDMarker, result.MaxUploads)
 	if err != nil {
 		return result, err
 	}
@@ -195,7 +196,9 @@ func selectParts(ctx context.Context, upload *catalog.Upload, input *s3.Complete
 	var totalSize int64
 	for _, requested := range input.MultipartUpload.Parts {
 		number := int(*requested.PartNumber)
-		index, isFound := slices.BinarySearchFunc(uploaded, number, func(part catalog.Part, number int) int { return cmp.Compare(part.Number, number) })
+		index, isFound := slices.BinarySearchFunc(uploaded, number, func(part catalog.Part, number int) int {
+			return cmp.Compare(part.Number, number)
+		})
 		if !isFound || !backend.AreEtagsSame(string(uploaded[index].Checksum), *requested.ETag) {
 			return nil, s3err.GetInvalidPartErr(upload.ID, *requested.PartNumber, *requested.ETag)
 		}

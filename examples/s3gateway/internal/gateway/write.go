@@ -116,7 +116,9 @@ func deleteObject(ctx context.Context, bucket *catalog.Bucket, object types.Obje
 		return err
 	}
 	var condition catalog.Condition
-	headers := backend.ObjectDeletePreconditions{IfMatch: object.ETag, IfMatchLastModTime: object.LastModifiedTime, IfMatchSize: object.Size}
+	headers := backend.ObjectDeletePreconditions{
+		IfMatch: object.ETag, IfMatchLastModTime: object.LastModifiedTime, IfMatchSize: object.Size,
+	}
 	if headers.IsSet() {
 		condition = func(current *client.Object) error {
 			if current == nil {
