@@ -18,7 +18,7 @@ const modulePrefix = "github.com/zephyrline/zephyr/"
 var layers = [][]string{
 	{"cmd/zephyr"},
 	{"internal/bench", "internal/node"},
-	{"internal/localcluster", "internal/history"},
+	{"internal/localcluster"},
 	{"client", "internal/bootstrap", "internal/adminclient", "internal/httpapi", "internal/admin", "internal/statuspage"},
 	{"internal/cache", "internal/controller", "internal/store", "internal/clientcore"},
 	{"internal/witness", "internal/state", "internal/transport", "internal/simloop"},
