@@ -14,8 +14,8 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/cgroup"
-	"github.com/zephyrline/zephyr/internal/member"
 	"github.com/zephyrline/zephyr/internal/controller"
+	"github.com/zephyrline/zephyr/internal/member"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
