@@ -1,7 +1,7 @@
 # Checking every answer while the benchmark runs
 
 ## Problem
-A scored run has 20 million preloaded keys, about 30 million writes and a goal of 600,000 operations
+A full run of `workloads/main.json` has 20 million preloaded keys, about 30 million writes and a goal of 600,000 operations
 per second; a fleet run has 2 billion keys. One stale read must be caught, no correct answer may be
 flagged, and memory must not grow with the preloaded keys. Recording the history for a
 linearizability search fits neither the memory nor the time.
