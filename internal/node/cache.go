@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/admin"
 	"github.com/zephyrline/zephyr/internal/cache"
@@ -10,10 +8,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/httpapi"
 	"github.com/zephyrline/zephyr/internal/statuspage"
 )
-
-// cachePacingInterval is longer than that of other loops, because each iteration of a cache costs a
-// round trip to two witnesses and to most stores of the cell.
-const cachePacingInterval = 600 * time.Microsecond
 
 type cacheService struct{ *cache.Cache }
 

@@ -187,9 +187,6 @@ func (n *Node) startLoops() error {
 		Credentials: n.credentials, Address: n.description.Address, Faults: n.faults,
 		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics),
 	}
-	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
-		config.PacingInterval = cachePacingInterval
-	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)
 		if err != nil {

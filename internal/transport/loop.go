@@ -48,7 +48,7 @@ type LoopConfig struct {
 	// It is empty for a client.
 	Address string
 	// PacingInterval is the minimum time between the starts of two iterations while the loop is
-	// busy. It rises with the round trip to the peers, up to 1 ms. 0 means DefaultPacingInterval.
+	// busy. 0 follows the round trip to the peers, from DefaultPacingInterval up to 1 ms.
 	// A negative value disables pacing.
 	PacingInterval time.Duration
 	// Faults injects network partitions. It may be nil.

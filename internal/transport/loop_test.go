@@ -179,13 +179,10 @@ func TestPacingIntervalFollowsTheRoundTrip(t *testing.T) {
 	require.InEpsilon(t, 600*time.Microsecond, getInterval(&p, 600*time.Microsecond), 0.01)
 	require.Equal(t, DefaultPacingInterval, getInterval(&p, append(slices.Repeat([]time.Duration{loopback}, 20), distant)...))
 
-	for _, configured := range []time.Duration{-1, 2 * maxPacingInterval} {
+	for _, configured := range []time.Duration{-1, 100 * time.Microsecond} {
 		p = newPacer(configured)
 		require.Equal(t, configured, getInterval(&p, distant))
 	}
-	p = newPacer(600 * time.Microsecond)
-	require.Equal(t, 600*time.Microsecond, getInterval(&p, loopback))
-	require.Equal(t, maxPacingInterval, getInterval(&p, distant))
 }
 
 func TestPacingNeedsIndependentEvents(t *testing.T) {

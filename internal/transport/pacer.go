@@ -35,8 +35,8 @@ const (
 type pacer struct {
 	// interval is negative if pacing is disabled.
 	interval time.Duration
-	// interval follows meanRoundTrip, from minInterval up.
-	minInterval   time.Duration
+	// isFixed keeps interval from following meanRoundTrip.
+	isFixed       bool
 	meanRoundTrip time.Duration
 
 	lastStart time.Duration
@@ -52,17 +52,16 @@ type pacer struct {
 }
 
 // newPacer returns the pacer for a LoopConfig.PacingInterval.
-func newPacer(minInterval time.Duration) pacer {
-	minInterval = cmp.Or(minInterval, DefaultPacingInterval)
-	return pacer{interval: minInterval, minInterval: minInterval}
+func newPacer(interval time.Duration) pacer {
+	return pacer{interval: cmp.Or(interval, DefaultPacingInterval), isFixed: interval != 0}
 }
 
 // recordWrite records a socket write to a peer that is roundTrip away.
 func (p *pacer) recordWrite(roundTrip time.Duration) {
-	if p.minInterval > 0 {
+	if !p.isFixed {
 		// The cap keeps a rare write to a distant peer from raising the mean.
 		p.meanRoundTrip += (min(roundTrip, 2*maxPacingInterval) - p.meanRoundTrip) / roundTripSmoothing
-		p.interval = max(min(p.meanRoundTrip, maxPacingInterval), p.minInterval)
+		p.interval = min(max(p.meanRoundTrip, DefaultPacingInterval), maxPacingInterval)
 	}
 }
 
