@@ -14,6 +14,9 @@ const (
 	// retryTicks doubles with each failed campaign, up to maxRetryDoublings times.
 	retryTicks        = 3
 	maxRetryDoublings = 4
+	// transferVoteTicks replaces retryTicks during a transfer. Its one candidate cannot split the
+	// vote, so on a busy store an early retry would only start the election over.
+	transferVoteTicks = 10
 )
 
 type electionTimer struct {
@@ -21,6 +24,8 @@ type electionTimer struct {
 	failureCount int
 	// isPlanned marks a campaign after a split or a transfer, which is no failover.
 	isPlanned bool
+	// isTransferVote means that the replica is the candidate of a transfer, or was asked to vote for it.
+	isTransferVote bool
 	// transfer is a MsgTimeoutNow that waits for committed entries to be applied. Raft ignores
 	// one that arrives while a conf change is unapplied.
 	transfer      *raftpb.Message
@@ -35,13 +40,17 @@ func (r *replica) resetLeaderTimeout() { r.setElectionTimeout(leaderTimeoutTicks
 
 // expectElection makes the replica campaign soon unless a leader appears.
 func (r *replica) expectElection() {
-	r.setElectionTimeout(retryTicks << min(r.election.failureCount, maxRetryDoublings))
+	if r.election.isTransferVote {
+		r.setElectionTimeout(transferVoteTicks)
+	} else {
+		r.setElectionTimeout(retryTicks << min(r.election.failureCount, maxRetryDoublings))
+	}
 	r.wake()
 }
 
 func (r *replica) tickElection() {
 	if r.election.ticksLeft--; r.election.ticksLeft <= 0 {
-		r.election.isPlanned = false
+		r.election.isPlanned, r.election.isTransferVote = false, false
 		r.campaign()
 	}
 }
@@ -69,6 +78,7 @@ func (r *replica) forgetLeader() {
 
 // handlePeerDown reacts to the failure of a store that holds a replica of the range.
 func (r *replica) handlePeerDown(member *wire.Replica) {
+	r.election.isTransferVote = false
 	switch {
 	case r.leader != nil:
 		r.raft.ReportUnreachable(uint64(member.Id))
@@ -113,7 +123,7 @@ func (r *replica) hasLiveQuorum() bool {
 // acceptTransfer steps a waiting MsgTimeoutNow once Raft would act on it.
 func (r *replica) acceptTransfer() {
 	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex {
-		r.election.transfer, r.election.isPlanned = nil, true
+		r.election.transfer, r.election.isPlanned, r.election.isTransferVote = nil, true, true
 		r.step(transfer)
 	}
 }

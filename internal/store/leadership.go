@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,6 +18,9 @@ const (
 	quiesceTicks = 2
 	// closedGateTicks is how long the gate may stay closed while another store could open it.
 	closedGateTicks = 20
+	// maxSuccessorBacklog is the number of unapplied entries above which a follower is not handed
+	// leadership for the sake of balance. Writes would wait until it had applied them all.
+	maxSuccessorBacklog = 128
 )
 
 // leadership is the state of one term in which a replica leads. It is never reused, so nothing
@@ -38,6 +42,8 @@ type leadership struct {
 	goal   *reconfiguration
 	load   rangeLoad
 
+	// backloggedIDs holds the followers whose last response exceeded maxSuccessorBacklog.
+	backloggedIDs []uint32
 	// mayBeProbing means that an empty append in the next Ready may be looking for a follower's log end.
 	mayBeProbing bool
 	idleTicks    int
@@ -237,6 +243,13 @@ func (l *leadership) isCaughtUp(member *wire.Replica) bool {
 	const maxLagEntries = 16
 	index := l.gate.GetRealIndex(uint64(member.Id))
 	return index > 0 && index+maxLagEntries >= l.replica.log.commit && l.replica.store.peers.isLive(member.Store.Id)
+}
+
+func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64) {
+	l.backloggedIDs = slices.DeleteFunc(l.backloggedIDs, func(id uint32) bool { return id == replicaID })
+	if unappliedCount > maxSuccessorBacklog {
+		l.backloggedIDs = append(l.backloggedIDs, replicaID)
+	}
 }
 
 // chooseSuccessor returns a follower that can take over at once, on preferredStoreID if possible.

@@ -11,6 +11,10 @@ import (
 // accepting entries. It bounds the follower's memory, and slows the leader if a quorum trails.
 const maxUnappliedEntries = 1024
 
+func (r *replica) countUnappliedEntries() uint64 {
+	return r.log.commit - min(r.log.commit, r.getApplied().Index())
+}
+
 func (r *replica) send(message *raftpb.Message) {
 	encoded := &wire.RaftMessage{
 		Type: uint32(message.GetType()), To: uint32(message.GetTo()), Term: message.GetTerm(),
@@ -31,6 +35,8 @@ func (r *replica) sendEncoded(message *wire.RaftMessage) (isSent bool) {
 	message.RangeId, message.From = r.getRangeID(), r.id
 	if r.leader != nil {
 		message.ReplicatedIndex = r.replicatedIndex
+	} else {
+		message.UnappliedCount = r.countUnappliedEntries()
 	}
 	return r.store.peers.send(r.getStoreID(message.To), message)
 }
@@ -128,6 +134,9 @@ func (r *replica) receiveFromMember(message *wire.RaftMessage) {
 		if message.From == r.leaderID {
 			r.forgetLeader()
 		}
+		if len(message.Context) > 0 && message.Term > r.log.term {
+			r.election.isTransferVote = true // Raft sets the context of no other vote request
+		}
 		r.wake() // a leader answers with heartbeats, and a follower starts to expect them
 		r.step(decoded)
 		if r.leaderID == 0 && decoded.GetType() == raftpb.MsgVote {
@@ -138,6 +147,9 @@ func (r *replica) receiveFromMember(message *wire.RaftMessage) {
 		r.election.transfer, r.election.transferIndex = decoded, r.log.commit
 		r.acceptTransfer()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if r.leader != nil {
+			r.leader.recordApplyBacklog(message.From, message.UnappliedCount)
+		}
 		r.step(decoded)
 	default:
 		// Proposals and ReadIndex requests are never forwarded, and snapshots travel apart.
@@ -149,7 +161,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage, decoded *raftpb.M
 		r.step(decoded) // the response deposes the sender
 		return
 	}
-	if len(message.Entries) == 0 || r.log.commit-r.getApplied().Index() < maxUnappliedEntries {
+	if len(message.Entries) == 0 || r.countUnappliedEntries() < maxUnappliedEntries {
 		r.step(decoded)
 	}
 	r.replicatedIndex = max(r.replicatedIndex, message.ReplicatedIndex)

@@ -160,9 +160,10 @@ func (l *leadership) leaveJointConfiguration() {
 
 func (l *leadership) finishReconfiguration() {
 	if storeID := l.goal.leaderStoreID; storeID != 0 && storeID != l.replica.store.self.Id {
-		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID {
+		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID && !slices.Contains(l.backloggedIDs, successor.Id) {
 			l.transferTo(successor)
 		}
+		l.replica.wake() // heartbeats renew backloggedIDs for the controller's next attempt
 	}
 	l.reportGoalReached()
 }

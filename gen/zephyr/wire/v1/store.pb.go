@@ -293,8 +293,10 @@ type RaftMessage struct {
 	IsDestroyed bool `protobuf:"varint,16,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
 	// From a leader: every replica has the log up to this index.
 	ReplicatedIndex uint64 `protobuf:"varint,17,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From a follower: the number of committed entries that it has yet to apply.
+	UnappliedCount uint64 `protobuf:"varint,18,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -442,6 +444,13 @@ func (x *RaftMessage) GetIsDestroyed() bool {
 func (x *RaftMessage) GetReplicatedIndex() uint64 {
 	if x != nil {
 		return x.ReplicatedIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetUnappliedCount() uint64 {
+	if x != nil {
+		return x.UnappliedCount
 	}
 	return 0
 }
@@ -1580,7 +1589,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vis_stopping\x18\a \x01(\bR\n" +
 	"isStopping\x12!\n" +
-	"\fshares_range\x18\b \x01(\bR\vsharesRange\"\x87\x04\n" +
+	"\fshares_range\x18\b \x01(\bR\vsharesRange\"\xb0\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1602,7 +1611,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"removed_by\x18\x0f \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12!\n" +
 	"\fis_destroyed\x18\x10 \x01(\bR\visDestroyed\x12)\n" +
-	"\x10replicated_index\x18\x11 \x01(\x04R\x0freplicatedIndex\"]\n" +
+	"\x10replicated_index\x18\x11 \x01(\x04R\x0freplicatedIndex\x12'\n" +
+	"\x0funapplied_count\x18\x12 \x01(\x04R\x0eunappliedCount\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

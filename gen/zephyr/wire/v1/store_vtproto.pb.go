@@ -115,6 +115,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RemovedBy = m.RemovedBy.CloneVT()
 	r.IsDestroyed = m.IsDestroyed
 	r.ReplicatedIndex = m.ReplicatedIndex
+	r.UnappliedCount = m.UnappliedCount
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -792,6 +793,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.ReplicatedIndex != that.ReplicatedIndex {
+		return false
+	}
+	if this.UnappliedCount != that.UnappliedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1882,6 +1886,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnappliedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReplicatedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
@@ -3210,6 +3221,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.ReplicatedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
+	}
+	if m.UnappliedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnappliedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4670,6 +4684,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedCount", wireType)
+			}
+			m.UnappliedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnappliedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7909,6 +7942,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicatedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedCount", wireType)
+			}
+			m.UnappliedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnappliedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+func TestScriptFollowerWithApplyBacklogIsNotHandedLeadership(t *testing.T) {
+	const entryCount = 200
+	s := newScript(t, Options{})
+	leader, follower := s.getLeader(), s.getFollowers()[0]
+	for range entryCount {
+		s.putValue(s.writer)
+	}
+	s.RunFor(time.Second)
+
+	// The restarted follower has the whole log, and its replay does not finish.
+	follower.Kill()
+	follower.Start()
+	follower.Process.SetWorkDelay(simloop.Interval{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond})
+	hasBacklog := false
+	s.Filter = func(packet *simloop.Packet) bool {
+		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
+			hasBacklog = hasBacklog || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp && message.UnappliedCount >= entryCount
+		}
+		return true
+	}
+	requestTransfer := func() {
+		placement := &wire.Reconfigure{LeaderStoreId: follower.GetID()}
+		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), placement, done) }).GetError())
+		s.RunFor(10 * time.Millisecond)
+	}
+	for deadline := s.Now() + time.Second; !hasBacklog; s.RunFor(50 * time.Millisecond) {
+		require.Less(t, s.Now(), deadline)
+		s.putValue(s.writer)
+	}
+	requestTransfer()
+	startedAt := s.Now()
+	s.putValue(s.writer)
+	require.Less(t, s.Now()-startedAt, 50*time.Millisecond)
+	require.Equal(t, leader, s.getLeader())
+
+	follower.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	s.RunFor(time.Second)
+	requestTransfer()
+	require.True(t, s.RunUntil(func() bool { return s.getLeader() == follower }, time.Minute))
+}
+
+func TestScriptTransferOnSlowStoresTakesOneTerm(t *testing.T) {
+	s := newScript(t, Options{})
+	s.putValue(s.writer)
+	s.RunFor(time.Second)
+	route, successor := s.getRoute(), s.getFollowers()[0]
+	for _, store := range s.GetNodes(1, RoleStore) {
+		store.Process.SetWorkDelay(simloop.Interval{Min: 180 * time.Millisecond, Max: 180 * time.Millisecond})
+	}
+	preVoteCount := 0
+	s.Filter = func(packet *simloop.Packet) bool {
+		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
+			if raftpb.MessageType(message.Type) == raftpb.MsgPreVote {
+				preVoteCount++
+			}
+		}
+		return true
+	}
+	placement := &wire.Reconfigure{LeaderStoreId: successor.GetID()}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(route, placement, done) }).GetError())
+	require.True(t, s.RunUntil(func() bool { return s.getLeader() == successor }, time.Minute))
+	require.Equal(t, route.Term+1, s.getRoute().Term)
+	require.Zero(t, preVoteCount)
+}
