@@ -17,7 +17,7 @@ const (
 	minStoreLimit = 256
 	maxStoreLimit = 4096
 	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
-	fallbackLimit = 1024
+	fallbackLimit = maxStoreLimit
 
 	// Each fetch earns its cost in hedge credit, and a hedge spends hedgePrice times its cost. So
 	// hedges add at most 5% to the load on stores that are slow because they are busy.

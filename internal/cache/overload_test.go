@@ -111,3 +111,31 @@ func TestRequestEndsAtItsDeadline(t *testing.T) {
 	require.InDelta(t, 50*time.Millisecond, c.getLatency(), float64(2*tickInterval))
 	require.InDelta(t, maxAge, h.requireCode(h.startGet("a"), wire.Code_CODE_UNAVAILABLE).getLatency(), float64(2*maxPollInterval))
 }
+
+func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
+	const maxCost = 4000
+	h := newHarness(t, Config{MaxInFlightCost: maxCost})
+	h.warmKey("a")
+	process := h.cache.workers[0].loop.(*simloop.Process)
+	countAdmitted := func() int {
+		var calls []*call
+		for range maxCost / 2 {
+			calls = append(calls, h.startGet("a"))
+		}
+		return h.countSuccesses(calls)
+	}
+	for range 10 {
+		h.startGet("a")
+		h.world.RunFor(time.Millisecond)
+		process.Pause()
+		h.world.RunFor(50 * time.Millisecond)
+		process.Resume()
+	}
+	require.Less(t, countAdmitted(), maxCost/minRequestLimitDivisor)
+
+	for range 200 {
+		h.startGet("a")
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, maxCost/2, countAdmitted())
+}

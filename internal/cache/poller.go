@@ -21,6 +21,10 @@ type poller struct {
 	ticker  *event.Trigger
 	entries []pollEntry // every operation in flight, at its pollIndex
 	due     []*operation
+	// onTick receives the time at which each tick was scheduled, and so learns how late the loop is.
+	onTick      func(scheduledAt, now time.Duration)
+	scheduledAt time.Duration
+	isScheduled bool
 }
 
 type pollEntry struct {
@@ -28,8 +32,8 @@ type pollEntry struct {
 	operation *operation
 }
 
-func newPoller(loop event.Loop) *poller {
-	p := &poller{loop: loop}
+func newPoller(loop event.Loop, onTick func(scheduledAt, now time.Duration)) *poller {
+	p := &poller{loop: loop, onTick: onTick}
 	p.ticker = event.NewTrigger(loop, p.pollOperations)
 	return p
 }
@@ -37,7 +41,14 @@ func newPoller(loop event.Loop) *poller {
 func (p *poller) add(o *operation) {
 	o.pollIndex = len(p.entries)
 	p.entries = append(p.entries, pollEntry{o.arrivedAt + tickInterval, o})
-	p.ticker.ScheduleAfter(tickInterval)
+	p.scheduleTick()
+}
+
+func (p *poller) scheduleTick() {
+	if !p.isScheduled {
+		p.isScheduled, p.scheduledAt = true, p.loop.Now()
+		p.ticker.ScheduleAfter(tickInterval)
+	}
 }
 
 func (p *poller) remove(o *operation) {
@@ -50,6 +61,8 @@ func (p *poller) remove(o *operation) {
 
 func (p *poller) pollOperations() {
 	now := p.loop.Now()
+	p.isScheduled = false
+	p.onTick(p.scheduledAt, now)
 	for i := range p.entries {
 		if entry := &p.entries[i]; entry.dueAt <= now {
 			o := entry.operation
@@ -63,6 +76,6 @@ func (p *poller) pollOperations() {
 	}
 	p.due = resetSlice(p.due)
 	if len(p.entries) > 0 {
-		p.ticker.ScheduleAfter(tickInterval)
+		p.scheduleTick()
 	}
 }

@@ -15,6 +15,10 @@ const (
 	// barrierTimeout is how long a replica may take to reach a barrier. It never does if the entry
 	// was announced by a leader that could not commit it, and no other leader follows.
 	barrierTimeout = 250 * time.Millisecond
+	// A fetch may take pathLatencyFactor times as long as a check before any of its latency counts as
+	// the store's queue. It waits for a CPU on the store's loop, on a worker and on the loop again, so
+	// where all nodes are short of CPU it is that much slower without any backlog.
+	pathLatencyFactor = 3
 )
 
 var (
@@ -141,7 +145,7 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
 		store.limit.RecordOverload(batch.sentAt, now)
 	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
-		store.limit.RecordSuccess(min(now, batch.sentAt+batch.target.getPathLatency()), now, batch.cost)
+		store.limit.RecordSuccess(min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency()), now, batch.cost)
 	}
 	store.limiter.SetCapacity(store.limit.Get())
 }

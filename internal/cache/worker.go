@@ -1,12 +1,21 @@
 package cache
 
 import (
+	"time"
+
 	"github.com/zephyrline/zephyr/internal/admission"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/rpc"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	// A loop's request limit stays between Config.MaxInFlightCost and that over minRequestLimitDivisor.
+	minRequestLimitDivisor = 4
+	// A punctual tick counts as this much served work, which restores the default limit within a second.
+	punctualTickCost = 1024
 )
 
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
@@ -22,7 +31,10 @@ type worker struct {
 	writer  *writer
 	stats   stats
 
-	// requestLimiter admits requests, fairly per account.
+	// requestLimit falls while the loop's iterations are long. A loop that admitted everything would
+	// get slower until its misses timed out or exceeded the store limits, and only hits got through.
+	requestLimit *admission.AdaptiveLimit
+	// requestLimiter admits requests up to requestLimit, fairly per account.
 	requestLimiter *admission.FairLimiter
 	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
 	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
@@ -39,15 +51,22 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *work
 		loop:           loop,
 		entries:        entries,
 		router:         newRouter(loop, config.Node),
-		poller:         newPoller(loop),
+		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
 		checker:        newChecker(loop),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
 		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
 	}
+	w.poller = newPoller(loop, w.adaptRequestLimit)
 	w.fetcher = newFetcher(w)
 	w.writer = newWriter(loop, w.router)
 	w.replies.initialize()
 	return w
+}
+
+func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
+	w.requestLimit.RecordSuccess(tickScheduledAt, now, punctualTickCost)
+	w.requestLimiter.SetCapacity(w.requestLimit.Get())
+	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
 }
 
 // HandleMessage implements event.Handler.

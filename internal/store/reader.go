@@ -15,8 +15,10 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
-	// maxReadJobCost is the share of one worker, which reuses one iterator for all of it.
-	maxReadJobCost = 48
+	// A job is the share of one worker, which reuses one iterator for all of it. A worker gets at most
+	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
+	// would cap the read rate while CPUs are idle.
+	minReadJobCost = 48
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
@@ -185,12 +187,13 @@ func (i *read) forEachAdmitted(visit func(index int)) {
 }
 
 func (r *reader) startJobs() {
+	jobCost := max(minReadJobCost, r.limiter.GetTotalCost()/r.store.config.WorkerCount)
 	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
 		// A scan takes as long as dozens of lookups, so the two never share a job.
 		isScan, cost := r.queue[0].request.Scan != nil, 0
 		var job []*read
 		r.queue = slices.DeleteFunc(r.queue, func(item *read) bool {
-			isTaken := cost < maxReadJobCost && (item.request.Scan != nil) == isScan
+			isTaken := cost < jobCost && (item.request.Scan != nil) == isScan
 			if isTaken {
 				job, cost = append(job, item), cost+item.cost
 			}
