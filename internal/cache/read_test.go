@@ -227,6 +227,15 @@ func TestHitDoesNotAdvanceEntryToPositionLearnedAfterCheck(t *testing.T) {
 	h.requireMiss("a", version)
 }
 
+func TestHitDoesNotAdvanceEntryToPositionOfWitness(t *testing.T) {
+	h := newHarness(t, Config{})
+	oldVersion := h.warmKey("a")
+	h.announceKey(keys.Encode(testBucket, "b"), h.position+2) // overtakes the announcement of the next entry
+	h.requireMiss("b", 0)
+	h.requireHit("a", oldVersion)
+	h.requireMiss("a", h.commitPut("a"))
+}
+
 func TestFillsAvoidPausedStore(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.warmKey("a")

@@ -39,6 +39,9 @@ func TestRegistrationIsIdempotentAndNeverReusesAnID(t *testing.T) {
 	response := f.sendHeartbeat(old).GetControlResponse().GetHeartbeat()
 	require.True(t, response.IsRetired)
 	require.Zero(t, response.LeaseMilliseconds)
+
+	f.RunFor(time.Minute) // both IDs are revoked and leave the membership
+	require.Equal(t, first+2, register(3))
 }
 
 func TestInvalidHeartbeatsAreRefused(t *testing.T) {
@@ -134,6 +137,10 @@ func TestControllerWithoutMajorityGrantsNoLease(t *testing.T) {
 	}
 	f.RunFor(5 * time.Millisecond) // for the rounds that had completed
 	leaseCount = 0
+	// A restarted witness asks for a lease at once, before the host has noticed that it is cut off.
+	witness := f.GetNodes(1, simulation.RoleWitness)[0]
+	witness.Kill()
+	witness.Start()
 	f.RunFor(5 * time.Second)
 	require.Zero(t, leaseCount)
 }

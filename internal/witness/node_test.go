@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
@@ -97,6 +98,29 @@ func TestLeaseExpiresOnEitherClock(t *testing.T) {
 			require.EqualValues(t, 11, gate.Witnessed(), "announcements need no lease")
 		})
 	}
+}
+
+// observedLoop calls onNow whenever its user reads the time.
+type observedLoop struct {
+	event.Loop
+	onNow func()
+}
+
+func (l observedLoop) Now() time.Duration {
+	l.onNow()
+	return l.Loop.Now()
+}
+
+func TestLeaseThatExpiresWhileTheTableIsReadRefusesTheCheck(t *testing.T) {
+	f := newFixture(t)
+	f.initialize(10)
+	s := f.nodes[0].server
+	s.loop = observedLoop{s.loop, func() {
+		if len(s.checks) > 0 {
+			f.processes[0].JumpWallClock(testLease)
+		}
+	}}
+	require.Contains(t, f.sendCheck(newCheck(1, 1, 100)).GetError().GetMessage(), "no valid lease")
 }
 
 func TestLeaseCountsFromRenewalRequest(t *testing.T) {

@@ -30,11 +30,11 @@ type injector struct {
 	isStopped  bool
 
 	network *networkFaults
-	// lostStoreID is the last store whose data was destroyed, or 0.
-	lostStoreID uint32
-	savedNode   *Node
-	savedID     uint32
-	savedImage  *vfs.MemFS
+	// lostStoreIDs are the stores whose data was destroyed and may not have been rebuilt yet.
+	lostStoreIDs []uint32
+	savedNode    *Node
+	savedID      uint32
+	savedImage   *vfs.MemFS
 }
 
 type fault struct {
@@ -215,16 +215,19 @@ func (i *injector) jumpClock() {
 	i.scheduleRepair(func() { node.Process.JumpWallClock(-offset) })
 }
 
-// canLoseStore reports whether every replica has applied a descriptor without the last lost store.
-// Until then some replica needs a quorum that counts it, and a second loss is not a minority.
+// canLoseStore reports whether one more lost store is still a minority of every range.
 func (i *injector) canLoseStore() bool {
-	if i.lostStoreID == 0 {
-		return true
-	}
+	i.lostStoreIDs = slices.DeleteFunc(i.lostStoreIDs, i.isRebuilt)
+	return len(i.lostStoreIDs) < i.options.ReplicationFactor/2
+}
+
+// isRebuilt reports whether every replica has applied a descriptor without the lost store. Until
+// then some replica needs a quorum that counts it.
+func (i *injector) isRebuilt(lostStoreID uint32) bool {
 	for _, route := range i.ListRoutes() {
 		for _, replica := range route.Range.Replicas {
 			applied := i.newestReports[replicaKey{route.Range.RangeId, replica.Store.Id}]
-			if applied == nil || replica.Store.Id == i.lostStoreID || routing.FindReplicaOnStore(applied, i.lostStoreID) != nil {
+			if applied == nil || replica.Store.Id == lostStoreID || routing.FindReplicaOnStore(applied, lostStoreID) != nil {
 				return false
 			}
 		}
@@ -234,7 +237,7 @@ func (i *injector) canLoseStore() bool {
 
 func (i *injector) wipeStore() {
 	if node := i.pickNodeWithRole(RoleStore); i.canLoseStore() {
-		i.lostStoreID = node.GetID()
+		i.lostStoreIDs = append(i.lostStoreIDs, node.GetID())
 		node.Wipe()
 		i.scheduleRepair(node.Start)
 	}
@@ -245,7 +248,7 @@ func (i *injector) destroySpareNode() {
 	node := i.pickNode()
 	switch count := len(i.GetNodes(node.Cell, node.Role)); {
 	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.canLoseStore():
-		i.lostStoreID = node.GetID()
+		i.lostStoreIDs = append(i.lostStoreIDs, node.GetID())
 		node.Destroy()
 	case node.Role == RoleWitness && count > routing.WitnessCount:
 		node.Destroy()
@@ -265,7 +268,7 @@ func (i *injector) rollBackStore() {
 	i.quietUntil = i.Now() + markPersistenceDelay + 1
 	i.After(markPersistenceDelay, func() {
 		if !i.isStopped && i.canLoseStore() && i.FindNode(id) == node {
-			i.lostStoreID = id
+			i.lostStoreIDs = append(i.lostStoreIDs, id)
 			node.RestoreDisk(image)
 			i.scheduleRepair(node.Start)
 		}

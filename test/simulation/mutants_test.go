@@ -1,62 +1,146 @@
 package simulation
 
 import (
-	"encoding/json"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
-	"strings"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/test/mutation"
 )
 
-var runsMutants = flag.Bool("mutants", false, "run TestMutantsFail, which rebuilds the simulation once per mutant")
+const simulationPackage = "test/simulation"
 
-// mutant removes one safety rule from the product by replacing text in a file under internal/.
-type mutant struct{ name, file, original, replacement string }
+var runsMutants = flag.Bool("mutants", false, "run TestMutantsFail, which rebuilds the tests once per mutant")
 
-var mutants = []mutant{
-	{"no-commit-gate", "witness/gate.go", "return min(index, g.witnessed)", "return index"},
-	{"write-quorum-of-one", "witness/gate.go", "< routing.WitnessQuorum", "< routing.WitnessQuorum-1"},
-	{"refusal-acknowledges", "witness/stream.go", "s.isAcknowledging = reply.Body == nil", "s.isAcknowledging = true"},
-	{"new-leader-does-not-announce", "store/leadership.go", "entry.GetIndex(), announcement, command.GetWitnesses())",
-		"entry.GetIndex(), map[bool]*wire.Announcement{true: announcement}[entry.GetTerm() == l.term], command.GetWitnesses())"},
-	{"no-floor-on-epoch-change", "witness/tagset.go", "if announcement.RaisesFloor {", "if false {"},
-	{"eviction-keeps-floor", "witness/bucket.go", "b.floor = max(b.floor, evicted)", ""},
-	{"list-uses-floor", "witness/table.go", "if keyHash == 0 || t.bucketCount == 0 {", "if t.bucketCount == 0 {"},
-	{"uninitialized-witness-answers", "witness/server.go", "s.initializer.request(state)\n\t\treturn nil",
-		"s.initializer.request(state)\n\t\tstate.raiseFloor(routing.InitialPosition)"},
-	{"no-recording-before-initialization", "witness/tagset.go", "if state == nil {\n\t\treturn\n", "if state == nil || !state.isInitialized {\n\t\treturn\n"},
-	{"no-nonce", "witness/initializer.go", "state.nonce == answer.Nonce && ", ""},
-	{"initialization-from-commit-index", "store/readindex.go", "q.lastPosition = l.replica.log.getLastPosition()",
-		"q.lastPosition = routing.NewPosition(l.term, l.replica.log.commit)"},
-	{"initialization-without-read-index", "store/readindex.go", "\tr.leader.confirm(func(c confirmation) {",
-		"\treply(r.log.getLastPosition())\n\tr.leader.confirm(func(c confirmation) {"},
-	{"no-lease", "witness/server.go", "hasLease := s.hasLease()", "hasLease := true"},
-	{"revocation-without-wait", "controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,"},
-	{"witness-answers-for-any-id", "witness/server.go", "witnessID == s.id && s.id != 0", "true"},
-	{"barrier-is-lower-bound", "cache/check.go", "return max(a, b, d)", "return median"},
-	{"cache-skips-check", "cache/read.go", "\tif barrier == 0 {", "\tif barrier = min(barrier, 1); barrier == 0 {"},
-	{"write-through-of-overwritten-value", "cache/write.go", "if result.IsFinal {", "if result.Code == 0 && result.Version != 0 {"},
-	{"fallback-without-read-index", "store/reader.go", "case request.UseReadIndex:", "case request.UseReadIndex && item.replica.leader == nil:"},
-	{"frozen-range-serves-reads", "store/reader.go", "case d.FrozenFor != nil || ", "case "},
-	{"acknowledgement-before-sync", "store/scheduler.go", "r.store.log.runAfterSync(r.lastWrite, func() { r.deliverAfterSync(afterSync) })",
-		"r.store.log.runAfterSync(r.lastWrite, func() {})\n\t\tr.deliverAfterSync(afterSync)"},
-	{"vote-request-before-sync", "store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)"},
-	{"checkpoint-without-flush", "store/checkpoint.go", "err := s.engine.Flush(); err != nil", "err := error(nil); err != nil"},
-	{"no-deduplication", "store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];"},
-	{"only-known-voters-confirm-disk", "store/raftmessage.go", "\t\tr.recordStranger(fromStoreID, message.From)\n\t\tif r.isActive() {",
-		"\t\tif r.isActive() {\n\t\t\tr.recordStranger(fromStoreID, message.From)"},
-	{"admin-entry-before-commit-sync", "store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {"},
-	{"no-old-disk-detection", "store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false"},
+// mutant removes one safety rule from the product. A test of testPackage must then fail.
+type mutant struct {
+	name, testPackage string
+	mutations         []mutation.Mutation
 }
 
-// TestMutantsFail measures the strength of the simulation: for every mutant, a script or one of the
-// given seeds must fail.
+// replace returns the mutation of one piece of text in a file under internal/.
+func replace(file, original, replacement string) []mutation.Mutation {
+	return []mutation.Mutation{{File: "internal/" + file, Original: original, Replacement: replacement}}
+}
+
+var mutants = []mutant{
+	{"no-commit-gate", simulationPackage, replace("witness/gate.go", "return min(index, g.witnessed)", "return index")},
+	{"write-quorum-of-one", simulationPackage, replace("witness/gate.go", "< routing.WitnessQuorum", "< routing.WitnessQuorum-1")},
+	{"refusal-acknowledges", simulationPackage, replace("witness/stream.go", "s.isAcknowledging = reply.Body == nil", "s.isAcknowledging = true")},
+	{"new-leader-does-not-announce", simulationPackage, replace("store/leadership.go", "entry.GetIndex(), announcement, command.GetWitnesses())",
+		"entry.GetIndex(), map[bool]*wire.Announcement{true: announcement}[entry.GetTerm() == l.term], command.GetWitnesses())")},
+	{"no-floor-on-epoch-change", simulationPackage, replace("witness/tagset.go", "if announcement.RaisesFloor {", "if false {")},
+	{"eviction-keeps-floor", simulationPackage, replace("witness/bucket.go", "b.floor = max(b.floor, evicted)", "")},
+	{"list-uses-floor", simulationPackage, replace("witness/table.go", "if keyHash == 0 || t.bucketCount == 0 {", "if t.bucketCount == 0 {")},
+	{"uninitialized-witness-answers", simulationPackage, replace("witness/server.go", "s.initializer.request(state)\n\t\treturn nil",
+		"s.initializer.request(state)\n\t\tstate.raiseFloor(routing.InitialPosition)")},
+	{"no-recording-before-initialization", simulationPackage, replace("witness/tagset.go", "if state == nil {\n\t\treturn\n", "if state == nil || !state.isInitialized {\n\t\treturn\n")},
+	{"no-nonce", simulationPackage, replace("witness/initializer.go", "state.nonce == answer.Nonce && ", "")},
+	{"initialization-from-commit-index", simulationPackage, replace("store/readindex.go", "q.lastPosition = l.replica.log.getLastPosition()",
+		"q.lastPosition = routing.NewPosition(l.term, l.replica.log.commit)")},
+	{"initialization-without-read-index", simulationPackage, replace("store/readindex.go", "\tr.leader.confirm(func(c confirmation) {",
+		"\treply(r.log.getLastPosition())\n\tr.leader.confirm(func(c confirmation) {")},
+	{"no-lease", simulationPackage, replace("witness/server.go", "hasLease := s.hasLease()", "hasLease := true")},
+	{"revocation-without-wait", simulationPackage, replace("controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
+	{"witness-answers-for-any-id", simulationPackage, replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
+	{"barrier-is-lower-bound", simulationPackage, replace("cache/check.go", "return max(a, b, d)", "return median")},
+	{"cache-skips-check", simulationPackage, replace("cache/read.go", "\tif barrier == 0 {", "\tif barrier = min(barrier, 1); barrier == 0 {")},
+	{"write-through-of-overwritten-value", simulationPackage, replace("cache/write.go", "if result.IsFinal {", "if result.Code == 0 && result.Version != 0 {")},
+	{"fallback-without-read-index", simulationPackage, replace("store/reader.go", "case request.UseReadIndex:", "case request.UseReadIndex && item.replica.leader == nil:")},
+	{"frozen-range-serves-reads", simulationPackage, replace("store/reader.go", "case d.FrozenFor != nil || ", "case ")},
+	{"acknowledgement-before-sync", simulationPackage, replace("store/scheduler.go", "r.store.log.runAfterSync(r.lastWrite, func() { r.deliverAfterSync(afterSync) })",
+		"r.store.log.runAfterSync(r.lastWrite, func() {})\n\t\tr.deliverAfterSync(afterSync)")},
+	{"vote-request-before-sync", simulationPackage, replace("store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)")},
+	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.Flush(); err != nil", "err := error(nil); err != nil")},
+	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
+	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordStranger(fromStoreID, message.From)\n\t\tif r.isActive() {",
+		"\t\tif r.isActive() {\n\t\t\tr.recordStranger(fromStoreID, message.From)")},
+	{"admin-entry-before-commit-sync", simulationPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
+	{"no-old-disk-detection", simulationPackage, replace("store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false")},
+
+	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
+		replace("witness/announcer.go", "type AnnouncerConfig struct {", "type AnnouncerConfig struct {\nlatest map[[2]uint64]*gateEntry"),
+		replace("witness/announcer.go", "\ta := &Announcer{", "config.latest = map[[2]uint64]*gateEntry{}\na := &Announcer{"),
+		replace("witness/announcer.go", "\tfor i, witness := range witnesses {",
+			"a.config.latest[[2]uint64{rangeID, routing.Position(announcement.Position).Index()}] = entry\nfor i, witness := range witnesses {"),
+		replace("witness/stream.go", "acknowledge(batch []delivery) {", `acknowledge(batch []delivery) {
+			for i, d := range batch {
+				batch[i].entry = s.config.latest[[2]uint64{d.rangeID, routing.Position(d.entry.announcement.Position).Index()}]
+			}`))},
+	{"revoked-witness-rejoins-under-old-id", simulationPackage, replace("controller/membership.go", "\tcase n == nil || n.IsRevoking:", `
+		case n == nil && heartbeat.Store == nil:
+			m.nodes = append(m.nodes, newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, c.uptime))
+			slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
+			m.save()
+			m.renewLease(r, m.find(id))
+		case n == nil || n.IsRevoking:`)},
+	{"split-keeps-epoch", simulationPackage, replace("store/split.go", "left.WitnessEpoch++", "")},
+	{"freeze-keeps-epoch", simulationPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = &", "next.FrozenFor = &")},
+	{"witness-change-keeps-epoch", simulationPackage, replace("store/reconfigure.go", "next.WitnessEpoch++", "")},
+	{"replica-serves-old-tag", simulationPackage, slices.Concat(
+		replace("store/reader.go", " || d.WitnessEpoch > request.WitnessEpoch:", ":"),
+		replace("store/reader.go", " || item.replica.descriptor().WitnessEpoch != item.request.WitnessEpoch:", ":"),
+		replace("store/reader.go", " ||\n\t\tslices.ContainsFunc(item.getKeys(), func(key []byte) bool { return !routing.ContainsKey(d, key) }):", ":"))},
+	{"merge-before-freeze-is-applied", simulationPackage, replace("store/merge.go", "case canPropose && unconfirmedCount == 0:", "case canPropose:")},
+	{"merge-without-freeze", simulationPackage, replace("store/merge.go", "if !isAwaitedBy(left, right) {", "if false {")},
+	{"unfreeze-while-merge-can-apply", simulationPackage, replace("store/merge.go", " || !routing.IsMergeAborted(d, evidence)", " || d.FrozenFor == nil")},
+	{"lease-without-read-index", "internal/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
+		"\tfunc(done func(confirmation)) { done(confirmation{commitIndex: 1}) }(func(result confirmation) {")},
+
+	{"acknowledgement-is-cumulative", "internal/witness", replace("witness/stream.go", "d.entry.acknowledged |= d.witnessBit", `
+		for _, earlier := range d.entry.gate.entries[:slices.Index(d.entry.gate.entries, d.entry)+1] {
+			if earlier != nil {
+				earlier.acknowledged |= d.witnessBit
+			}
+		}`)},
+	{"lease-ignores-boot-clock", "internal/witness", replace("witness/lease.go", "sinceBoot < l.endSinceBoot && ", "")},
+	{"lease-ignores-wall-clock", "internal/witness", replace("witness/lease.go", " && wallTime.UnixNano() < l.endUnixNanoseconds", "")},
+	{"lease-counts-from-reply", "internal/witness", replace("witness/node.go", "\t\tn.lease = newLease(",
+		"sentSinceBoot, sentWallTime = n.loop.ReadClocks()\nn.lease = newLease(")},
+	{"lease-tested-before-table", "internal/witness", slices.Concat(
+		replace("witness/server.go", "\thasLease := s.hasLease()\n", ""),
+		replace("witness/server.go", "\tcount, keyCount := 0, 0\n", "count, keyCount, hasLease := 0, 0, s.hasLease()\n"))},
+	{"new-controller-skips-revocation-wait", "internal/controller", replace("controller/membership.go", "m.awaitLeaseExpiry(n)",
+		"c.loop.After(0, func() { m.remove(n) })")},
+	{"id-is-reused", "internal/controller", replace("controller/membership.go", "\tm.record.LastIssuedId++",
+		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
+	{"other-cell-revokes", "internal/routing", replace("routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
+	{"apply-ignores-stamp", "internal/state", replace("state/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
+	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},
+	{"read-joins-sent-check", "internal/cache", slices.Concat(
+		replace("cache/checker.go", "type witnessClient struct {", "type witnessClient struct {\nsent *checkBatch"),
+		replace("cache/checker.go", "type checkBatch struct {", "type checkBatch struct {\nlate []checkWaiter"),
+		replace("cache/checker.go", "batch.witness.recordCall(now)", "batch.witness.recordCall(now)\nbatch.witness.sent = batch"),
+		replace("cache/checker.go", "\tbatch := witness.openBatch\n", `
+			if sent := witness.sent; sent != nil && sent.request.KeyHashes[0] == r.keyHash && sent.request.RangeIds[0] == r.target.tag.RangeID {
+				sent.late = append(sent.late, checkWaiter{r.getHandle(), witnessIndex})
+				return
+			}
+			batch := witness.openBatch
+		`),
+		replace("cache/checker.go", "\tif isFailed {\n", `
+			for _, waiter := range batch.late {
+				if batch.waiters = append(batch.waiters, waiter); !isFailed {
+					bounds = append(bounds, bounds[0])
+				}
+			}
+			batch.late, batch.witness.sent = nil, nil
+			if isFailed {
+		`))},
+	{"entry-of-other-tag-is-served", "internal/cache", replace("cache/get.go", "case entry.Tag != g.target.tag:", "case false:")},
+	{"fetched-value-skips-barrier", "internal/cache", replace("cache/read.go", "r.fetch = nil\n\tif r.isFallback {", "r.fetch = nil\n\tif true {")},
+	{"advance-to-position-known-after-check", "internal/cache", replace("cache/get.go", "\tif !g.isFallback && g.advanceTo >",
+		"\tif g.advanceTo = g.target.knownPosition; !g.isFallback && g.advanceTo >")},
+	{"advance-to-witness-position", "internal/cache", replace("cache/read.go", "\tr.target.quorumLostAt = 0\n",
+		"\tr.target.quorumLostAt = 0\n\tr.target.recordPosition(barrier)\n")},
+}
+
+// TestMutantsFail measures the strength of the tests: for every mutant, a script, one of the given
+// seeds or a unit test must fail.
 func TestMutantsFail(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants")
@@ -64,30 +148,15 @@ func TestMutantsFail(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), "go", "test", "-overlay", writeOverlay(t, m), "-vet=off", "-timeout=0", ".",
-				"-run=TestScript|TestRandomFaults", "-failfast", "-max-failures=1",
-				fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount), fmt.Sprint("-workers=", *workerCount))
-			output, _ := command.CombinedOutput() // the output says whether a test or the build failed
-			failure := regexp.MustCompile(`seed \d+: .*|FAIL: TestScript\w+`).Find(output)
-			require.NotNil(t, failure, "no test failed:\n%s", output)
+			arguments := []string{"-vet=off", "-timeout=0", "./" + m.testPackage, "-failfast"}
+			if m.testPackage == simulationPackage {
+				arguments = append(arguments, "-run=TestScript|TestRandomFaults", "-max-failures=1",
+					fmt.Sprint("-first-seed=", *firstSeed), fmt.Sprint("-seeds=", *seedCount), fmt.Sprint("-workers=", *workerCount))
+			}
+			output, err := mutation.RunGo(t.Context(), m.mutations, "test", arguments...)
+			failure := regexp.MustCompile(`seed \d+: .*|--- FAIL: Test\w+`).Find(output)
+			require.NotNil(t, failure, "no test failed (error %v):\n%s", err, output)
 			t.Logf("%.200s", failure)
 		})
 	}
-}
-
-// writeOverlay returns the path of a file for the -overlay flag of the go command.
-func writeOverlay(t *testing.T, m mutant) string {
-	originalPath, err := filepath.Abs(filepath.Join("../../internal", m.file))
-	require.NoError(t, err)
-	source, err := os.ReadFile(originalPath)
-	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.file)
-
-	directory := t.TempDir()
-	mutatedPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: mutatedPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), m.original, m.replacement, 1)), 0o600))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	return overlayPath
 }

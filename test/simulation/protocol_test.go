@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/controller"
 	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
 	"github.com/zephyrline/zephyr/internal/simloop"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -127,6 +131,96 @@ func TestScriptInitResponseOfForgottenTagIsIgnored(t *testing.T) {
 	require.NoError(t, s.reader.GetAndWait(scriptKey))
 }
 
+func TestScriptAcknowledgementOfEarlierTermDoesNotCommit(t *testing.T) {
+	const lostEntryCount = 8
+	s := newScript(t, Options{})
+	s.putValue(s.reader)
+	s.readFor(300 * time.Millisecond)
+	route, leader, followers := s.getRoute(), s.getLeader(), s.getFollowers()
+	var held []*simloop.Packet
+	laterTermCount := 0
+	s.Filter = func(packet *simloop.Packet) bool {
+		announcements := packet.Message.GetAnnounceRequest().GetAnnouncements()
+		switch {
+		case len(announcements) == 0:
+			return true
+		case routing.Position(announcements[0].Position).Term() == route.Term:
+			held = append(held, packet)
+		case packet.From == leader.Address:
+			laterTermCount++
+		}
+		return false
+	}
+
+	// The leader announces entries for another key, which its successor overwrites.
+	for _, follower := range followers {
+		s.SetPartition(leader.Address, follower.Address, true)
+	}
+	peer, startedAt := rpc.NewPeer(s.writer.Process, leader.Address), s.Now()
+	for range lostEntryCount {
+		request := &wire.WriteRequest{RangeId: route.Range.RangeId, Writes: []*wire.Write{{Key: keys.Encode(Bucket, "other"), IsDelete: true}}}
+		peer.Call(&wire.Message{Body: &wire.Message_WriteRequest{WriteRequest: request}}, time.Second, func(*wire.Message) {})
+		s.RunFor(3 * time.Millisecond)
+	}
+	require.Len(t, held, lostEntryCount*routing.WitnessCount)
+	for _, follower := range followers {
+		s.ResetConnections(leader.Address, follower.Address)
+	}
+	require.True(t, s.RunUntil(func() bool { return s.getRoute().Term > route.Term }, time.Minute))
+	s.Heal()
+	s.RunFor(300 * time.Millisecond)
+
+	// It leads again, and the late acknowledgements name the index of a write that no witness knows.
+	placement := &wire.Reconfigure{LeaderStoreId: leader.GetID()}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), placement, done) }).GetError())
+	require.True(t, s.RunUntil(func() bool { return s.getLeader() == leader }, time.Minute))
+	isAcknowledged := false
+	s.writer.AttemptWrite(s.writer.NewWrite(Operation{Key: scriptKey, Value: s.History.NewValue()}), func(failure *wire.Error) { isAcknowledged = failure == nil })
+	require.True(t, s.RunUntil(func() bool { return laterTermCount > 0 }, time.Minute))
+	require.Less(t, s.Now()-startedAt, time.Second, "the held calls must not have timed out")
+	for _, packet := range held {
+		packet.Deliver()
+	}
+	s.readFor(200 * time.Millisecond)
+	require.False(t, isAcknowledged)
+
+	s.Filter = nil
+	s.putValue(s.writer)
+}
+
+func TestScriptRevokedWitnessesNeverAnswerUnderTheirOldIDs(t *testing.T) {
+	s := newScript(t, Options{Controller: controller.Config{DeadTimeout: controller.MinDeadTimeout, LeaseDuration: time.Second}})
+	s.putValue(s.reader)
+	s.readFor(300 * time.Millisecond)
+	witnesses, readerCache := s.GetNodes(1, RoleWitness), s.GetNodes(1, RoleCache)[0]
+	revoked := witnesses[:routing.WitnessQuorum]
+	revokedID := revoked[0].GetID()
+
+	// The reader's cache keeps the first value and the old witness set, and hears only the revoked two.
+	for _, node := range append(s.GetNodes(1, RoleStore), witnesses[routing.WitnessQuorum]) {
+		s.SetPartition(node.Address, readerCache.Address, true)
+	}
+	dropsHeartbeats := true
+	s.Filter = func(packet *simloop.Packet) bool {
+		return !slices.ContainsFunc(revoked, func(node *Node) bool {
+			return packet.To == node.Address && len(packet.Message.GetAnnounceRequest().GetAnnouncements()) > 0 ||
+				packet.From == node.Address && packet.Message.GetControl() != nil && dropsHeartbeats
+		})
+	}
+	s.putValue(s.writer)
+	s.RunFor(time.Second)
+
+	dropsHeartbeats = false
+	require.True(t, s.RunUntil(func() bool { return revoked[0].IsReady() && revoked[1].IsReady() }, time.Minute))
+	s.readFor(time.Second)
+	require.NoError(t, s.History.Check())
+	require.NotEqual(t, revokedID, revoked[0].GetID())
+
+	s.Filter = nil
+	s.Heal()
+	require.NoError(t, s.reader.GetAndWait(scriptKey))
+}
+
 func TestScriptCandidateSyncsBeforeRequestingVotes(t *testing.T) {
 	s := newScript(t, Options{})
 	s.putValue(s.writer)
@@ -204,5 +298,32 @@ func TestScriptConfirmedFreezeSurvivesPowerLoss(t *testing.T) {
 	require.Equal(t, frozen.GetRange().GetEndKey(), merged.GetRange().GetEndKey())
 	require.False(t, follower.IsRunning())
 	follower.Start()
+	require.NoError(t, s.WaitUntilConsistent())
+}
+
+func TestScriptMergeStepsRequireTheirPreconditions(t *testing.T) {
+	s := newScript(t, Options{})
+	splitKeys := [][]byte{keys.Encode(Bucket, scriptKey+"+")}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Split(s.getRoute(), splitKeys, done) }).GetError())
+	s.RunFor(3 * time.Second)
+	left, right := s.getRoute(), s.Ranges.Find(splitKeys[0])
+	commitMerge := func(absorbed *wire.Descriptor) *wire.Message {
+		return s.Call(func(done func(*wire.Message)) { s.Operator.CommitMerge(left, absorbed, done) })
+	}
+	require.Equal(t, wire.Code_CODE_FAILED_PRECONDITION, commitMerge(right.Range).GetError().GetCode(), "the right range is not frozen")
+
+	// One store misses the freeze.
+	stores := s.GetNodes(1, RoleStore)
+	stores[slices.IndexFunc(stores, func(n *Node) bool { return n.GetID() != left.LeaderStoreId && n.GetID() != right.LeaderStoreId })].Kill()
+	frozen := s.Call(func(done func(*wire.Message)) { s.Operator.Freeze(left.Range, right, done) }).GetRoute()
+	require.NotNil(t, frozen.GetRange().GetFrozenFor())
+	unfreeze := &wire.StoreRequest{Operation: &wire.StoreRequest_Unfreeze{Unfreeze: &wire.Unfreeze{Evidence: left.Range}}}
+	refusal := s.Call(func(done func(*wire.Message)) { s.Operator.callLeader(frozen, unfreeze, done) }).GetError()
+	require.Equal(t, wire.Code_CODE_FAILED_PRECONDITION, refusal.GetCode(), "the merge can still apply")
+	commitMerge(frozen.Range)
+	s.RunFor(time.Second)
+	require.Equal(t, left.Range.EndKey, s.getRoute().Range.EndKey)
+
+	s.StartAll()
 	require.NoError(t, s.WaitUntilConsistent())
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/controller"
 	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
@@ -88,8 +89,7 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)
 	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)
 	options.Witness.TagIdleTimeout = pick(random, 0, 50*time.Millisecond)
-	// Half of DeadTimeout must span several heartbeats, or healthy witnesses are revoked for ever.
-	options.Controller.DeadTimeout = pick(random, 0, 2*time.Second, 2*time.Second, 4*time.Second)
+	options.Controller.DeadTimeout = pick(random, 0, controller.MinDeadTimeout, controller.MinDeadTimeout, 2*controller.MinDeadTimeout)
 	options.Controller.SuspectTimeout = options.Controller.DeadTimeout / 2
 	options.Controller.LeaseDuration = pick(random, time.Second, time.Second, 2*time.Second)
 	options.Controller.VerifyInterval = pick(random, 0, 0, 5*time.Second)
