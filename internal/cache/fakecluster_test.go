@@ -42,8 +42,8 @@ type revision struct {
 type fakeStore struct {
 	*simloop.Process
 	member *wire.Member
-	// stuckAt, unless 0, is the position beyond which the store applies nothing.
-	stuckAt routing.Position
+	// stalledAt, unless 0, is the position beyond which the store applies nothing.
+	stalledAt routing.Position
 	// intercept may return a reply in place of the normal one.
 	intercept func(request *wire.Message) *wire.Message
 	// With a serviceTime, the store serves keys one at a time from an unbounded queue.
@@ -214,8 +214,8 @@ func (c *fakeCluster) newRoutingError(code wire.Code) *wire.Message {
 // serveRead returns nil if the store would wait for min_position.
 func (c *fakeCluster) serveRead(store *fakeStore, request *wire.ReadRequest) *wire.Message {
 	d, applied := c.routes.FindByID(request.RangeId).GetRange(), c.position
-	if store.stuckAt != 0 && !request.UseReadIndex {
-		applied = store.stuckAt
+	if store.stalledAt != 0 && !request.UseReadIndex {
+		applied = store.stalledAt
 	}
 	switch {
 	case d.GetWitnessEpoch() != request.WitnessEpoch:

@@ -85,7 +85,7 @@ func TestListMatchesModelWithSplitsBetweenPages(t *testing.T) {
 func TestListWaitsForMaxPosition(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.commitPut("a")
-	h.stores[0].stuckAt = h.position
+	h.stores[0].stalledAt = h.position
 	h.commitPut("b")
 	items, _ := h.listPage(&zephyrv1.ListRequest{})
 	require.Equal(t, []string{"a", "b"}, items)

@@ -112,7 +112,7 @@ func TestIterationSendsOneMessagePerWitnessAndOneFillPerKey(t *testing.T) {
 
 func TestGetRefusesResultOfLaggingReplica(t *testing.T) {
 	h := newHarness(t, Config{})
-	h.stores[0].stuckAt = h.position
+	h.stores[0].stalledAt = h.position
 	h.requireMiss("a", h.commitPut("a"))
 	require.EqualValues(t, h.position, h.stores[0].reads[1].MinPosition)
 }
@@ -299,7 +299,7 @@ func injectRandomFault(h *harness, key string) {
 	var undo func()
 	switch random.IntN(8) {
 	case 0:
-		store.stuckAt, undo = h.position, func() { store.stuckAt = 0 }
+		store.stalledAt, undo = h.position, func() { store.stalledAt = 0 }
 	case 1:
 		store.Pause()
 		undo = store.Resume
