@@ -85,7 +85,7 @@ func (r *replica) adoptDescriptor(previous *wire.Descriptor, children []*wire.Ra
 	}
 	if confChange := getConfChange(previous, d); confChange != nil {
 		r.raft.ApplyConfChange(confChange)
-		r.strangers = nil
+		r.unlistedSenders = nil
 	}
 	r.destroyIfRemoved()
 }

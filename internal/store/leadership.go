@@ -16,8 +16,8 @@ import (
 const (
 	// quiesceTicks without activity let a range go quiescent.
 	quiesceTicks = 2
-	// closedGateTicks is how long the gate may stay closed while another store could open it.
-	closedGateTicks = 20
+	// blockedGateTicks is how long the gate may stay blocked while another store could open it.
+	blockedGateTicks = 20
 	// maxSuccessorBacklog is the number of unapplied entries above which a follower is not handed
 	// leadership for the sake of balance. Writes would wait until it had applied them all.
 	maxSuccessorBacklog = 128
@@ -38,9 +38,9 @@ type leadership struct {
 	writes    writeQueue
 	readIndex readIndexQueue
 	// change is the admin command in flight. Nothing is proposed behind it.
-	change *proposedChange
-	goal   *reconfiguration
-	load   rangeLoad
+	change          *proposedChange
+	reconfiguration *reconfiguration
+	load            rangeLoad
 
 	// backloggedIDs holds the followers whose last response exceeded maxSuccessorBacklog.
 	backloggedIDs []uint32
@@ -49,15 +49,15 @@ type leadership struct {
 	idleTicks    int
 	// transferTicks is positive while Raft drops proposals because of a transfer.
 	transferTicks int
-	// stuckTicks counts while the gate stays at stuckIndex, and stuckLimit backs off.
-	stuckTicks, stuckLimit int
-	stuckIndex             uint64
+	// blockedTicks counts while the gate stays at blockedIndex, and blockedTickLimit backs off.
+	blockedTicks, blockedTickLimit int
+	blockedIndex                   uint64
 }
 
 func (r *replica) startLeadership() {
 	r.leader = &leadership{
 		replica: r, term: r.log.term, gate: witness.NewGate(r.log.commit), announcedIndex: r.log.commit,
-		stuckLimit: closedGateTicks,
+		blockedTickLimit: blockedGateTicks,
 	}
 	r.store.metrics.leaders.Inc()
 	if !r.election.isPlanned {
@@ -84,8 +84,8 @@ func (l *leadership) end() {
 	if l.change != nil {
 		l.change.call.fail(wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.getRangeID())
 	}
-	if l.goal != nil {
-		l.abandonGoal(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
+	if l.reconfiguration != nil {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
 	}
 }
 
@@ -163,7 +163,7 @@ func (l *leadership) tick() {
 	r.raft.Tick()
 	l.transferTicks = max(0, l.transferTicks-1)
 	l.expireWrites()
-	l.handOverIfGateIsStuck()
+	l.transferIfGateIsBlocked()
 	l.advanceReconfiguration()
 	if l.hasEnded {
 		return
@@ -187,7 +187,7 @@ func (l *leadership) tick() {
 
 func (l *leadership) isIdle() bool {
 	r := l.replica
-	return l.canPropose() && l.goal == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
+	return l.canPropose() && l.reconfiguration == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
 		len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.getLastIndex() && r.hasLiveQuorum()
 }
 
@@ -205,21 +205,21 @@ func (l *leadership) quiesce() {
 	})
 }
 
-// handOverIfGateIsStuck passes leadership to a follower that reaches the witnesses when this
+// transferIfGateIsBlocked passes leadership to a follower that reaches the witnesses when this
 // store does not. Raft's own transfer would wait for the clamped index to reach the last entry.
-func (l *leadership) handOverIfGateIsStuck() {
+func (l *leadership) transferIfGateIsBlocked() {
 	r := l.replica
 	var successor *wire.Replica
-	if l.gate.IsBlocked() && l.gate.Witnessed() == l.stuckIndex {
+	if l.gate.IsBlocked() && l.gate.Witnessed() == l.blockedIndex {
 		successor = l.findBestFollower(func(member *wire.Replica) bool {
 			return r.store.peers.reachesWitnessQuorum(member.Store.Id, r.descriptor().Witnesses)
 		})
 	}
-	l.stuckIndex = l.gate.Witnessed()
+	l.blockedIndex = l.gate.Witnessed()
 	if successor == nil {
-		l.stuckTicks = 0
-	} else if l.stuckTicks++; l.stuckTicks >= l.stuckLimit {
-		l.stuckTicks, l.stuckLimit = 0, min(2*l.stuckLimit, 16*closedGateTicks)
+		l.blockedTicks = 0
+	} else if l.blockedTicks++; l.blockedTicks >= l.blockedTickLimit {
+		l.blockedTicks, l.blockedTickLimit = 0, min(2*l.blockedTickLimit, 16*blockedGateTicks)
 		r.sendEncoded(&wire.RaftMessage{Type: uint32(raftpb.MsgTimeoutNow), To: successor.Id, Term: l.term})
 	}
 }

@@ -19,7 +19,7 @@ const freezeConfirmationTimeout = time.Second
 
 func (l *leadership) handleFreeze(c call, freeze *wire.Freeze) {
 	d := l.replica.descriptor()
-	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.goal != nil {
+	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.reconfiguration != nil {
 		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
 		return
 	}

@@ -130,7 +130,7 @@ func (s *peerSet) hasConfirmedDisk(r *replica) bool {
 	}
 	// The applied descriptor may be outdated, and most of its voters gone for good. So the replicas
 	// that have joined the range since count too, or a live majority could never elect a leader.
-	storeIDs, voterCount := slices.Collect(maps.Values(r.strangers)), 0
+	storeIDs, voterCount := slices.Collect(maps.Values(r.unlistedSenders)), 0
 	for _, member := range members {
 		storeIDs = append(storeIDs, member.Store.Id)
 		if member.Role == roleVoter || member.Role == roleOutgoing {

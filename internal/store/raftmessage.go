@@ -65,22 +65,22 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 		// The store was removed from the range and added again.
 		r.destroyWhenIdle(r.id)
 	default:
-		r.recordStranger(fromStoreID, message.From)
+		r.recordUnlistedSender(fromStoreID, message.From)
 		if r.isActive() {
 			r.receive(fromStoreID, message)
 		}
 	}
 }
 
-// recordStranger notes the store of a sender that is newer than the applied descriptor.
-func (r *replica) recordStranger(storeID, replicaID uint32) {
+// recordUnlistedSender notes the store of a sender that is newer than the applied descriptor.
+func (r *replica) recordUnlistedSender(storeID, replicaID uint32) {
 	if replicaID < r.descriptor().NextReplicaId {
 		return
 	}
-	if r.strangers == nil {
-		r.strangers = map[uint32]uint32{}
+	if r.unlistedSenders == nil {
+		r.unlistedSenders = map[uint32]uint32{}
 	}
-	r.strangers[replicaID] = storeID
+	r.unlistedSenders[replicaID] = storeID
 }
 
 // answerForAbsentReplica sends a notice in place of the response to a request.

@@ -21,27 +21,27 @@ type reconfiguration struct {
 
 func (l *leadership) handleReconfigure(c call, request *wire.Reconfigure) {
 	d := l.replica.descriptor()
-	goal := &reconfiguration{
+	target := &reconfiguration{
 		call: c, stores: request.GetStores(), witnesses: request.GetWitnesses(),
 		cell: cmp.Or(request.GetCell(), d.Cell), leaderStoreID: request.GetLeaderStoreId(),
 	}
-	if len(goal.stores) == 0 {
+	if len(target.stores) == 0 {
 		for _, member := range d.Replicas {
-			goal.stores = append(goal.stores, member.Store)
+			target.stores = append(target.stores, member.Store)
 		}
 	}
-	if len(goal.witnesses) == 0 {
-		goal.witnesses = d.Witnesses
+	if len(target.witnesses) == 0 {
+		target.witnesses = d.Witnesses
 	}
 	switch {
 	case request.GetGeneration() != d.Generation:
 		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
-	case l.goal != nil || !routing.IsSettled(d):
+	case l.reconfiguration != nil || !routing.IsSettled(d):
 		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
-	case !isPlacementValid(d, goal.stores, goal.witnesses):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses", d.RangeId, len(goal.stores), len(goal.witnesses))
+	case !isPlacementValid(d, target.stores, target.witnesses):
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses", d.RangeId, len(target.stores), len(target.witnesses))
 	default:
-		l.goal = goal
+		l.reconfiguration = target
 		l.replica.wake()
 		l.advanceReconfiguration()
 	}
@@ -65,14 +65,14 @@ func containsMember(members []*wire.Member, member *wire.Member) bool {
 	return slices.ContainsFunc(members, func(other *wire.Member) bool { return other.Id == member.Id })
 }
 
-// advanceReconfiguration takes the next step toward the goal, or toward a settled state.
+// advanceReconfiguration takes the next step toward the target, or toward a settled state.
 func (l *leadership) advanceReconfiguration() {
 	r := l.replica
-	if l.goal != nil && l.goal.call.deadline <= r.store.loop.Now() {
-		l.abandonGoal(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
+	if l.reconfiguration != nil && l.reconfiguration.call.deadline <= r.store.loop.Now() {
+		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
 	d := r.descriptor()
-	if l.goal == nil && (d.FrozenFor != nil || routing.IsSettled(d)) || !l.canPropose() {
+	if l.reconfiguration == nil && (d.FrozenFor != nil || routing.IsSettled(d)) || !l.canPropose() {
 		return
 	}
 	if isJoint(d) {
@@ -87,18 +87,18 @@ func (l *leadership) advanceReconfiguration() {
 	if slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role == roleLearner && !l.isCaughtUp(member) }) {
 		return
 	}
-	if l.goal.applyPlacement(next) {
+	if l.reconfiguration.applyPlacement(next) {
 		l.proposeChange(call{}, &wire.Change{Range: next})
 		return
 	}
 	l.finishReconfiguration()
 }
 
-// changeLearner removes one learner that the goal does not name, or adds one that it does.
+// changeLearner removes one learner that the target does not name, or adds one that it does.
 func (l *leadership) changeLearner(next *wire.Descriptor) (isChanged bool) {
 	var stores []*wire.Member
-	if l.goal != nil {
-		stores = l.goal.stores
+	if l.reconfiguration != nil {
+		stores = l.reconfiguration.stores
 	}
 	for index, member := range next.Replicas {
 		if member.Role == roleLearner && !containsMember(stores, member.Store) {
@@ -140,12 +140,12 @@ func (l *leadership) leaveJointConfiguration() {
 	r := l.replica
 	if routing.FindReplica(r.descriptor(), r.id).Role == roleOutgoing {
 		var preferredStoreID uint32
-		if l.goal != nil {
-			preferredStoreID = l.goal.leaderStoreID
+		if l.reconfiguration != nil {
+			preferredStoreID = l.reconfiguration.leaderStoreID
 		}
 		if successor := l.chooseSuccessor(preferredStoreID); successor != nil {
 			l.transferTo(successor)
-			l.reportGoalReached()
+			l.reportReconfigured()
 		}
 		r.wake()
 		return
@@ -159,23 +159,23 @@ func (l *leadership) leaveJointConfiguration() {
 }
 
 func (l *leadership) finishReconfiguration() {
-	if storeID := l.goal.leaderStoreID; storeID != 0 && storeID != l.replica.store.self.Id {
+	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != l.replica.store.self.Id {
 		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID && !slices.Contains(l.backloggedIDs, successor.Id) {
 			l.transferTo(successor)
 		}
 		l.replica.wake() // heartbeats renew backloggedIDs for the controller's next attempt
 	}
-	l.reportGoalReached()
+	l.reportReconfigured()
 }
 
-func (l *leadership) abandonGoal(code wire.Code, reason string) {
-	l.goal.call.fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
-	l.goal = nil
+func (l *leadership) abortReconfiguration(code wire.Code, reason string) {
+	l.reconfiguration.call.fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
+	l.reconfiguration = nil
 }
 
-func (l *leadership) reportGoalReached() {
-	if l.goal != nil {
-		l.goal.call.replyWithRoute(l.replica)
-		l.goal = nil
+func (l *leadership) reportReconfigured() {
+	if l.reconfiguration != nil {
+		l.reconfiguration.call.replyWithRoute(l.replica)
+		l.reconfiguration = nil
 	}
 }

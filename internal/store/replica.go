@@ -46,8 +46,8 @@ type replica struct {
 	// leader is set while this replica leads.
 	leader   *leadership
 	election electionTimer
-	// strangers maps the senders that are not in the applied descriptor yet to their stores.
-	strangers map[uint32]uint32
+	// unlistedSenders maps the senders that are not in the applied descriptor yet to their stores.
+	unlistedSenders map[uint32]uint32
 
 	apply        applyQueue
 	waitingReads []*read
@@ -150,7 +150,7 @@ func (r *replica) getStoreID(replicaID uint32) uint32 {
 	if member := routing.FindReplica(r.descriptor(), replicaID); member != nil {
 		return member.Store.Id
 	}
-	return r.strangers[replicaID]
+	return r.unlistedSenders[replicaID]
 }
 
 // isActive reports whether the replica may vote and answer.

@@ -22,7 +22,7 @@ func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
 	case len(splitKeys) > maxSplitKeys:
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
-	case !routing.IsSettled(d) || l.goal != nil || !r.store.rangeIDs.canAllocate(len(splitKeys)):
+	case !routing.IsSettled(d) || l.reconfiguration != nil || !r.store.rangeIDs.canAllocate(len(splitKeys)):
 		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case len(splitKeys) == 0:
 		l.splitInMiddle(c)
@@ -40,8 +40,8 @@ func (l *leadership) splitForLoad(splitKeys [][]byte) {
 	isRepair := slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
 		return !r.store.peers.isLive(member.Store.Id)
 	})
-	if l.goal != nil && !isRepair {
-		l.abandonGoal(wire.Code_CODE_UNAVAILABLE, "it is hot and splits first")
+	if l.reconfiguration != nil && !isRepair {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it is hot and splits first")
 	}
 	r.store.pollUntil(r.store.loop.Now()+loadIntervalTicks*tickInterval, func() bool {
 		isReady := l.canPropose() && routing.IsSettled(r.descriptor())

@@ -57,8 +57,8 @@ var mutants = []mutant{
 	{"vote-request-before-sync", simulationPackage, replace("store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)")},
 	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.Flush(); err != nil", "err := error(nil); err != nil")},
 	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
-	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordStranger(fromStoreID, message.From)\n\t\tif r.isActive() {",
-		"\t\tif r.isActive() {\n\t\t\tr.recordStranger(fromStoreID, message.From)")},
+	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordUnlistedSender(fromStoreID, message.From)\n\t\tif r.isActive() {",
+		"\t\tif r.isActive() {\n\t\t\tr.recordUnlistedSender(fromStoreID, message.From)")},
 	{"admin-entry-before-commit-sync", simulationPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
 	{"no-old-disk-detection", simulationPackage, replace("store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false")},
 
