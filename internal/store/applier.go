@@ -24,8 +24,6 @@ const (
 	followerApplyDelay = 20 * time.Millisecond
 	// applyStallTicks without a finished job make the store report itself unhealthy.
 	applyStallTicks = 100
-	// maxHeldMessages bounds the messages that wait for a split to create their replica.
-	maxHeldMessages = 256
 )
 
 // applyQueue holds the committed entries of a replica that are not applied yet.
@@ -58,14 +56,6 @@ type applier struct {
 	stallTicks int
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
 	retainedBytes int
-	held          []heldMessage
-}
-
-// heldMessage arrived for an unknown range, which may come from a split that is being applied.
-type heldMessage struct {
-	fromStoreID uint32
-	message     *wire.RaftMessage
-	tick        int
 }
 
 // applyTask is one replica's part of a job: a run of write entries, or one admin entry.
@@ -132,7 +122,6 @@ func (a *applier) tick() {
 		a.stallTicks++
 	}
 	a.unblock()
-	a.held = slices.DeleteFunc(a.held, func(held heldMessage) bool { return held.tick+2 <= a.store.tickCount })
 }
 
 func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
@@ -290,21 +279,5 @@ func (t *applyTask) answerWrites() {
 			panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", t.replica.getRangeID(), position))
 		}
 		t.leader.finishWrites(position, t.outcomes[index].Results)
-	}
-}
-
-// holdUntilSplit keeps a vote request for a moment. The leader of a range that has just split
-// campaigns for the new ranges before its followers have applied the split.
-func (a *applier) holdUntilSplit(fromStoreID uint32, message *wire.RaftMessage) {
-	if raftpb.MessageType(message.Type) == raftpb.MsgPreVote && len(a.held) < maxHeldMessages {
-		a.held = append(a.held, heldMessage{fromStoreID, message, a.store.tickCount})
-	}
-}
-
-func (a *applier) deliverHeldMessages(r *replica) {
-	for _, held := range a.held {
-		if held.message.RangeId == r.getRangeID() && held.message.To == r.id {
-			a.store.handleRaftMessage(held.fromStoreID, held.message)
-		}
 	}
 }

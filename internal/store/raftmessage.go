@@ -90,7 +90,7 @@ func (s *Store) answerForAbsentReplica(fromStoreID uint32, request *wire.RaftMes
 		return
 	}
 	if !isDestroyed {
-		s.applier.holdUntilSplit(fromStoreID, request)
+		s.preVotes.add(fromStoreID, request)
 	}
 	s.peers.send(fromStoreID, &wire.RaftMessage{
 		RangeId: request.RangeId, From: request.To, To: request.From, IsMissing: !isDestroyed, IsDestroyed: isDestroyed,

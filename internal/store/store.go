@@ -41,6 +41,7 @@ type Store struct {
 	scheduler   *scheduler
 	proposer    *proposer
 	applier     *applier
+	preVotes    *preVoteBuffer
 	reader      *reader
 	sender      *snapshotSender
 	receiver    *snapshotReceiver
@@ -78,6 +79,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.scheduler = newScheduler(s)
 	s.proposer = newProposer(s)
 	s.applier = newApplier(s)
+	s.preVotes = &preVoteBuffer{store: s}
 	s.reader = newReader(s)
 	s.sender = &snapshotSender{store: s}
 	s.receiver = &snapshotReceiver{store: s}

@@ -35,6 +35,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.tickCount++
 	s.log.tick()
 	s.applier.tick()
+	s.preVotes.tick()
 	s.peers.tick()
 	if isCurrent {
 		s.scheduler.tick()

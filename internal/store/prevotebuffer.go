@@ -1,0 +1,46 @@
+package store
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	maxBufferedPreVotes   = 256
+	preVoteRetentionTicks = 2
+)
+
+// preVoteBuffer retains pre-vote requests for unknown ranges. The leader of a range that has just
+// split campaigns for the new ranges before its followers have applied the split.
+type preVoteBuffer struct {
+	store    *Store
+	requests []bufferedPreVote
+}
+
+type bufferedPreVote struct {
+	fromStoreID uint32
+	message     *wire.RaftMessage
+	expiryTick  int
+}
+
+// add ignores any other type of message, and drops a request while the buffer is full.
+func (b *preVoteBuffer) add(fromStoreID uint32, message *wire.RaftMessage) {
+	if raftpb.MessageType(message.Type) == raftpb.MsgPreVote && len(b.requests) < maxBufferedPreVotes {
+		b.requests = append(b.requests, bufferedPreVote{fromStoreID, message, b.store.tickCount + preVoteRetentionTicks})
+	}
+}
+
+func (b *preVoteBuffer) deliverTo(r *replica) {
+	for _, request := range b.requests {
+		if request.message.RangeId == r.getRangeID() && request.message.To == r.id {
+			b.store.handleRaftMessage(request.fromStoreID, request.message)
+		}
+	}
+}
+
+func (b *preVoteBuffer) tick() {
+	b.requests = slices.DeleteFunc(b.requests, func(request bufferedPreVote) bool { return request.expiryTick <= b.store.tickCount })
+}
