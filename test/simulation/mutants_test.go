@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/test/mutation"
@@ -137,6 +138,12 @@ var mutants = []mutant{
 		"\tif g.advanceTo = g.target.knownPosition; !g.isFallback && g.advanceTo >")},
 	{"advance-to-witness-position", "internal/cache", replace("cache/read.go", "\tr.target.quorumLostAt = 0\n",
 		"\tr.target.quorumLostAt = 0\n\tr.target.recordPosition(barrier)\n")},
+}
+
+func TestMutantsApply(t *testing.T) {
+	for _, m := range mutants {
+		assert.NoError(t, mutation.Check(t.Context(), m.mutations...), m.name)
+	}
 }
 
 // TestMutantsFail measures the strength of the tests: for every mutant, a script, one of the given
