@@ -39,7 +39,8 @@ func (l *leadership) handleReconfigure(c call, request *wire.Reconfigure) {
 	case l.reconfiguration != nil || !routing.IsSettled(d):
 		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case !isPlacementValid(d, target.stores, target.witnesses):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses", d.RangeId, len(target.stores), len(target.witnesses))
+		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
+			d.RangeId, len(target.stores), len(target.witnesses))
 	default:
 		l.reconfiguration = target
 		l.replica.wake()
@@ -160,7 +161,8 @@ func (l *leadership) leaveJointConfiguration() {
 
 func (l *leadership) finishReconfiguration() {
 	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != l.replica.store.self.Id {
-		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID && !slices.Contains(l.backloggedIDs, successor.Id) {
+		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
+			!slices.Contains(l.backloggedIDs, successor.Id) {
 			l.transferTo(successor)
 		}
 		l.replica.wake() // heartbeats renew backloggedIDs for the controller's next attempt

@@ -73,8 +73,10 @@ func newInjector(c *Cluster, duration time.Duration) *injector {
 	random := c.Rand()
 	i := &injector{
 		Cluster: c, network: &networkFaults{world: c.World},
-		gap:       simloop.Interval{Max: duration / pick[time.Duration](random, 3, 8, 20)},
-		durations: []time.Duration{20 * time.Millisecond, 400 * time.Millisecond, duration / 2, duration / pick[time.Duration](random, 1, 4)},
+		gap: simloop.Interval{Max: duration / pick[time.Duration](random, 3, 8, 20)},
+		durations: []time.Duration{
+			20 * time.Millisecond, 400 * time.Millisecond, duration / 2, duration / pick[time.Duration](random, 1, 4),
+		},
 	}
 	percent := pick(random, 10, 20, 40, 100)
 	for len(i.faults) == 0 {
