@@ -184,8 +184,11 @@ func (c *Cluster) launchMember(m *member) error {
 	if err := os.MkdirAll(m.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	// The last value of a variable wins, so the user's does.
-	environment := slices.Insert(os.Environ(), 0, fmt.Sprintf("GOMAXPROCS=%d", c.resources.getMaxProcs(m.Role)))
+	environment := os.Environ()
+	if c.resources.isOversubscribed {
+		// The runtime's memory and threads grow with GOMAXPROCS. A value from the user wins.
+		environment = slices.Insert(environment, 0, "GOMAXPROCS=4")
+	}
 	process, err := startProcess(c.launcher, m.Node, environment, c.GetLogPath(m.Name))
 	if err != nil {
 		return err

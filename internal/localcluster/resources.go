@@ -11,7 +11,6 @@ const (
 	maxBytesPerWeight = 1 << 30
 	minNodeBytes      = 32 << 20
 	maxCacheThreads   = 8
-	minStoreCPUs      = 8
 )
 
 // memoryWeights are the relative memory sizes of the roles.
@@ -23,7 +22,8 @@ type resources struct {
 	bytesPerWeight  int64
 	threadsPerCache int
 	entriesPerCache int64
-	cpusPerStore    int
+	// isOversubscribed is set if there are many more nodes than CPUs.
+	isOversubscribed bool
 }
 
 func divideResources(options *Options, layout *layout) (resources, error) {
@@ -45,27 +45,14 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	divided := resources{
 		bytesPerWeight: min(budgetBytes/totalWeight, maxBytesPerWeight),
 		// The client edge is about half of the work.
-		threadsPerCache: min(max(cpuCount/2/cacheCount, 1), maxCacheThreads),
-		entriesPerCache: options.CacheEntries,
-		cpusPerStore:    max(cpuCount/layout.countNodes(RoleStore), minStoreCPUs),
+		threadsPerCache:  min(max(cpuCount/2/cacheCount, 1), maxCacheThreads),
+		entriesPerCache:  options.CacheEntries,
+		isOversubscribed: len(layout.Nodes) > 2*cpuCount,
 	}
 	if options.CacheEntries > 0 {
 		divided.entriesPerCache = max(options.CacheEntries/int64(cacheCount), 1)
 	}
 	return divided, nil
-}
-
-// getMaxProcs returns the GOMAXPROCS of a role. With all CPUs, each node's garbage collector would
-// occupy them all and stall the other nodes.
-func (r resources) getMaxProcs(role string) int {
-	switch role {
-	case RoleStore:
-		return r.cpusPerStore
-	case RoleCache:
-		return r.threadsPerCache + 1
-	default:
-		return 2
-	}
 }
 
 func (r resources) getMemoryMiB(role string) int64 {
