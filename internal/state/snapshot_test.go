@@ -3,9 +3,11 @@ package state
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -64,6 +66,24 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 	names, err := target.fs.List(testDirectory + "/" + incomingDirectory)
 	require.NoError(t, err)
 	require.Empty(t, names)
+}
+
+// An ingestion that overlaps the memtable forces a second flush, which blocks all commits.
+func TestInstallDoesNotOverlapRecordsOfOtherRanges(t *testing.T) {
+	var target *testStore
+	writeRecord := func() error { return target.db.Set(encodeLocalKey(kindApplied, 2), nil, pebble.NoSync) }
+	// Another range applies an entry during each flush.
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, incomingDirectory) {
+			return writeRecord()
+		}
+		return nil
+	})
+	target = openStore(t, Options{FS: errorfs.Wrap(vfs.NewMem(), injector), Directory: testDirectory, IsDeterministic: true})
+	require.NoError(t, writeRecord())
+	target.installSnapshot(newStore(t).takeSnapshot(1))
+	require.EqualValues(t, 1, target.db.Metrics().Flush.Count)
+	require.NoError(t, target.Close())
 }
 
 func TestChecksumDependsOnValues(t *testing.T) {

@@ -163,7 +163,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 			err = errors.Join(err, deleteRangeRecords(&records, old.RangeId, math.MaxUint32))
 		}
 	}
-	if err := errors.Join(err, w.writeRecordTable(&records)); err != nil {
+	if err := errors.Join(err, w.writeRecordTables(&records)); err != nil {
 		return err
 	}
 	// An ingestion is durable at once, so the batches before it must be too. They include the
@@ -175,11 +175,10 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	return err
 }
 
-// writeRecordTable writes the sets and deletions of records to an SST of their own.
-func (w *SnapshotWriter) writeRecordTable(records *pebble.Batch) error {
-	if err := w.startTable(); err != nil {
-		return err
-	}
+// writeRecordTables writes each set and deletion of records to an SST of its own. One SST for all
+// would span the records of other ranges in the memtable, and Pebble holds back every commit until
+// it has flushed a memtable that an ingestion overlaps.
+func (w *SnapshotWriter) writeRecordTables(records *pebble.Batch) error {
 	writeByKey := map[string]func() error{}
 	for reader := records.Reader(); len(reader) > 0; {
 		kind, key, value, _, err := reader.Next()
@@ -194,6 +193,9 @@ func (w *SnapshotWriter) writeRecordTable(records *pebble.Batch) error {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(writeByKey)) {
+		if err := w.startTable(); err != nil {
+			return err
+		}
 		if err := writeByKey[key](); err != nil {
 			return err
 		}
