@@ -14,6 +14,12 @@ const (
 	// A size leaves out the store's memtables, so replicas disagree about it. The previous
 	// leader's counts for sizeHoldPeriod, unless the new one sees the range shrink.
 	sizeHoldPeriod = 5 * time.Minute
+
+	// A leader's rates cover about a second. After its first unsmoothedReportCount reports, each
+	// has the weight smoothingWeight, unless it differs by more than the factor maxSmoothedRatio.
+	unsmoothedReportCount = 6
+	smoothingWeight       = 0.1
+	maxSmoothedRatio      = 1.7
 )
 
 // loadEstimate turns the reports of a range's successive leaders into steady figures. Without it,
@@ -21,6 +27,8 @@ const (
 type loadEstimate struct {
 	reported   placement.Load
 	reporterID uint32
+	// reportCount counts the reports since the reporter or the range's keys changed.
+	reportCount int
 	// held is a lower bound that was taken at heldAt.
 	held   placement.Load
 	heldAt time.Duration
@@ -33,7 +41,20 @@ func (e *loadEstimate) addReport(storeID uint32, load placement.Load) {
 	if storeID == e.reporterID && load.SizeBytes < e.reported.SizeBytes {
 		e.held.SizeBytes = 0
 	}
+	if storeID != e.reporterID {
+		e.reportCount = 0
+	}
+	if e.reportCount++; e.reportCount > unsmoothedReportCount {
+		load.Reads, load.Writes = smoothRate(e.reported.Reads, load.Reads), smoothRate(e.reported.Writes, load.Writes)
+	}
 	e.reported, e.reporterID = load, storeID
+}
+
+func smoothRate(previous, current float64) float64 {
+	if max(previous, current) > maxSmoothedRatio*min(previous, current) {
+		return current
+	}
+	return previous + smoothingWeight*(current-previous)
 }
 
 // hold keeps the current figures as a lower bound. It returns false if they are all zero.
@@ -43,7 +64,7 @@ func (e *loadEstimate) hold(now time.Duration) bool {
 }
 
 // release drops the lower bound, because the range's keys have changed.
-func (e *loadEstimate) release() { e.held = placement.Load{} }
+func (e *loadEstimate) release() { e.held, e.reportCount = placement.Load{}, 0 }
 
 func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 	load := e.reported

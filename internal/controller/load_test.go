@@ -33,3 +33,14 @@ func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {
 	require.False(t, summary.IsAboutToSplit)
 	require.False(t, summary.IsCold)
 }
+
+func TestLoadEstimateSmoothsNoiseAndFollowsSteps(t *testing.T) {
+	var estimate loadEstimate
+	for range unsmoothedReportCount {
+		estimate.addReport(1, placement.Load{Reads: 1000, Writes: 1000})
+	}
+	estimate.addReport(1, placement.Load{Reads: 1300, Writes: 50_000})
+	require.Equal(t, placement.Load{Reads: 1030, Writes: 50_000}, estimate.getLoad(time.Hour))
+	estimate.addReport(1, placement.Load{})
+	require.Zero(t, estimate.getLoad(time.Hour))
+}

@@ -68,21 +68,34 @@ func TestNoisyLoadRarelyCausesActions(t *testing.T) {
 
 func TestSizeJumpsUnderHeavyWritesMoveNothing(t *testing.T) {
 	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
-	for range 24 {
-		c.addRange(Load{Writes: 8000, SizeBytes: 32 * mebibyte}, 1, 2, 3)
-	}
-	for range 24 {
-		c.addRange(Load{SizeBytes: 32 * mebibyte}, 1, 2, 3)
+	for _, writes := range []float64{8000, 0} {
+		for range 12 {
+			c.addRange(Load{Writes: writes, SizeBytes: 32 * mebibyte}, 1, 2, 3)
+			c.addRange(Load{Writes: writes, SizeBytes: 32 * mebibyte}, 4, 5, 6)
+		}
 	}
 	c.runUntilStable(t, 1000)
 	clear(c.actionCounts)
 	for range 100 {
 		for _, r := range c.Ranges[:24] {
-			r.SizeBytes = uint64(32+random.IntN(32)) * mebibyte
+			r.SizeBytes = uint64(32+random.IntN(64)) * mebibyte
 		}
 		c.runPlan(t)
 	}
 	require.Zero(t, c.actionCounts[Move])
+}
+
+func TestUnevenCountsWaitUntilTheCellIsQuiet(t *testing.T) {
+	c := newModelCell(1, 6, 1)
+	busy := []*Range{c.addRange(Load{Writes: 20_000}, 1, 2, 3), c.addRange(Load{Writes: 20_000}, 4, 5, 6)}
+	for range 20 {
+		c.addRange(Load{}, 1, 2, 3)
+	}
+	c.runUntilStable(t, 100)
+	require.Zero(t, c.actionCounts[Move])
+	busy[0].Writes, busy[1].Writes = 0, 0
+	c.runUntilStable(t, 100)
+	require.Less(t, c.getDeviation(replicaCount), 0.15)
 }
 
 func TestFreshlySplitHotRangesScatterBeforeLargeOnesMove(t *testing.T) {

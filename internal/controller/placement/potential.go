@@ -101,6 +101,9 @@ type scale struct {
 	meanLevel vector
 	// minSize is the least level that a move must shift per replica to count as a correction.
 	minSize vector
+	// isBusy means that a load has reached half of the policy's minimum. Uneven replica counts then
+	// cause no move, because balancing the loads would undo it.
+	isBusy bool
 }
 
 func newScale(total bin, policy Policy) scale {
@@ -110,7 +113,7 @@ func newScale(total bin, policy Policy) scale {
 		storedBytes:  max(float64(policy.MinStoreBytes), meanWriteRate*minBytesPerWriteRate),
 		replicaCount: minMeanCount, leaderCount: minMeanCount,
 	}
-	var s scale
+	s := scale{isBusy: max(total.usage[leaderLoad], total.usage[writeLoad])/max(1, total.share[writeLoad]) >= policy.MinStoreLoad/2}
 	for d := range dimensionCount {
 		mean := total.usage[d] / max(1, total.share[d])
 		s.perUnit[d] = 1 / max(mean, minimum[d])
@@ -128,6 +131,9 @@ func (s *scale) getExcess(b *bin, d dimension) float64 {
 // isImbalanced reports whether from is above to by more than the tolerance, and either is further
 // than that from the mean. The first condition matters when one outlier has raised the mean.
 func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool {
+	if s.isBusy && d == replicaCount {
+		return false
+	}
 	high, low := s.getExcess(from, d), s.getExcess(to, d)
 	return min(high-low, max(high, -low)) > tolerance[d]
 }
