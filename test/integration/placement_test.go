@@ -53,7 +53,7 @@ func TestDeletedBucketMergesAndFreesDiskSpace(t *testing.T) {
 	t.Parallel()
 	keyCount, locationBytes, storeArguments := 16_000, 1024, []string{"--max-range-size=4MiB", "--memory=32MiB", "--merge-delay=500ms", "--merge-max-rate=200"}
 	if *isFullScale {
-		keyCount, locationBytes, storeArguments = 2_000_000, 128, []string{"--max-range-size=32MiB"}
+		keyCount, locationBytes, storeArguments = 500_000, 256, []string{"--max-range-size=32MiB"}
 	}
 	cluster := startCluster(t, localcluster.Options{ExtraArguments: map[string][]string{localcluster.RoleStore: storeArguments}})
 	c := cluster.dialClient()

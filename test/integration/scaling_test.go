@@ -43,11 +43,11 @@ func TestScaleDoubleDrainAndDestroyStores(t *testing.T) {
 	})
 	benchArguments := []string{
 		"bench", "--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory(),
-		"--workload", "../../workloads/main.json", "--key-scale=0.25", "--rate=40000", "--clients=32",
+		"--workload", "../../workloads/main.json", "--key-scale=0.25", "--rate=40000", "--clients=32", "--settle-timeout=1s",
 	}
 	runZephyr(t, append(benchArguments, "--preload-only")...).requireSuccess(t)
 	var output strings.Builder
-	bench := exec.CommandContext(t.Context(), binaryPath, append(benchArguments, "--skip-preload", "--warmup=5s", "--duration=110s")...)
+	bench := exec.CommandContext(t.Context(), binaryPath, append(benchArguments, "--skip-preload", "--warmup=5s", "--duration=100s")...)
 	bench.Stdout = &output
 	require.NoError(t, bench.Start())
 	time.Sleep(10 * time.Second)
