@@ -87,9 +87,10 @@ func (o *operator) getMergeRequest(right *wire.Descriptor) *wire.StoreRequest {
 	if left != nil && routing.IsMergeAborted(right, left) {
 		return &wire.StoreRequest{RangeId: right.RangeId, Operation: &wire.StoreRequest_Unfreeze{Unfreeze: &wire.Unfreeze{Evidence: left}}}
 	}
-	if left.GetRangeId() == intent.LeftRangeId && left.Generation == intent.LeftGeneration && c.ranges.find(left.RangeId) != nil {
+	// left may be what remains of an outdated descriptor, so the range's newest one decides.
+	if record := c.ranges.find(intent.LeftRangeId); record != nil && record.route.Range.Generation == intent.LeftGeneration {
 		return &wire.StoreRequest{
-			RangeId: left.RangeId, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: right}},
+			RangeId: record.id, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: right}},
 		}
 	}
 	// The left range may have left the cell before a delayed freeze applied.
