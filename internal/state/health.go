@@ -52,7 +52,12 @@ func (h *healthMonitor) retryWhileDiskIsFull(attempt func() error) error {
 
 func (h *healthMonitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
-		BackgroundError: h.recordFailure,
+		BackgroundError: func(err error) {
+			// Installing a snapshot cancels the compactions of its span, which is no failure.
+			if !errors.Is(err, pebble.ErrCancelledCompaction) {
+				h.recordFailure(err)
+			}
+		},
 		// Pebble's default exits the process. The read that found the damage returns an error.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			if !h.isCorrupt.Swap(true) {
