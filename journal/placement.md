@@ -12,7 +12,7 @@ The first version passed the model tests with steady load and then moved far too
 | --- | --- | --- | --- |
 | Any dimension that was out of tolerance could trigger a move that only the others paid for. | Model: 12 hot ranges of 2 MiB on 6 stores caused 435 MiB of moves. | Only dimensions that are out of tolerance can pay. | 403 MiB. It was not the cause. |
 | While the hot ranges waited for their turn, the greedy search moved cold ones out of the way, and later back. | Model: the first plan had 16 transfers and 5 moves of cold ranges, among them one of 399 MiB. | Reject actions that score under 1/8 of the best one, counting those that have to wait. | No cold range moves until the hot ones have scattered. |
-| Equal hot ranges alternated between two stores. With 4 replicas against 3, the gain of a move is 0 plus noise. | Real, 6 stores, 40% of the rate: the same ranges went back and forth throughout. | Friction in proportion to the range's own load, and a doubling delay per range. | Model: 7 equal ranges with 8% noise cause no action in 500 plans. Real: about 60 moves remained in a run of 33 s, so this was not enough. |
+| Equal hot ranges alternated between two stores. With 4 replicas against 3, the gain of a move is 0 plus noise. | Real, 6 stores, 40% of the rate: the same ranges went back and forth throughout. | Hysteresis in proportion to the range's own load, and a doubling delay per range. | Model: 7 equal ranges with 8% noise cause no action in 500 plans. Real: about 60 moves remained in a run of 33 s, so this was not enough. |
 | Many nearly idle ranges moved to offset one coarse hot range, which they cannot. | Same run: moves of the other tenants' ranges began with the flood. | A replica under a quarter of the average usage does not count as a correction. | Model: an unsplittable range with 200,000 writes/s moves no other replica, and the other leaders leave its store. |
 | A move of the range that had just turned hot blocked its leader's split. | Real, full rate: the split came after 6 s instead of 1 s, and the log has a move of that range in its first second. | No move or transfer in the first 3 s of heat. | The next four runs split within 3 s. |
 | With two cells, the flooded cell exported the other tenants' ranges, and the other cell returned some to even out counts. | Real, 2 cells: about 7 cold ranges left within 2 s, and about as many came back in the next 6 s. | The two rules above for exports too. Counts matter between cells only in an idle and empty cluster. | Model: exactly 4 of 8 hot ranges change cells, and nothing else. Real: 4 completed exports during the flood instead of 13. |

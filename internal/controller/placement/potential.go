@@ -4,7 +4,7 @@ package placement
 // stores, of the squared usage. An action is taken only if it lowers the potential, so a cell with
 // steady load cannot cycle, however the dimensions conflict. Two margins keep noise from causing
 // work. An action must help a store that is outside the tolerance around the mean, and it pays
-// friction in proportion to what it shifts. Cells are balanced by the same rule, as large stores.
+// hysteresis in proportion to what it shifts. Cells are balanced by the same rule, as large stores.
 
 type dimension int
 
@@ -36,8 +36,8 @@ const (
 	// about five minutes of its writes. Sizes jump with every flush and compaction, by an amount
 	// that follows the write rate and not the stored bytes.
 	minBytesPerWriteRate = 48 << 10
-	// minFriction is the difference between two levels that any action must leave behind.
-	minFriction = 0.025
+	// minHysteresis is the difference between two levels that any action must leave behind.
+	minHysteresis = 0.025
 	// minSizeRatio is the part of the average replica's usage below which moving a replica does not
 	// count as a correction. Such ranges together carry too little to offset one coarse hot range,
 	// so moving them would only disturb their tenants.
@@ -48,10 +48,10 @@ var (
 	// Counts matter little. They spread idle ranges, whose future load is unknown.
 	weights = vector{leaderLoad: 1, writeLoad: 1, storedBytes: 1, replicaCount: 0.05, leaderCount: 0.02}
 
-	// relativeFriction adds to minFriction in proportion to what an action shifts, because the
+	// relativeHysteresis adds to minHysteresis in proportion to what an action shifts, because the
 	// noise of a measurement is proportional to it. Two stores that differ by one of several equal
 	// ranges would otherwise pass that range back and forth.
-	relativeFriction = vector{leaderLoad: 0.3, writeLoad: 0.3, storedBytes: 0.2}
+	relativeHysteresis = vector{leaderLoad: 0.3, writeLoad: 0.3, storedBytes: 0.2}
 
 	// A tolerance is a fraction of the mean. The one of a dimension that may not cause the kind
 	// of action is out of reach.
@@ -142,35 +142,35 @@ func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool
 type gradient struct {
 	*scale
 	difference vector
-	// Shifting one level reduces the difference by twice closure, and has friction in proportion.
-	closure, friction vector
-	isImbalanced      [dimensionCount]bool
+	// Shifting one level reduces the difference by twice closure, and has hysteresis in proportion.
+	closure, hysteresis vector
+	isImbalanced        [dimensionCount]bool
 }
 
 func (s *scale) getGradient(from, to *bin, tolerance *vector) *gradient {
 	g := &gradient{scale: s}
 	for d := range dimensionCount {
 		g.difference[d] = s.getExcess(from, d) - s.getExcess(to, d)
-		g.closure[d], g.friction[d] = (1/from.share[d]+1/to.share[d])/2, relativeFriction[d]/from.share[d]
+		g.closure[d], g.hysteresis[d] = (1/from.share[d]+1/to.share[d])/2, relativeHysteresis[d]/from.share[d]
 		g.isImbalanced[d] = s.isImbalanced(from, to, d, tolerance)
 	}
 	return g
 }
 
-// getGain returns by how much shifting delta lowers the potential, less friction, and the dimension
+// getGain returns by how much shifting delta lowers the potential, less hysteresis, and the dimension
 // that gains most. Only the dimensions that are outside the tolerance can pay for the shift.
 // Otherwise a slight gain in one of them would justify copying a large range for the others.
 func (g *gradient) getGain(delta *vector) (gain float64, cause dimension) {
 	var totalGain, neededGain, largestGain float64
 	for d := range dimensionCount {
 		size := delta[d] * g.perUnit[d]
-		margin, friction := g.difference[d]-size*g.closure[d], minFriction+size*g.friction[d]
-		totalGain += weights[d] * size * (margin - friction)
+		margin, hysteresis := g.difference[d]-size*g.closure[d], minHysteresis+size*g.hysteresis[d]
+		totalGain += weights[d] * size * (margin - hysteresis)
 		isTooSmall := delta[replicaCount] >= 1 && size < g.minSize[d]*delta[replicaCount]
 		if !g.isImbalanced[d] || margin < 0 || isTooSmall {
 			margin = 0
 		}
-		part := weights[d] * size * (margin - friction)
+		part := weights[d] * size * (margin - hysteresis)
 		if neededGain += part; part > largestGain {
 			largestGain, cause = part, d
 		}
