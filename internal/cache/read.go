@@ -167,7 +167,8 @@ func (r *read) awaitTieBreaker() bool {
 	if r.check.statuses[index] == witnessNotQueried && r.target.witnesses[index].isPreferred(now) {
 		r.askWitness(index)
 	}
-	return r.check.statuses[index] == witnessPending && !r.isOverdue(index, now)
+	// A witness that still answers other checks is only late, and so would a store be.
+	return r.check.statuses[index] == witnessPending && r.target.witnesses[index].isHealthy(now)
 }
 
 func (r *read) isOverdue(witnessIndex int, now time.Duration) bool {

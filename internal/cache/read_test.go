@@ -133,6 +133,16 @@ func TestThirdWitnessOverrulesOneHighFloor(t *testing.T) {
 	h.forEachRotation(func() { h.requireHit("a", version) })
 }
 
+func TestLateThirdWitnessOverrulesOneHighFloor(t *testing.T) {
+	h := newHarness(t, Config{})
+	version := h.warmKey("a")
+	h.commitPut("b")
+	h.witnesses[1].floors[routing.GetTag(h.getRoutes()[0].Range)] = h.position
+	h.world.RunFor(routing.WitnessCount*rotationInterval - (h.world.Now()+rotationInterval)%(routing.WitnessCount*rotationInterval))
+	h.world.SetLinkDelay(h.witnesses[2].Address(), h.cache.Address(), silenceFactor*minHedgeDelay)
+	h.requireHit("a", version) // witness 2 is the spare
+}
+
 func TestOneFaultyWitnessCausesNoFallThrough(t *testing.T) {
 	for name, injectFault := range map[string]func(*fakeWitness){
 		"crashed":       func(w *fakeWitness) { w.Crash(true) },
