@@ -60,6 +60,8 @@ func smoothRate(previous, current float64) float64 {
 // hold keeps the current figures as a lower bound. It returns false if they are all zero.
 func (e *loadEstimate) hold(now time.Duration) bool {
 	e.held, e.heldAt = e.getLoad(now), now
+	// Rates that were themselves held decay, or frequent transfers would keep them for ever.
+	e.held.Reads, e.held.Writes = (e.held.Reads+e.reported.Reads)/2, (e.held.Writes+e.reported.Writes)/2
 	return e.held != placement.Load{}
 }
 

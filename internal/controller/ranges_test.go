@@ -31,6 +31,30 @@ func TestRangesSpreadOverStoresAndThenStay(t *testing.T) {
 	require.Equal(t, events[len(events)-1].String(), f.getStatus(1).Events[len(events)-1].String())
 }
 
+func TestRatesOfAnIdleRangeDoNotOutliveItsLeader(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	hasWriteRate := func() bool {
+		return slices.ContainsFunc(f.getStatus(1).Nodes, func(node *zephyrv1.NodeStatus) bool { return node.Role == "store" && node.WritesPerSecond > 0 })
+	}
+	transferLeadership := func() {
+		route := f.listUserRanges()[0]
+		index := slices.IndexFunc(route.Range.Replicas, func(r *wire.Replica) bool { return r.Store.Id != route.LeaderStoreId })
+		change := &wire.Reconfigure{Generation: route.Range.Generation, LeaderStoreId: route.Range.Replicas[index].Store.Id}
+		request := &wire.StoreRequest{RangeId: route.Range.RangeId, Operation: &wire.StoreRequest_Reconfigure{Reconfigure: change}}
+		reply := f.Call(func(done func(*wire.Message)) {
+			f.Operator.CallStore(f.FindNode(route.LeaderStoreId).Address, request, done)
+		})
+		require.Nil(t, reply.GetError())
+	}
+	for range 20 {
+		f.requireService("key")
+	}
+	f.waitUntil("a write rate", hasWriteRate)
+	transferLeadership()
+	f.RunFor(10 * time.Second)
+	require.False(t, hasWriteRate())
+}
+
 func TestColdRangesMergeExceptAtManualSplits(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 5})
 	f.splitAtLeader(15)

@@ -24,6 +24,9 @@ type rangeLoad struct {
 	sizeBytes                       uint64
 	// isActive and isSizeStale record membership in the monitor's lists.
 	isActive, isSizeStale bool
+	// hasSize is set by the first estimate, which is reported even if the range is empty and idle.
+	// Otherwise the controller would keep the previous leader's last rates.
+	hasSize bool
 }
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
@@ -172,8 +175,8 @@ func (m *loadMonitor) estimateSizes() {
 
 func (m *loadMonitor) setSize(l *leadership, sizeBytes uint64) {
 	d := l.replica.descriptor()
-	if sizeBytes != l.load.sizeBytes {
-		l.load.sizeBytes = sizeBytes
+	if sizeBytes != l.load.sizeBytes || !l.load.hasSize {
+		l.load.sizeBytes, l.load.hasSize = sizeBytes, true
 		m.store.reporter.markLoadChanged(d.RangeId)
 	}
 	if sizeBytes > m.store.config.MaxRangeBytes && !routing.IsSystem(d) && l.canPropose() {
