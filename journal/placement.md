@@ -20,6 +20,18 @@ The first version passed the model tests with steady load and then moved far too
 
 With ±20% noise on each of 200 ranges, 500 plans cause 78 transfers at a tolerance of 8% and 28 at 10%, and 3 to 5 moves. The tolerance is 10%.
 
+## Corrections from runs on 16 to 26 reserved cores
+One run each. The floods are those of [split-policy.md](split-policy.md), and the doubling is `TestScaleDoubleDrainAndDestroyStores`.
+
+| finding | correction | effect |
+| --- | --- | --- |
+| Under the ascending flood, 10 of 15 moves were for `bytes`, all of other tenants' ranges. Sizes jump by a memtable at each flush. | The least mean of bytes grows with the write rate. | 0 of 7 in the next run of that flood, and 2 in each of two later ones. |
+| After doubling, moves for `replica count` and moves for load undid each other, and 71 replicas were copied in 46 s with no end in sight. | Counts cause no move in a busy cell. Rates are averaged over about 5 s. | 43 in that time, in a run that had the next defect. |
+| The stores reported 91,000 replica writes per second where the caches sent 19,000. A new leader of an idle range with no flushed data never reported, so the last rate of the preload stayed. | A leader always reports its first size estimate. Held rates halve at each further transfer. | Writes came within 10% of the mean instead of 68%. Moves still had not stopped after 65 s. |
+| A deleted bucket of 1 KiB records merged only after 58 s. The trigger for its compaction assumed 100 bytes per record. | Compare the deletes with the remaining keys, counted up to that number. | 3 s, with `--merge-max-rate` raised from 20 to 200 at the same time. |
+
+Ignoring leader counts too in a busy cell cut the model's transfers under noise from 27 to 9, but raised its moves from 3 to 9. It was not kept, so transfers for `leader count` and `leader load` still alternate.
+
 ## Splits for balance
 A range is split if moving a part of it would gain. With a quarter as that part, one model case stopped 17% from the mean. With an eighth, and with split tolerances lowered by 2 points at the same time, the worst of 45 cases was 12%.
 
@@ -33,7 +45,8 @@ A range is split if moving a part of it would gain. With a quarter as that part,
 | one visit per source store instead of one per dimension | 19 ms | 237 ms |
 
 ## Open
+- Doubling converges slowly: 104 copies in 61 s, where half of the 123 replicas would do, and from 20 to 36 s almost nothing improved. A likely cause, not confirmed, is that every action waits while one with 8 times its score is in backoff.
 - With 10,000 empty ranges on 4 stores and 6 contended cores, repair ran at about 28 ranges a second with about 50 moves in flight, and balancing at about 40. While it balanced, the controller's store used about 20% of a core more than the other source stores.
-- Sizes also follow compaction debt. With 3 ranges on 6 overloaded stores, one range moved four times for `bytes` in 35 s. Only its backoff bounds that.
+- Each snapshot install flushes the memtable, and each snapshot reads all deduplication records of its store. Installing a small snapshot through the memtable, with one flush for several, was not tried.
 - Under overload, moves of hot ranges exceeded a timeout of 10 s and were discarded. The timeout is now 20 s. Whether the time goes to the snapshot or to catching up was not measured.
 - Small cold neighbours in different cells never merge.

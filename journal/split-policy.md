@@ -39,3 +39,40 @@ gives every new range an empty tracker:
   range whose start key has the same form gets no tail split, and that range is slow to move.
 - A rollover in the middle of the sampled second spends half of the parts on the old prefix. Some
   parts then split again a second later.
+
+## On real processes
+`zephyr bench --local`, one run per row, with the servers on 16 to 21 cores of a 32-core guest whose
+other cores and whose disk were busy. [docs/scaling.md](../docs/scaling.md) has the current figures.
+The policy itself needed no change: the random flood split within 2 s.
+
+- The preload of `hot-prefix-random.json` can be hot enough to split the flood's prefix beforehand, and
+  then the run shows nothing about splitting. `hot-prefix-rollover.json` preloads 1,000 keys.
+- The first run gave the generator 6 cores for 256 clients. It fell 1 s behind, and all latencies were its own.
+- The other tenants' p99 rose 10 to 20 times. The first guess was that they queue behind the flood
+  in its leader. That was wrong: in the ascending run that leader served 0.4% of their store reads, and
+  their gets were as slow as their writes. `/proc/PID/task/*/schedstat` showed the cause. Each cache
+  ran for 2.5 cores and waited for a CPU for 1.7 to 2.5 more, and the stores likewise. The 30,000
+  operations per second before the flood already take 10 to 12 cores. Running flushes and compactions at
+  a lower priority might help, and was not tried.
+
+## Ascending keys
+One Raft group carries the whole stream, so the question was whether it needs striping by key hash.
+
+| version | writes shed | evidence |
+| --- | --- | --- |
+| Apply tasks of 256 KiB | 340,000 of 3.0 million, and 100,000 and 96,000 of 2.4 million | The leader's loop was 56% busy and its apply worker 50%. A range applies nothing while its finished task waits for the loop, so the two times add up. |
+| Tasks of 1 MiB, in a job of their own | 7,400 of 2.0 million | |
+| The same, in another run | 158,000 of 3.0 million, all within 3 s | CPU use fell, and lists and writes stalled while gets did not. A replica arrived on a store at the end of it. |
+| With the two fixes below | 190,000 of 3.6 million | The same kind of stall, for 2 s, with no move at the time. So the moves were not its cause, or not the only one. |
+
+The leader used 1.4 cores for about 190,000 writes per second, so striping was not built. The stalls are open. They look
+like slow fsyncs, because a LIST also waits for announced writes, and all six stores shared one disk.
+Striping would not help with that. Neither the disk nor Pebble's write stalls were recorded.
+
+Looking for the stall found two defects in the install of a snapshot. Their gains were not measured
+separately, and the shared disk also caused stalls of 270 ms without any flood.
+
+- The SST with the range's own records spanned those of other ranges, which are always in the memtable
+  under load. Pebble then flushes and holds back every commit meanwhile. Each record now has its own SST.
+- That fix exposed the next: an install cancels overlapping compactions, which Pebble reports as a
+  background error. The store took it for a failing disk and delayed each new file by 250 ms.
