@@ -45,6 +45,8 @@ var mutants = []mutant{
 		"q.lastPosition = routing.NewPosition(l.term, l.replica.log.commit)")},
 	{"initialization-without-read-index", simulationPackage, replace("store/readindex.go", "\tr.leader.confirm(func(c confirmation) {",
 		"\treply(r.log.getLastPosition())\n\tr.leader.confirm(func(c confirmation) {")},
+	{"initialization-after-lost-term", simulationPackage, replace("store/readindex.go", "\t\t\treply(c.lastPosition)\n",
+		"\t\t\treply(c.lastPosition)\n} else {\nreply(r.log.getLastPosition())\n")},
 	{"no-lease", simulationPackage, replace("witness/server.go", "hasLease := s.hasLease()", "hasLease := true")},
 	{"revocation-without-wait", simulationPackage, replace("controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
 	{"witness-answers-for-any-id", simulationPackage, replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
@@ -79,8 +81,10 @@ var mutants = []mutant{
 			m.save()
 			m.renewLease(r, m.find(id))
 		case n == nil || n.IsRevoking:`)},
+	{"single-voter", simulationPackage, replace("store/reconfigure.go", "len(stores) >= minReplicaCount && ", "")},
 	{"split-keeps-epoch", simulationPackage, replace("store/split.go", "left.WitnessEpoch++", "")},
 	{"freeze-keeps-epoch", simulationPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = &", "next.FrozenFor = &")},
+	{"merge-keeps-epoch", simulationPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.EndKey", "next.EndKey")},
 	{"witness-change-keeps-epoch", simulationPackage, replace("store/reconfigure.go", "next.WitnessEpoch++", "")},
 	{"replica-serves-old-tag", simulationPackage, slices.Concat(
 		replace("store/reader.go", " || d.WitnessEpoch > request.WitnessEpoch:", ":"),
@@ -89,9 +93,9 @@ var mutants = []mutant{
 	{"merge-before-freeze-is-applied", simulationPackage, replace("store/merge.go", "case canPropose && unconfirmedCount == 0:", "case canPropose:")},
 	{"merge-without-freeze", simulationPackage, replace("store/merge.go", "if !isAwaitedBy(left, right) {", "if false {")},
 	{"unfreeze-while-merge-can-apply", simulationPackage, replace("store/merge.go", " || !routing.IsMergeAborted(d, evidence)", " || d.FrozenFor == nil")},
+
 	{"lease-without-read-index", "internal/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
 		"\tfunc(done func(confirmation)) { done(confirmation{commitIndex: 1}) }(func(result confirmation) {")},
-
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness/stream.go", "d.entry.acknowledged |= d.witnessBit", `
 		for _, earlier := range d.entry.gate.entries[:slices.Index(d.entry.gate.entries, d.entry)+1] {
 			if earlier != nil {

@@ -296,6 +296,7 @@ func TestScriptConfirmedFreezeSurvivesPowerLoss(t *testing.T) {
 	}
 	merged := s.Call(func(done func(*wire.Message)) { s.Operator.CommitMerge(left, frozen.GetRange(), done) }).GetRoute()
 	require.Equal(t, frozen.GetRange().GetEndKey(), merged.GetRange().GetEndKey())
+	require.Greater(t, merged.Range.WitnessEpoch, left.Range.WitnessEpoch)
 	require.False(t, follower.IsRunning())
 	follower.Start()
 	require.NoError(t, s.WaitUntilConsistent())
@@ -326,4 +327,11 @@ func TestScriptMergeStepsRequireTheirPreconditions(t *testing.T) {
 
 	s.StartAll()
 	require.NoError(t, s.WaitUntilConsistent())
+}
+
+func TestScriptRangeCannotShrinkToOneVoter(t *testing.T) {
+	s := newScript(t, Options{})
+	placement := &wire.Reconfigure{Stores: []*wire.Member{s.getLeader().GetMember()}}
+	refusal := s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), placement, done) }).GetError()
+	require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, refusal.GetCode())
 }
