@@ -63,3 +63,33 @@ message log showed that the spans were right.
 The aim was 100 ms of CPU per seed. It is about 250 ms on a busy machine, down from 470 ms through
 shorter runs, shorter leases and `SetGCPercent(800)`. The profile is flat: message decoding,
 allocation and Pebble iterators, mostly for heartbeats and keepalives.
+
+## A second look at those two changes
+
+Made by a model that had not written them.
+
+- **The lowest `DeadTimeout`** is as strict as before: the product now refuses anything under 2 s, so
+  the test still starts at the lowest legal value. It uses the product's constant.
+- **The second loss** matches what Raft can promise, but is later than the moment at which the
+  controller reports full replication. A second loss in between can leave a range without a quorum,
+  and no seed tries that. The guarantees now define "rebuilt" as the test does.
+- Both versions lost one store at a time even with 5 replicas, where two are a minority. Seeds now
+  lose two. The first 1,200 seeds after that found one unrelated bug: a frozen range stayed frozen,
+  because the controller took the remainder of an outdated descriptor for its left neighbour.
+
+## Mutants for the remaining rules
+
+28 more mutants cover the rules of the witness protocol that had none. Eight survived the tests as they
+were, and each now has a test: a reused ID, a lease tested before the table is read, an entry advanced
+to a witness's position, a lease without ReadIndex, a merge before every store has the freeze, an
+unfreeze without evidence, a merge that keeps its epoch, and an acknowledgement counted in a later term.
+
+Two tests had passed for the wrong reason. The test of a controller without a majority saw no renewal
+before the controller stepped down. The first script for the late acknowledgement delivered it after
+its call had timed out.
+
+These rules have no mutant, because a second mechanism hides each one alone: clamping the leader's own
+acknowledgement (a quorum includes a clamped follower), a replica's wait for `min_position` (the cache
+rejects a lower position), the new epoch at an unfreeze (nothing is cached under a frozen tag), and
+committing the intent to revoke (the controller that waits is the one that grants). That is by
+argument; none was run. A rejected entry has no results to fill a cache with.
