@@ -12,8 +12,8 @@ const (
 	// A new leader measures rates from zero, so the previous leader's count for rateHoldPeriod.
 	rateHoldPeriod = 3 * time.Second
 	// A size leaves out the store's memtables, so replicas disagree about it. The previous
-	// leader's counts for sizeHoldPeriod, unless the new one sees the range shrink.
-	sizeHoldPeriod = 5 * time.Minute
+	// leader's counts for up to maxSizeHoldPeriod, unless the new one sees the range shrink.
+	maxSizeHoldPeriod = 5 * time.Minute
 
 	// A leader's rates cover about a second. After its first unsmoothedReportCount reports, each
 	// has the weight smoothingWeight, unless it differs by more than the factor maxSmoothedRatio.
@@ -29,9 +29,9 @@ type loadEstimate struct {
 	reporterID uint32
 	// reportCount counts the reports since the reporter or the range's keys changed.
 	reportCount int
-	// held is a lower bound that was taken at heldAt.
-	held   placement.Load
-	heldAt time.Duration
+	// held is a lower bound that was taken at heldAt. Its size counts for sizeHoldPeriod.
+	held                   placement.Load
+	heldAt, sizeHoldPeriod time.Duration
 
 	isCold, isHot       bool
 	coldSince, hotSince time.Duration
@@ -58,8 +58,12 @@ func smoothRate(previous, current float64) float64 {
 }
 
 // hold keeps the current figures as a lower bound. It returns false if they are all zero.
-func (e *loadEstimate) hold(now time.Duration) bool {
-	e.held, e.heldAt = e.getLoad(now), now
+//
+// A new leader that has already compacted the range's deleted keys never sees it shrink. The held
+// size would then prevent a merge, so it lasts no longer than maxMergeDelay.
+func (e *loadEstimate) hold(now, maxMergeDelay time.Duration) bool {
+	e.held = e.getLoad(now)
+	e.heldAt, e.sizeHoldPeriod = now, min(maxSizeHoldPeriod, maxMergeDelay)
 	// Rates that were themselves held decay, or frequent transfers would keep them for ever.
 	e.held.Reads, e.held.Writes = (e.held.Reads+e.reported.Reads)/2, (e.held.Writes+e.reported.Writes)/2
 	return e.held != placement.Load{}
@@ -73,7 +77,7 @@ func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 	if now-e.heldAt < rateHoldPeriod {
 		load.Reads, load.Writes = max(load.Reads, e.held.Reads), max(load.Writes, e.held.Writes)
 	}
-	if now-e.heldAt < sizeHoldPeriod {
+	if now-e.heldAt < e.sizeHoldPeriod {
 		load.SizeBytes = max(load.SizeBytes, e.held.SizeBytes)
 	}
 	return load

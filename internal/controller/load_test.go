@@ -13,14 +13,24 @@ func TestChangeOfLeaderDoesNotLowerTheLoad(t *testing.T) {
 	var estimate loadEstimate
 	now, original := time.Hour, placement.Load{Writes: 1000, SizeBytes: 900}
 	estimate.addReport(1, original)
-	require.True(t, estimate.hold(now))
+	require.True(t, estimate.hold(now, time.Hour))
 	estimate.addReport(2, placement.Load{Writes: 400, SizeBytes: 500})
 	require.Equal(t, original, estimate.getLoad(now+time.Second))
 	require.Equal(t, placement.Load{Writes: 400, SizeBytes: 900}, estimate.getLoad(now+rateHoldPeriod))
-	require.Equal(t, placement.Load{Writes: 400, SizeBytes: 500}, estimate.getLoad(now+sizeHoldPeriod))
+	require.Equal(t, placement.Load{Writes: 400, SizeBytes: 500}, estimate.getLoad(now+maxSizeHoldPeriod))
 
 	estimate.addReport(2, placement.Load{SizeBytes: 100})
 	require.Equal(t, placement.Load{SizeBytes: 100}, estimate.getLoad(now+rateHoldPeriod), "the leader has seen deletions")
+}
+
+func TestSizeOfAnEmptiedRangeIsHeldNoLongerThanTheMergeDelay(t *testing.T) {
+	const now, maxMergeDelay = time.Hour, 5 * time.Second
+	var estimate loadEstimate
+	estimate.addReport(1, placement.Load{SizeBytes: 4 << 20})
+	require.True(t, estimate.hold(now, maxMergeDelay))
+	estimate.addReport(2, placement.Load{}) // store 2 compacted the range before it became the leader
+	require.Positive(t, estimate.getLoad(now+maxMergeDelay-1).SizeBytes)
+	require.Zero(t, estimate.getLoad(now+maxMergeDelay))
 }
 
 func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {

@@ -149,8 +149,8 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 }
 
 func (t *rangeTable) holdLoad(record *rangeRecord) {
-	if record.load.hold(t.cell.loop.Now()) {
-		for _, period := range []time.Duration{rateHoldPeriod, sizeHoldPeriod} {
+	if record.load.hold(t.cell.loop.Now(), t.cell.config.Policy.GetMaxMergeDelay()) {
+		for _, period := range []time.Duration{rateHoldPeriod, record.load.sizeHoldPeriod} {
 			t.cell.loop.After(period, func() { t.refresh(record) })
 		}
 	}

@@ -1,17 +1,24 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	maxMergesPerPlan = 32
+	maxMergesPerPlan  = 32
+	defaultMergeDelay = 30 * time.Second
 	// The stores do not see reads that hit a cache, and a merge invalidates the cached entries.
 	// Neighbours that are not nearly empty therefore wait nonEmptyMergeDelayFactor times longer.
 	nearlyEmptyBytes         = 1 << 20
 	nonEmptyMergeDelayFactor = 10
 )
+
+// GetMaxMergeDelay returns how long neighbours that are not nearly empty must be cold to merge.
+func (p Policy) GetMaxMergeDelay() time.Duration {
+	return cmp.Or(p.MergeDelay, defaultMergeDelay) * nonEmptyMergeDelayFactor
+}
 
 // planMerges merges small cold neighbours, and first moves the right one to the stores of the
 // left one where they differ.
@@ -55,7 +62,7 @@ func (p *planner) getMaxMergedBytes() uint64 {
 func (p *planner) isMergeable(left, right *Range, maxBytes uint64) bool {
 	size, delay := left.SizeBytes+right.SizeBytes, p.policy.MergeDelay
 	if size > nearlyEmptyBytes {
-		delay *= time.Duration(nonEmptyMergeDelayFactor)
+		delay = p.policy.GetMaxMergeDelay()
 	}
 	return !left.IsSystem && left.IsCold && size <= maxBytes && p.Now-max(left.ColdSince, right.ColdSince) >= delay
 }

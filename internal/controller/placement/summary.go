@@ -111,7 +111,7 @@ func (p Policy) applyDefaults() Policy {
 	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
 	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
 	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 512<<20)
-	p.MergeDelay = cmp.Or(p.MergeDelay, 30*time.Second)
+	p.MergeDelay = cmp.Or(p.MergeDelay, defaultMergeDelay)
 	return p
 }
 
