@@ -24,7 +24,9 @@ The packages were written in parallel. A model that wrote none of them read the 
 ## A changed fault test
 Commit fe5242c stopped sending empty appends after a commit, and made `TestNewLeaderConfirmsNothingBeforeItsFirstCommit` wait for the heartbeat that now carries the commit index. That heartbeat is still dropped, and no assertion changed. Three mutants fail the test at the same assertion before and after the commit: witness initialization without ReadIndex, a leader's fallback read without ReadIndex, and a new leader that confirms before its first commit.
 
-## A flaky test
+## Flaky tests
 `TestDeletedBucketMergesAndFreesDiskSpace` timed out in one full run, and 4 of 10 repetitions on loaded cores stalled. The controller listed an emptied range at 4 MB, while each store of the stalled runs held under 1 MB of SSTs. After a leader change the controller holds the previous leader's size for 5 minutes, unless the new leader reports a shrink. A new leader that has already compacted the range never reports one.
 
 The hold now lasts no longer than the longest merge delay, which is also 5 minutes by default. With the test unchanged, 20 of 20 repetitions passed. With default settings such a range still merges after 5 minutes instead of 30 s.
+
+`TestRecoverRebuildsRangeOnlyAfterConfirmation` failed once with "still has a majority". The survivor was the range's leader, and Raft's quorum check takes up to 2.4 s, longer than the test's dead timeout of 2 s. The store now waits for that leader to step down before it evaluates the same conditions.

@@ -15,9 +15,23 @@ const (
 	recoveryVersionGap    = 1 << 40
 )
 
-// handleRecover makes the applied state of this replica a new range. The other stores have no
-// replica of it yet, so they answer its first campaign with a request for a snapshot.
+// handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
+// leaderQuorumTicks for that, which can be longer than the controller's dead timeout.
 func (r *replica) handleRecover(c call, request *wire.Recover) {
+	r.store.pollUntil(c.deadline, func() bool {
+		if r.leader != nil && !r.hasLiveQuorum() {
+			return false
+		}
+		r.recoverRange(c, request)
+		return true
+	}, func() {
+		c.fail(wire.Code_CODE_UNAVAILABLE, "the leader of range %d has yet to step down", r.getRangeID())
+	})
+}
+
+// recoverRange makes the applied state of this replica a new range. The other stores have no
+// replica of it yet, so they answer its first campaign with a request for a snapshot.
+func (r *replica) recoverRange(c call, request *wire.Recover) {
 	s, old := r.store, r.descriptor()
 	stores := request.GetStores()
 	switch {

@@ -187,3 +187,23 @@ func TestRecoverRebuildsRangeFromLastReplica(t *testing.T) {
 	latest = s.putValue(leftKey)
 	require.Equal(t, latest, s.getValue(leftKey))
 }
+
+func TestRecoverWaitsForSurvivingLeaderToStepDown(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 5})
+	founders, lost := s.GetNodes(1, simulation.RoleStore)[:3], s.getSpareStores(leftKey)
+	survivor := s.getLeader(leftKey)
+	old := s.finishChange(s.startMove(leftKey, survivor, lost[0], lost[1]))
+	latest := s.putValue(leftKey)
+	for _, store := range lost {
+		store.Destroy()
+	}
+	s.RunFor(time.Second) // longer than failure detection, and shorter than Raft's quorum check
+
+	recovery := &wire.Recover{Stores: getMembers(founders), Witnesses: old.Witnesses}
+	request := &wire.StoreRequest{RangeId: old.RangeId, Operation: &wire.StoreRequest_Recover{Recover: recovery}}
+	call := s.startStoreRequest(survivor, request, callTimeout)
+	s.RunFor(50 * time.Millisecond)
+	require.Nil(t, call.reply, "the survivor has already stepped down, or has refused")
+	s.requireSuccess(call)
+	require.Equal(t, latest, s.getValue(leftKey))
+}
