@@ -22,4 +22,4 @@ Two guesses were wrong:
 - Fewer cycles were expected to save CPU. In all five paired rounds the 256 MiB variant used more CPU per operation. The cause is not established. The runs with the longest stalls used the least CPU, probably because a stall makes batches larger, and a larger heap also touches more fresh pages.
 
 ## Choice
-Up to 256 MiB stays for now: it cuts cycles 3 to 60 times, and tail latency is what limits the score. A gain in CPU or latency has not been shown. Repeat the comparison on an idle machine, and remove the pacing if it gains nothing there.
+An eighth of the node's memory, up to 1 GiB. At 256 MiB a cache still collected every 1.7 s, with pauses of 3 to 13 ms. Headroom cuts cycles 3 to 60 times, and tail latency is what limits the score. A gain in CPU or latency has not been shown. Repeat the comparison on an idle machine, and remove the pacing if it gains nothing there.
