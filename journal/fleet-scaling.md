@@ -41,7 +41,10 @@ had. Only the generators gained (31 against 43 µs). It was a throwaway patch.
 ## Open
 - **A hot prefix leaves its cell too slowly.** The cell exported many ranges within 2 s, but the
   prefix's own stayed. The cause was not established.
-- **The preload's window is fixed** at 32,768 per generator. 12 generators overloaded a first cell of
-  one-core machines until writes passed their 25 s limit, which cost the measurement on 996 machines.
-  The rehearsal had only 400,000 keys and did not show it.
+- **The preload's window is fixed** at 32,768 per generator. On 996 one-core machines, writes of 12
+  generators passed their 25 s limit at a cache of the first cell, which cost the measurement. Overload
+  is the likely cause; the servers' logs were not examined. The rehearsal had only 400,000 keys and did
+  not show it. A second, smaller attempt missed its common start time.
+- **The cells churn.** Many exports between cells followed the start of the hot prefix, also from
+  cells that did not hold it.
 - The results of one series on 104 machines were lost before anyone read them, and it was repeated.
