@@ -1,7 +1,7 @@
 # Speed of the main job
 
 The target is 25,000 operations per second per core within the latency limits. **It is missed by a
-factor of more than five.** [docs/performance.md](../docs/performance.md) has the current figures.
+factor of about seven.** [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## The first roofline was wrong for this machine
 
