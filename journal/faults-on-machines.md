@@ -35,3 +35,9 @@ None of these is a wrong answer, and none was changed.
 - **A client does not leave a cache that is cut off from the stores.** Both caches were reachable and
   answered, so each kept its half of the keys, and served only ranges with a majority on its side.
 - **A slow, lossy store keeps its leaderships,** because it stays inside the 700 ms failure timeout.
+
+## Repeated on commit `2005ae3`'s product code
+Three machines were set up by steps 1 to 4 of `docs/deployment.md`, with TLS. They had no systemd, so the
+units' command lines ran directly as the `zephyr` user. Under 4,000 arrivals/s, one machine lost power, and then all
+three did, twice: 0 violations in 305,855 operations, 129,725 keys read back, and `zephyr verify` clean.
+The first loss did not dent throughput. After each full loss, service returned 3 to 4 s after the restart.

@@ -51,3 +51,8 @@ They are now in `docs/guarantees.md`.
 ## Not covered
 
 Power loss, clock skew and separate machines: the processes share a kernel. Load splits and size splits do not happen at this load.
+
+## On commit `2005ae3`
+
+Seed 499891987621581690, 12 minutes: 1,287,774 operations, 159 faults, 1,143 splits, 1,127 merges and
+3,361 moves, with 0 findings. No product code has changed since. A run of 30 minutes has not been made.

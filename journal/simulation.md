@@ -93,3 +93,15 @@ acknowledgement (a quorum includes a clamped follower), a replica's wait for `mi
 rejects a lower position), the new epoch at an unfreeze (nothing is cached under a frozen tag), and
 committing the intent to revoke (the controller that waits is the one that grants). That is by
 argument; none was run. A rejected entry has no results to fill a cache with.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 at commit `620f1e5`: 99,993 passed, and none gave a wrong answer.
+
+- Six (8343, 20193, 24220, 41375, 86041 and 86506) exceeded the checker's minute. The search is
+  exponential in puts of unknown outcome. It now first tries without those that nobody saw, which can
+  only find a real linearization, and all six pass.
+- **Seed 97504 still fails its progress check.** The injector wipes `store-1d` and, 0.5 s later, `store-1b`,
+  which are two of the three voters of the cell's system range. It allows the second loss because
+  `isRebuilt` reads descriptors from the stores' reports, and the move onto `store-1d` had not been
+  reported yet. The range is rightly unavailable. The injector should read the stores' applied state.

@@ -145,6 +145,15 @@ func (h *History) checkKey(operations []*Operation) error {
 	for i, operation := range operations {
 		calls[i] = porcupine.Operation{Input: operation, Call: operation.start.sequence, Return: operation.getReturnSequence()}
 	}
+	// The search is exponential in the puts of unknown outcome. One whose value nobody saw is legal
+	// at the end of any linearization, so a linearization without them proves one with them.
+	observedCalls := slices.DeleteFunc(slices.Clone(calls), func(call porcupine.Operation) bool {
+		operation := call.Input.(*Operation)
+		return operation.Outcome == OutcomeUnknown && operation.Value != 0 && h.versions[operation.Value] == 0
+	})
+	if porcupine.CheckOperationsTimeout(model, observedCalls, linearizabilityTimeout) == porcupine.Ok {
+		return nil
+	}
 	result := porcupine.CheckOperationsTimeout(model, calls, linearizabilityTimeout)
 	if result == porcupine.Ok {
 		return nil
