@@ -55,4 +55,4 @@ Power loss, clock skew and separate machines: the processes share a kernel. Load
 ## On commit `2005ae3`
 
 Seed 499891987621581690, 12 minutes: 1,287,774 operations, 159 faults, 1,143 splits, 1,127 merges and
-3,361 moves, with 0 findings. No product code has changed since. A run of 30 minutes has not been made.
+3,361 moves, with 0 findings. Since then only `recover` has changed, which this check does not use. A run of 30 minutes has not been made.
