@@ -49,3 +49,21 @@ func TestValueWithTwoVersionsIsViolation(t *testing.T) {
 	require.NoError(t, history.recordVersion(1, 5))
 	require.Error(t, history.recordVersion(1, 6))
 }
+
+func TestHistoryCheckWithUnobservedPut(t *testing.T) {
+	check := func(last Operation) error {
+		history := &History{versions: map[Value]uint64{1: 1}}
+		for _, operation := range []*Operation{
+			{IsWrite: true, Value: 1, Outcome: OutcomeSuccess},
+			{IsWrite: true, Value: 2, Outcome: OutcomeUnknown},
+			&last,
+		} {
+			operation.start, operation.end = history.newInstant(0), history.newInstant(0)
+			history.operations = append(history.operations, operation)
+		}
+		return history.Check()
+	}
+	require.ErrorContains(t, check(Operation{Value: Absent, Outcome: OutcomeSuccess}), "not linearizable")
+	// Only the unobserved put explains this failed condition.
+	require.NoError(t, check(Operation{IsWrite: true, Value: 3, IsConditional: true, Expected: 1, Outcome: OutcomeConditionFailed}))
+}
