@@ -28,7 +28,7 @@ func newStoreCommand() *cobra.Command {
 The first stores of a cell wait for "zephyr init". Later ones register through
 --join.` + signalHelp
 	flags := command.Flags()
-	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 512MiB)")
+	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 1GiB)")
 	flags.BoolVar(&config.Store.DisableLoadSplits, "no-load-splits", false, "split ranges only by size and by command")
 	flags.DurationVar(&config.Store.DeadTimeout, "dead-timeout", 0,
 		"silence after which a store's replicas are rebuilt; half of it for a witness (default 30s)")

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/controller/placement"
 )
 
@@ -20,6 +21,10 @@ const (
 	unsmoothedReportCount = 6
 	smoothingWeight       = 0.1
 	maxSmoothedRatio      = 1.7
+
+	// A range's load is steady once its rate has stayed within the factor maxSteadyRatio for minSteadyPeriod.
+	maxSteadyRatio  = 1.3
+	minSteadyPeriod = 4 * time.Second
 )
 
 // loadEstimate turns the reports of a range's successive leaders into steady figures. Without it,
@@ -35,6 +40,9 @@ type loadEstimate struct {
 
 	isCold, isHot       bool
 	coldSince, hotSince time.Duration
+	// The rate has been near steadyRate from steadySince on.
+	steadyRate  float64
+	steadySince time.Duration
 }
 
 func (e *loadEstimate) addReport(storeID uint32, load placement.Load) {
@@ -84,14 +92,19 @@ func (e *loadEstimate) getLoad(now time.Duration) placement.Load {
 }
 
 // fillSummary sets the fields of summary that follow from the load.
-func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, coldRate float64) {
+func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, coldRate float64, total *wire.CellUsage) {
 	load := e.getLoad(now)
 	if isCold := load.Reads+load.Writes <= coldRate; isCold != e.isCold {
 		e.isCold, e.coldSince = isCold, now
 	}
-	if isHot := load.IsHot(); isHot != e.isHot {
+	if isHot := load.IsHot(total); isHot != e.isHot {
 		e.isHot, e.hotSince = isHot, now
 	}
+	if rate := load.Reads + load.Writes; max(rate, e.steadyRate) > maxSteadyRatio*min(rate, e.steadyRate) {
+		e.steadyRate, e.steadySince = rate, now
+	}
+	// An idle range sends no report that would end the period.
+	summary.IsFluctuating = e.steadyRate > 0 && now-e.steadySince < minSteadyPeriod
 	summary.Load, summary.IsCold, summary.ColdSince = load, e.isCold, e.coldSince
 	summary.IsAboutToSplit = e.isHot && now-e.hotSince < splitGracePeriod
 }

@@ -37,11 +37,24 @@ func TestHotRangeIsLeftAloneOnlyForTheGracePeriod(t *testing.T) {
 	var estimate loadEstimate
 	var summary placement.Range
 	estimate.addReport(1, placement.Load{Writes: 200_000})
-	estimate.fillSummary(&summary, time.Hour, defaultMergeMaxRate)
+	estimate.fillSummary(&summary, time.Hour, defaultMergeMaxRate, nil)
 	require.True(t, summary.IsAboutToSplit)
-	estimate.fillSummary(&summary, time.Hour+splitGracePeriod, defaultMergeMaxRate)
+	estimate.fillSummary(&summary, time.Hour+splitGracePeriod, defaultMergeMaxRate, nil)
 	require.False(t, summary.IsAboutToSplit)
 	require.False(t, summary.IsCold)
+}
+
+func TestLoadFluctuatesUntilItHasBeenSteadyForAPeriod(t *testing.T) {
+	var estimate loadEstimate
+	var summary placement.Range
+	for index, step := range []struct {
+		writes        float64
+		isFluctuating bool
+	}{{1000, true}, {1200, true}, {900, false}, {2000, true}} {
+		estimate.addReport(1, placement.Load{Writes: step.writes})
+		estimate.fillSummary(&summary, time.Hour+time.Duration(index)*minSteadyPeriod/2, defaultMergeMaxRate, nil)
+		require.Equal(t, step.isFluctuating, summary.IsFluctuating, "step %d", index)
+	}
 }
 
 func TestLoadEstimateSmoothsNoiseAndFollowsSteps(t *testing.T) {

@@ -158,7 +158,9 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
-	response := &wire.HeartbeatResponse{NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated()}
+	response := &wire.HeartbeatResponse{
+		NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
+	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime
 	}

@@ -63,7 +63,7 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		o.startReconfiguration(record, action)
 	case placement.Split:
 		o.beginOperation(record, action.Target, false)
-		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{}}}
+		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{IsByLoad: action.IsByLoad}}}
 		o.cell.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
 			o.endOperation(record, "split", reply.GetError(), balanceCooldown)
 		})

@@ -179,7 +179,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		return
 	}
 	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, ExportableAt: record.exportableAt}
-	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate)
+	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())
 	if record.route != nil {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)

@@ -79,6 +79,14 @@ func (s *scheduler) isFullyReplicated() bool {
 	return s.assessedMembershipVersion == s.cell.members.record.Version && s.assessment.IsFullyReplicated
 }
 
+// getTotalUsage returns the usage of the cluster, or else that of the cell, or else nil.
+func (s *scheduler) getTotalUsage() *wire.CellUsage {
+	if total := s.cell.uplink.total; total != nil || s.assessment == nil {
+		return total
+	}
+	return s.assessment.Usage
+}
+
 func (s *scheduler) handleImport(r request, offer *wire.ImportRange) {
 	ranges := s.cell.ranges
 	record := ranges.records[offer.GetLoad().GetRangeId()]

@@ -22,6 +22,10 @@ const (
 	quantileTolerance = 0.15
 	// outlierFraction of a hot bucket's units, at each end, is ignored to find its hot prefix.
 	outlierFraction = 0.02
+	// partSlack is the fraction of a part by which the load may exceed a whole number of parts.
+	partSlack = 0.01
+	// maxHalvingUnitLoad is the largest indivisible fraction of a range's load that allows halving it.
+	maxHalvingUnitLoad = 0.75
 )
 
 // chooseSplitKeys returns the split keys of a hot range whose load is units.
@@ -46,6 +50,14 @@ func chooseSplitKeys(d *wire.Descriptor, units []loadUnit) [][]byte {
 	})
 	slices.SortFunc(splitKeys, bytes.Compare)
 	return slices.CompactFunc(splitKeys, bytes.Equal)
+}
+
+// chooseHalvingKey returns the key, if any, that best halves units, whose loads sum to at most 1.
+func chooseHalvingKey(units []loadUnit) [][]byte {
+	if slices.ContainsFunc(units, func(unit loadUnit) bool { return unit.load > maxHalvingUnitLoad }) {
+		return nil
+	}
+	return splitEvenly(units)
 }
 
 // findHotBucket returns the index range of the bucket that has most of the load. It is empty if
@@ -116,7 +128,7 @@ func isEarlierStreamKey(startKey []byte, stream loadUnit) bool {
 // boundary with the shortest common prefix, so that buckets and directories stay whole.
 func splitEvenly(units []loadUnit) (splitKeys [][]byte) {
 	totalLoad := sumLoad(units)
-	partCount := int(min(math.Ceil(totalLoad/partLoad), maxPartCount))
+	partCount := int(min(math.Ceil(totalLoad/partLoad-partSlack), maxPartCount))
 	loadPerPart := totalLoad / float64(max(partCount, 1))
 	// leftLoad is the load of units[:index].
 	index, leftLoad := 0, 0.0

@@ -1,8 +1,9 @@
 // Package splitpolicy decides when and where the leader of a range splits it by load.
 //
 // A split invalidates the range's cached entries, and more ranges mean smaller Raft batches. So a
-// range splits only under sustained load, into all the parts that it needs at once, and not at all
-// if no split can spread the load. The package is pure: it has no clock and no random source.
+// range splits only under sustained load, at once into as many parts as there are stores to take
+// them, and not at all if no split can spread the load. The package is pure: it has no clock and no
+// random source.
 package splitpolicy
 
 import (
@@ -22,16 +23,23 @@ const (
 	// streamDurationFactor delays the split of ascending keys that disturb no other load. It gains
 	// no throughput, and a bulk load will have moved on to another bucket by then.
 	streamDurationFactor = 3
+	// minHalvingSampleCount puts the sampled median within about 3% of the load from the true one.
+	minHalvingSampleCount = 256
+	// maxHalvingDuration is how long a range has to collect these samples.
+	maxHalvingDuration = 2 * time.Second
 )
 
 // Config holds the thresholds. The load of a range is writes/MaxWritesPerSecond plus
-// reads/MaxReadsPerSecond, and the range is hot at a load of 1. A zero field selects the default.
+// reads/MaxReadsPerSecond. The range is hot at a load of 1, or at twice the mean load of a store's
+// leaders if that is more: a smaller range fits on one store whole. A zero field selects the default.
 type Config struct {
 	MaxWritesPerSecond float64
 	// MaxReadsPerSecond is in units of the cost that RecordRead is given.
 	MaxReadsPerSecond float64
 	// MinHotDuration is how long a range must be continuously hot before it splits.
 	MinHotDuration time.Duration
+	// Total is the recent usage of all stores, or nil if it is unknown.
+	Total *wire.CellUsage
 }
 
 // DefaultConfig returns the default thresholds.
@@ -46,7 +54,26 @@ func (c Config) applyDefaults() Config {
 		MaxWritesPerSecond: cmp.Or(c.MaxWritesPerSecond, defaults.MaxWritesPerSecond),
 		MaxReadsPerSecond:  cmp.Or(c.MaxReadsPerSecond, defaults.MaxReadsPerSecond),
 		MinHotDuration:     cmp.Or(c.MinHotDuration, defaults.MinHotDuration),
+		Total:              c.Total,
 	}
+}
+
+// IsHot reports whether the leader of a range with the given rates looks for split keys.
+func (c Config) IsHot(readsPerSecond, writesPerSecond float64) bool {
+	readLoad, writeLoad := c.applyDefaults().getLoads(readsPerSecond, writesPerSecond)
+	return readLoad+writeLoad >= 1
+}
+
+// getLoads converts the rates of a range to fractions of the load at which it is hot.
+func (c Config) getLoads(readsPerSecond, writesPerSecond float64) (readLoad, writeLoad float64) {
+	readLoad, writeLoad = readsPerSecond/c.MaxReadsPerSecond, writesPerSecond/c.MaxWritesPerSecond
+	threshold := 1.0
+	if storeCount := c.Total.GetStoreCount(); storeCount > 0 {
+		// Total lags by a second or two, so it may not include this range's load yet.
+		totalLoad := max(c.Total.ReadsPerSecond/c.MaxReadsPerSecond+c.Total.WritesPerSecond/c.MaxWritesPerSecond, readLoad+writeLoad)
+		threshold = max(threshold, totalLoad/float64(storeCount)/partLoad)
+	}
+	return readLoad / threshold, writeLoad / threshold
 }
 
 // Decision is the result of one evaluation.
@@ -55,6 +82,8 @@ type Decision struct {
 	ReadsPerSecond, WritesPerSecond float64
 	// SplitKeys are ascending and strictly inside the range. They are usually empty.
 	SplitKeys [][]byte
+	// EndsHalving is set once after StartHalving. SplitKeys is then empty if no key divides the load.
+	EndsHalving bool
 }
 
 // Tracker measures the load of one range. The zero value is ready to use. Only a busy range holds
@@ -64,6 +93,15 @@ type Tracker struct {
 	// hotDuration is how long the load has been at least 1. The samples cover that period and the
 	// current interval.
 	hotDuration time.Duration
+	// remainingHalvingDuration is positive from StartHalving to its decision. The samples then cover
+	// that period instead.
+	remainingHalvingDuration time.Duration
+}
+
+// StartHalving makes one of the next evaluations return the key that halves the load.
+func (t *Tracker) StartHalving() {
+	t.remainingHalvingDuration = maxHalvingDuration
+	t.reads.sampler, t.writes.sampler = &sampler{stride: 1}, &sampler{stride: 1}
 }
 
 // RecordWrite counts a write. It does not retain key.
@@ -75,30 +113,51 @@ func (t *Tracker) RecordRead(key []byte, cost int) { t.reads.recordOperation(key
 // Evaluate ends an interval of length elapsed. The leader calls it about every 500 ms, while the
 // range is active and until both rates are 0.
 func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, config Config) Decision {
-	var splitKeys [][]byte
+	var decision Decision
 	if elapsed > 0 {
-		splitKeys = t.finishInterval(elapsed, d, config.applyDefaults())
+		config = config.applyDefaults()
+		readLoad, writeLoad := config.getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed))
+		var isFinished bool
+		if t.remainingHalvingDuration > 0 {
+			decision.SplitKeys, isFinished = t.evaluateHalving(elapsed, d, readLoad, writeLoad)
+			decision.EndsHalving = isFinished
+		} else {
+			decision.SplitKeys, isFinished = t.evaluateHeat(elapsed, d, config, readLoad, writeLoad)
+		}
+		if isFinished {
+			t.hotDuration, t.remainingHalvingDuration, t.reads.sampler, t.writes.sampler = 0, 0, nil, nil
+		}
 	}
-	return Decision{ReadsPerSecond: t.reads.smoothedRate, WritesPerSecond: t.writes.smoothedRate, SplitKeys: splitKeys}
+	decision.ReadsPerSecond, decision.WritesPerSecond = t.reads.smoothedRate, t.writes.smoothedRate
+	return decision
 }
 
-func (t *Tracker) finishInterval(elapsed time.Duration, d *wire.Descriptor, config Config) (splitKeys [][]byte) {
-	readLoad := t.reads.finishInterval(elapsed) / config.MaxReadsPerSecond
-	writeLoad := t.writes.finishInterval(elapsed) / config.MaxWritesPerSecond
-	if readLoad+writeLoad >= 1 && !routing.IsSystem(d) && d.FrozenFor == nil {
-		t.hotDuration += elapsed
-		readKeys, writeKeys := t.reads.ensureSampler(1).keys, t.writes.ensureSampler(1).keys
-		if t.hotDuration < config.MinHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
-			return nil
-		}
-		units := slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
-		if isSingleStream(units) && t.hotDuration < streamDurationFactor*config.MinHotDuration {
-			return nil
-		}
-		if sumLoad(units) > partLoad {
-			splitKeys = chooseSplitKeys(d, units)
-		}
+// evaluateHeat returns isFinished unless the next evaluation needs the samples.
+func (t *Tracker) evaluateHeat(elapsed time.Duration, d *wire.Descriptor, config Config, readLoad, writeLoad float64) (splitKeys [][]byte, isFinished bool) {
+	if readLoad+writeLoad < 1 || routing.IsSystem(d) || d.FrozenFor != nil {
+		return nil, true
 	}
-	t.hotDuration, t.reads.sampler, t.writes.sampler = 0, nil, nil
-	return splitKeys
+	t.hotDuration += elapsed
+	readKeys, writeKeys := t.reads.ensureSampler(1).keys, t.writes.ensureSampler(1).keys
+	if t.hotDuration < config.MinHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
+		return nil, false
+	}
+	units := slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
+	if isSingleStream(units) && t.hotDuration < streamDurationFactor*config.MinHotDuration {
+		return nil, false
+	}
+	if sumLoad(units) <= partLoad {
+		return nil, true
+	}
+	return chooseSplitKeys(d, units), true
+}
+
+// evaluateHalving returns isFinished unless the next evaluation needs the samples.
+func (t *Tracker) evaluateHalving(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (splitKeys [][]byte, isFinished bool) {
+	t.remainingHalvingDuration -= elapsed
+	readKeys, writeKeys, totalLoad := t.reads.sampler.keys, t.writes.sampler.keys, readLoad+writeLoad
+	if len(readKeys)+len(writeKeys) < minHalvingSampleCount || totalLoad == 0 {
+		return nil, t.remainingHalvingDuration <= 0
+	}
+	return chooseHalvingKey(buildLoadUnits(d, readKeys, readLoad/totalLoad, writeKeys, writeLoad/totalLoad)), true
 }

@@ -35,6 +35,7 @@ type simulatedRange struct {
 type simulation struct {
 	t          *testing.T
 	random     *rand.Rand
+	config     Config
 	ranges     []*simulatedRange
 	now        time.Duration
 	splitTimes []time.Duration
@@ -70,7 +71,7 @@ func (s *simulation) runFor(duration time.Duration, sources ...source) {
 func (s *simulation) evaluateRanges() {
 	var ranges []*simulatedRange
 	for _, r := range s.ranges {
-		if r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, DefaultConfig()); len(r.decision.SplitKeys) == 0 {
+		if r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.config); len(r.decision.SplitKeys) == 0 {
 			ranges = append(ranges, r)
 			continue
 		}
@@ -153,6 +154,54 @@ func TestRandomFloodSplitsOnceIntoEvenParts(t *testing.T) {
 	require.Equal(t, []time.Duration{time.Second}, s.splitTimes)
 	require.Equal(t, "ingest\x002027/01/07/", string(s.ranges[1].descriptor.StartKey))
 	s.requireLoadBelow(0.8)
+}
+
+func TestRandomFloodSplitsIntoOnePartPerStore(t *testing.T) {
+	for _, storeCount := range []int{3, 6} {
+		s := newSimulation(t)
+		s.config.Total = &wire.CellUsage{StoreCount: uint32(storeCount)} // from before the flood
+		flood := s.newRandomFlood(func(float64) string { return "2027/01/07/" })
+		s.runFor(time.Second, flood)
+		s.config.Total.WritesPerSecond = float64(flood.ratePerSecond)
+		s.runFor(2*time.Second, flood)
+		require.Equal(t, []time.Duration{time.Second}, s.splitTimes)
+		loaded := slices.DeleteFunc(s.ranges, func(r *simulatedRange) bool { return r.decision.WritesPerSecond == 0 })
+		require.Len(t, loaded, storeCount)
+	}
+}
+
+func TestRangeThatFitsOnOneStoreDoesNotSplit(t *testing.T) {
+	s := newSimulation(t)
+	s.config.Total = &wire.CellUsage{StoreCount: 3, WritesPerSecond: 400_000}
+	s.runFor(2*time.Second, s.newRandomFlood(func(float64) string { return "" }))
+	require.Empty(t, s.splitTimes)
+}
+
+func TestHalvingSplitsOnceAtTheMedianOfTheLoad(t *testing.T) {
+	s := newSimulation(t)
+	s.ranges[0].tracker.StartHalving()
+	skewed := source{2000, true, func(float64) []byte { return keys.Encode("zz", fmt.Sprintf("%08x", s.random.Uint32())) }}
+	s.runFor(4*time.Second, skewed, s.newTenants(1000, true))
+	require.Len(t, s.ranges, 2)
+	require.InEpsilon(t, 1500, s.ranges[0].decision.ReadsPerSecond, 0.25)
+}
+
+func TestHalvingEndsWithoutAKeyIfTheLoadIsIndivisible(t *testing.T) {
+	s := newSimulation(t)
+	for name, sources := range map[string][]source{
+		"idle":    nil,
+		"one key": {{5000, true, func(float64) []byte { return keys.Encode("bucket", "key") }}, s.newTenants(1000, true)},
+		"stream":  {s.newStream(5000, "logs/", 0.02)},
+	} {
+		s.ranges[0].tracker.StartHalving()
+		for deadline := s.now + maxHalvingDuration; ; {
+			if s.runFor(evaluationInterval, sources...); s.ranges[0].decision.EndsHalving {
+				break
+			}
+			require.Less(t, s.now, deadline, name)
+		}
+		require.Empty(t, s.splitTimes, name)
+	}
 }
 
 func TestRandomFloodSplitsAgainAfterRollover(t *testing.T) {

@@ -127,7 +127,11 @@ func (l *leadership) handleRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_Reconfigure:
 		l.handleReconfigure(c, operation.Reconfigure)
 	case *wire.StoreRequest_Split:
-		l.handleSplit(c, operation.Split.GetKeys())
+		if operation.Split.GetIsByLoad() {
+			l.startHalving(c)
+		} else {
+			l.handleSplit(c, operation.Split.GetKeys())
+		}
 	case *wire.StoreRequest_Freeze:
 		l.handleFreeze(c, operation.Freeze)
 	case *wire.StoreRequest_CommitMerge:

@@ -49,7 +49,7 @@ type Config struct {
 func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.WorkerCount = cmp.Or(c.WorkerCount, 4)
-	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 512<<20)
+	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 4*int(c.getMemTableBytes()))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -27,6 +27,9 @@ type rangeLoad struct {
 	// hasSize is set by the first estimate, which is reported even if the range is empty and idle.
 	// Otherwise the controller would keep the previous leader's last rates.
 	hasSize bool
+	// halving is the request that waits for the tracker's median key, or nil. If the leadership
+	// ends first, the caller times out.
+	halving *call
 }
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
@@ -62,7 +65,7 @@ func (m *loadMonitor) startTracking(l *leadership) {
 // divide assumes equal shares for the parts of a split until they have been measured.
 func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
 	load, partCount := &parent.load, len(children)+1
-	load.tracker = splitpolicy.Tracker{}
+	load.tracker, load.halving = splitpolicy.Tracker{}, nil
 	load.readsPerSecond /= float64(partCount)
 	load.writesPerSecond /= float64(partCount)
 	load.sizeBytes /= uint64(partCount)
@@ -124,10 +127,12 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	decision := l.load.tracker.Evaluate(elapsed, d, m.policy)
 	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
 	m.store.reporter.markLoadChanged(d.RangeId)
-	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 {
+	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
 		m.markActive(l)
 	}
-	if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits {
+	if decision.EndsHalving {
+		l.finishHalving(decision.SplitKeys)
+	} else if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits {
 		l.splitForLoad(decision.SplitKeys)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -108,6 +109,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 		s.adoptIdentity()
 	}
 	s.peers.learnRoster(response.Roster)
+	s.load.policy.Total = cmp.Or(response.Total, s.load.policy.Total)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	if r.hasReachedController && response.IsFullyReplicated && !r.hasRemovedQuarantine {
 		r.hasRemovedQuarantine = true

@@ -33,6 +33,25 @@ func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
 	}
 }
 
+// startHalving samples the range's load, and then splits the range at the median key.
+func (l *leadership) startHalving(c call) {
+	l.load.halving = &c
+	l.load.tracker.StartHalving()
+	l.replica.store.load.markActive(l)
+}
+
+func (l *leadership) finishHalving(splitKeys [][]byte) {
+	c, rangeID := *l.load.halving, l.replica.getRangeID()
+	switch l.load.halving = nil; {
+	case len(splitKeys) == 0:
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "no key divides the load of range %d", rangeID)
+	case !l.canPropose():
+		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", rangeID)
+	default:
+		l.handleSplit(c, splitKeys)
+	}
+}
+
 // splitForLoad splits as soon as the range allows it. It abandons a move, which could take much
 // longer than the small new ranges will, unless that move is a repair.
 func (l *leadership) splitForLoad(splitKeys [][]byte) {

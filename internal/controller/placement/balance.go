@@ -235,10 +235,16 @@ func (p *planner) splitCoarseRange() {
 		if len(p.actions) > 0 {
 			return
 		}
-		if r := cmp.Or(p.findTransfer(from, c).r, p.findMove(from, targets, c).r); r != nil {
-			p.addAction(Split, ForBalance, r, r.Placement)
+		if best := cmp.Or(p.findTransfer(from, c), p.findMove(from, targets, c)); best.r != nil {
+			p.addSplit(best)
 		}
 	})
+}
+
+// addSplit halves the range of useful in the dimension that a shift of its part would correct.
+func (p *planner) addSplit(useful shift) {
+	action := p.addAction(Split, ForBalance, useful.r, useful.r.Placement)
+	action.Imbalance, action.IsByLoad = useful.cause.String(), useful.cause != storedBytes
 }
 
 func (p *planner) getSplitTolerance() vector {
@@ -256,5 +262,5 @@ func (p *planner) isSplittable(r *Range, s *scale, storeCount float64) bool {
 	usage := r.getReplicaUsage()
 	usage.add(r.getLeaderUsage(), 1)
 	level := max(usage[leaderLoad]*s.perUnit[leaderLoad], usage[writeLoad]*s.perUnit[writeLoad], usage[storedBytes]*s.perUnit[storedBytes])
-	return !r.IsHot() && r.SizeBytes >= p.policy.MinSplitBytes && level >= minSplitLevel*storeCount && p.isMovable(r)
+	return !r.IsFluctuating && !r.IsHot(p.total) && r.SizeBytes >= p.policy.MinSplitBytes && level >= minSplitLevel*storeCount && p.isMovable(r)
 }

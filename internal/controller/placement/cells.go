@@ -162,7 +162,7 @@ func (p *planner) planExports() {
 		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, isStaying); best.r != nil {
 			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
 		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
-			p.addAction(Split, ForBalance, best.r, best.r.Placement)
+			p.addSplit(best)
 		}
 	}
 	for len(targets) > 0 {

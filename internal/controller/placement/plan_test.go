@@ -290,6 +290,15 @@ func TestDisabledLoadSplitsLeaveAHotRangeWhole(t *testing.T) {
 	require.Empty(t, Plan(&c.Summary))
 }
 
+func TestCoarseRangeIsHalvedByLoadOnceItIsSteady(t *testing.T) {
+	c := newModelCell(1, 3, 1)
+	r := c.addRange(Load{Reads: 50_000, SizeBytes: 64 * mebibyte}, 1, 2, 3)
+	r.IsFluctuating = true
+	require.Empty(t, Plan(&c.Summary))
+	r.IsFluctuating = false
+	require.True(t, Plan(&c.Summary)[0].IsByLoad)
+}
+
 func TestPlanIsDeterministic(t *testing.T) {
 	c := newLoadedCell(1, 12, 3, 200)
 	c.Stores[2].State = Dead

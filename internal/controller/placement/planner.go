@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 const (
@@ -54,6 +56,8 @@ type planner struct {
 	scale             scale
 	// usage is the cell's total, after the imports and exports planned so far.
 	usage cellUsage
+	// total is Total, or without it the cell's usage at the start of the plan.
+	total *wire.CellUsage
 	// hasPendingChanges means that earlier actions are about to change the figures.
 	hasPendingChanges bool
 
@@ -72,6 +76,7 @@ func newPlanner(summary *Summary) *planner {
 		p.usage.storeCount++
 		p.usage.capacityBytes += store.getUsableBytes()
 	}
+	p.total = cmp.Or(p.Total, p.usage.encode(p.Cell))
 	var total bin
 	for _, store := range p.stores {
 		store.share = newShare(1, float64(store.getUsableBytes())*float64(p.usage.storeCount)/float64(p.usage.capacityBytes))

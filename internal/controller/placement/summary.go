@@ -42,10 +42,10 @@ type Load struct {
 	SizeBytes     uint64
 }
 
-// IsHot reports whether the load makes the range's leader look for split keys.
-func (l Load) IsHot() bool {
-	limits := splitpolicy.DefaultConfig()
-	return l.Writes/limits.MaxWritesPerSecond+l.Reads/limits.MaxReadsPerSecond >= 1
+// IsHot reports whether the load makes the range's leader look for split keys. total is the
+// usage of all stores, or nil.
+func (l Load) IsHot(total *wire.CellUsage) bool {
+	return splitpolicy.Config{Total: total}.IsHot(l.Reads, l.Writes)
 }
 
 // Placement names the nodes of a range.
@@ -88,6 +88,9 @@ type Range struct {
 	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
 	// a move would block its leader's split, and a transfer would discard the leader's samples.
 	IsAboutToSplit bool
+	// IsFluctuating means that the load has changed recently, as it does throughout a bulk load. The
+	// imbalance may then pass, and a split would outlast it.
+	IsFluctuating bool
 }
 
 // Policy holds the thresholds that depend on the size of a deployment. Zero means the default.
@@ -110,7 +113,7 @@ func (p Policy) applyDefaults() Policy {
 	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 128<<20)
 	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
 	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
-	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 512<<20)
+	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 1<<30)
 	p.MergeDelay = cmp.Or(p.MergeDelay, defaultMergeDelay)
 	return p
 }
@@ -142,7 +145,7 @@ const (
 	Move
 	// ChangeWitnesses changes the witnesses to those of Target.
 	ChangeWitnesses
-	// Split cuts the range in the middle by size.
+	// Split halves the range.
 	Split
 	// Merge makes the range absorb its right neighbour, which has the same stores.
 	Merge
@@ -178,6 +181,8 @@ type Action struct {
 	Range *Range
 	// Target is the whole placement after the action, unchanged parts included.
 	Target Placement
+	// IsByLoad makes a Split halve the range's load and not its bytes.
+	IsByLoad bool
 	// Cell is the destination of an Export.
 	Cell uint32
 	// Source is this cell's usage just before an Export.

@@ -845,8 +845,10 @@ type HeartbeatResponse struct {
 	IsFullyReplicated bool `protobuf:"varint,7,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
 	// The delay before the next heartbeat, unless the node has news. 0 means the default.
 	IntervalMilliseconds uint32 `protobuf:"varint,8,opt,name=interval_milliseconds,json=intervalMilliseconds,proto3" json:"interval_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a store: the usage of the cluster, or of the cell while the root is down. Unset if unknown.
+	Total         *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -933,6 +935,13 @@ func (x *HeartbeatResponse) GetIntervalMilliseconds() uint32 {
 		return x.IntervalMilliseconds
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetTotal() *CellUsage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
 }
 
 // StoreReport is a delta against the earlier reports on the same connection.
@@ -2056,7 +2065,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x121\n" +
 	"\x05store\x18\x05 \x01(\v2\x1b.zephyr.wire.v1.StoreReportR\x05store\x121\n" +
-	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\"\xe1\x02\n" +
+	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\"\x92\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2067,7 +2076,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12lease_milliseconds\x18\x05 \x01(\rR\x11leaseMilliseconds\x12.\n" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
-	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\"\x84\x03\n" +
+	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\x12/\n" +
+	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\x84\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2249,25 +2259,26 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	7,  // 26: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	9,  // 27: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
 	35, // 28: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	33, // 29: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	8,  // 30: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	36, // 31: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	37, // 32: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	17, // 33: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	38, // 34: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	39, // 35: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	17, // 36: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17, // 37: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	8,  // 38: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	17, // 39: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	17, // 40: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	20, // 41: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	3,  // 42: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	17, // 29: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	33, // 30: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	8,  // 31: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	36, // 32: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	37, // 33: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	17, // 34: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	38, // 35: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	39, // 36: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	17, // 37: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	17, // 38: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	8,  // 39: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	17, // 40: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	17, // 41: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	20, // 42: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	3,  // 43: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

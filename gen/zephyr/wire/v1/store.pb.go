@@ -894,7 +894,9 @@ func (x *Reconfigure) GetLeaderStoreId() uint32 {
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending, and inside the range.
-	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Halve the sampled load, and ignore keys. With neither field set, the size is halved.
+	IsByLoad      bool `protobuf:"varint,2,opt,name=is_by_load,json=isByLoad,proto3" json:"is_by_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,13 @@ func (x *Split) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Split) GetIsByLoad() bool {
+	if x != nil {
+		return x.IsByLoad
+	}
+	return false
 }
 
 // Freeze starts a merge of the addressed range into left. Both have the same cell and the same
@@ -1643,9 +1652,11 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x06stores\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
 	"\twitnesses\x18\x03 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x12\n" +
 	"\x04cell\x18\x04 \x01(\rR\x04cell\x12&\n" +
-	"\x0fleader_store_id\x18\x05 \x01(\rR\rleaderStoreId\"\x1b\n" +
+	"\x0fleader_store_id\x18\x05 \x01(\rR\rleaderStoreId\"9\n" +
 	"\x05Split\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"X\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1c\n" +
+	"\n" +
+	"is_by_load\x18\x02 \x01(\bR\bisByLoad\"X\n" +
 	"\x06Freeze\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
