@@ -147,6 +147,15 @@ func (s *Store) IsReady() bool {
 	return s.reporter.hasReachedController && s.isHealthy() && !s.isStopping && !s.isHalted
 }
 
+// ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
+// must not modify them.
+func (s *Store) ListDescriptors() (descriptors []*wire.Descriptor) {
+	for _, r := range s.replicas.list() {
+		descriptors = append(descriptors, r.descriptor())
+	}
+	return descriptors
+}
+
 // isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
 func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }
 

@@ -81,29 +81,22 @@ type Cluster struct {
 	logger  *slog.Logger
 	// firstReports holds each generation of each range as it was first reported.
 	firstReports map[rangeGeneration]*wire.Descriptor
-	// newestReports holds the newest descriptor that each store has ever reported for a range.
-	newestReports map[replicaKey]*wire.Descriptor
-	barriers      *barrierMonitor
-	clientCount   int
-	err           error
+	losses       *lossTracker
+	barriers     *barrierMonitor
+	clientCount  int
+	err          error
 }
 
 type rangeGeneration struct{ rangeID, generation uint64 }
-
-type replicaKey struct {
-	rangeID uint64
-	storeID uint32
-}
 
 // NewCluster starts the nodes of a cluster. The caller must bootstrap and close it.
 func NewCluster(seed uint64, options Options) *Cluster {
 	c := &Cluster{
 		World: simloop.NewWorld(seed), Ranges: routing.NewTable(), History: &History{},
 		options: options.applyDefaults(), firstReports: map[rangeGeneration]*wire.Descriptor{},
-		newestReports: map[replicaKey]*wire.Descriptor{},
 	}
 	c.logger = c.newLogger("simulation")
-	c.barriers = newBarrierMonitor(c)
+	c.barriers, c.losses = newBarrierMonitor(c), newLossTracker(c)
 	c.SetFilter(c.inspectPacket)
 	c.Operator = newOperator(c)
 	for cell := range uint32(c.options.CellCount) {
@@ -234,9 +227,6 @@ func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 			c.logger.Info("descriptor", "range", formatDescriptor(route.Range))
 		} else if !first.EqualVT(route.Range) {
 			c.Failf("%s reports %s, and another store %s", packet.From, formatDescriptor(route.Range), formatDescriptor(first))
-		}
-		if replica := (replicaKey{key.rangeID, heartbeat.NodeId}); key.generation > c.newestReports[replica].GetGeneration() {
-			c.newestReports[replica] = route.Range
 		}
 		c.Ranges.Update(route)
 	}

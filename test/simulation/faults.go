@@ -29,12 +29,10 @@ type injector struct {
 	quietUntil time.Duration
 	isStopped  bool
 
-	network *networkFaults
-	// lostStoreIDs are the stores whose data was destroyed and may not have been rebuilt yet.
-	lostStoreIDs []uint32
-	savedNode    *Node
-	savedID      uint32
-	savedImage   *vfs.MemFS
+	network    *networkFaults
+	savedNode  *Node
+	savedID    uint32
+	savedImage *vfs.MemFS
 }
 
 type fault struct {
@@ -217,29 +215,9 @@ func (i *injector) jumpClock() {
 	i.scheduleRepair(func() { node.Process.JumpWallClock(-offset) })
 }
 
-// canLoseStore reports whether one more lost store is still a minority of every range.
-func (i *injector) canLoseStore() bool {
-	i.lostStoreIDs = slices.DeleteFunc(i.lostStoreIDs, i.isRebuilt)
-	return len(i.lostStoreIDs) < i.options.ReplicationFactor/2
-}
-
-// isRebuilt reports whether every replica has applied a descriptor without the lost store. Until
-// then some replica needs a quorum that counts it.
-func (i *injector) isRebuilt(lostStoreID uint32) bool {
-	for _, route := range i.ListRoutes() {
-		for _, replica := range route.Range.Replicas {
-			applied := i.newestReports[replicaKey{route.Range.RangeId, replica.Store.Id}]
-			if applied == nil || replica.Store.Id == lostStoreID || routing.FindReplicaOnStore(applied, lostStoreID) != nil {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 func (i *injector) wipeStore() {
-	if node := i.pickNodeWithRole(RoleStore); i.canLoseStore() {
-		i.lostStoreIDs = append(i.lostStoreIDs, node.GetID())
+	if node := i.pickNodeWithRole(RoleStore); i.losses.canLoseStore() {
+		i.losses.recordLoss(node.GetID())
 		node.Wipe()
 		i.scheduleRepair(node.Start)
 	}
@@ -249,8 +227,8 @@ func (i *injector) wipeStore() {
 func (i *injector) destroySpareNode() {
 	node := i.pickNode()
 	switch count := len(i.GetNodes(node.Cell, node.Role)); {
-	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.canLoseStore():
-		i.lostStoreIDs = append(i.lostStoreIDs, node.GetID())
+	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.canLoseStore():
+		i.losses.recordLoss(node.GetID())
 		node.Destroy()
 	case node.Role == RoleWitness && count > routing.WitnessCount:
 		node.Destroy()
@@ -269,8 +247,8 @@ func (i *injector) rollBackStore() {
 	i.repairAll()
 	i.quietUntil = i.Now() + markPersistenceDelay + 1
 	i.After(markPersistenceDelay, func() {
-		if !i.isStopped && i.canLoseStore() && i.FindNode(id) == node {
-			i.lostStoreIDs = append(i.lostStoreIDs, id)
+		if !i.isStopped && i.losses.canLoseStore() && i.FindNode(id) == node {
+			i.losses.recordLoss(id)
 			node.RestoreDisk(image)
 			i.scheduleRepair(node.Start)
 		}

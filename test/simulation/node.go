@@ -40,8 +40,8 @@ type Node struct {
 	isReady  func() bool
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
-	// drain is set for a store.
-	drain       func(done func())
+	// store is the current or the last run of a store, and nil for another role.
+	store       *store.Store
 	isDestroyed bool
 }
 
@@ -117,7 +117,7 @@ func (n *Node) RestoreDisk(image *vfs.MemFS) { n.crash("restore", copyDisk(image
 // DrainAndStop makes a running store hand off its leaderships and then exit.
 func (n *Node) DrainAndStop() {
 	process := n.Process
-	n.drain(func() {
+	n.store.Drain(func() {
 		n.cluster.After(0, func() {
 			if !process.IsCrashed() {
 				n.Kill()
@@ -129,6 +129,7 @@ func (n *Node) DrainAndStop() {
 // crash leaves the old disk to the old run, whose release may still write to it.
 func (n *Node) crash(cause string, nextDisk *vfs.MemFS, resetsConnections bool) {
 	n.logger.Info("simulation: stop", "cause", cause)
+	n.cluster.losses.recordAppliedState(n)
 	n.disk = &disk{memory: nextDisk}
 	if n.IsRunning() {
 		n.Process.Crash(resetsConnections)
@@ -150,7 +151,7 @@ func (n *Node) startStore() error {
 		return err
 	}
 	n.Process.Listen(rpc.Serve(s))
-	n.isReady, n.drain = s.IsReady, s.Drain
+	n.isReady, n.store = s.IsReady, s
 	n.release = func() {
 		s.Close(func() {})
 		loop.finishAllJobs()

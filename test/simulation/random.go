@@ -20,6 +20,8 @@ type Result struct {
 	SuccessCount int
 	// DescriptorCount is the number of descriptor generations that stores reported.
 	DescriptorCount int
+	// StoreLossCount is the number of stores that were wiped, rolled back or destroyed.
+	StoreLossCount int
 	// Duration is virtual time.
 	Duration time.Duration
 }
@@ -32,7 +34,7 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options.Log = log
 	c := NewCluster(seed, options)
 	defer func() {
-		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.Now()}
+		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}
 		if cause := recover(); cause != nil {
 			// The state of the nodes is undefined, so they are not closed.
 			err = fmt.Errorf("panic at %v: %v\n%s", c.Now(), cause, debug.Stack())

@@ -42,7 +42,7 @@ func TestRandomFaults(t *testing.T) {
 		*workerCount = 1
 	}
 	var startedCount atomic.Uint64
-	var passedCount, failedCount, successCount, descriptorCount, virtualTime atomic.Int64
+	var passedCount, failedCount, successCount, descriptorCount, storeLossCount, virtualTime atomic.Int64
 	var workers sync.WaitGroup
 	for range *workerCount {
 		workers.Go(func() {
@@ -55,6 +55,7 @@ func TestRandomFaults(t *testing.T) {
 				result, err := RunSeed(seed, log)
 				successCount.Add(int64(result.SuccessCount))
 				descriptorCount.Add(int64(result.DescriptorCount))
+				storeLossCount.Add(int64(result.StoreLossCount))
 				virtualTime.Add(int64(result.Duration))
 				if err == nil {
 					passedCount.Add(1)
@@ -66,8 +67,9 @@ func TestRandomFaults(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds passed and %d failed, with %d successful operations and %d descriptors in %v of virtual time",
-		passedCount.Load(), failedCount.Load(), successCount.Load(), descriptorCount.Load(), time.Duration(virtualTime.Load()).Round(time.Second))
+	t.Logf("%d seeds passed and %d failed, with %d successful operations, %d descriptors and %d lost stores in %v of virtual time",
+		passedCount.Load(), failedCount.Load(), successCount.Load(), descriptorCount.Load(), storeLossCount.Load(),
+		time.Duration(virtualTime.Load()).Round(time.Second))
 }
 
 func TestSeedDeterminesTrace(t *testing.T) {
