@@ -7,15 +7,10 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/admission"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/routing"
-)
-
-const (
-	// A write costs writeBaseCost, and one more per writeBytesPerCost, in units of one Get.
-	writeBaseCost     = 1
-	writeBytesPerCost = 1 << 10
 )
 
 // write carries a Put or Delete to its range's leader. Every attempt has the same request hash, so
@@ -57,7 +52,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
 func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int) *write {
-	account, cost := keys.HashAccount(accountName, bucket), writeBaseCost+(len(key)+bodyBytes)/writeBytesPerCost
+	account, cost := keys.HashAccount(accountName, bucket), admission.GetWriteCost(len(key)+bodyBytes)
 	if !w.admitRequest(r, account, cost) {
 		return nil
 	}

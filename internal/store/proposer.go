@@ -45,7 +45,9 @@ func (p *proposer) tick() {
 	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
 }
 
-func getWriteCost(write *wire.Write) int { return 1 + (len(write.Key)+len(write.Body))/1024 }
+func getWriteCost(write *wire.Write) int {
+	return admission.GetWriteCost(len(write.Key) + len(write.Body))
+}
 
 func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	s := p.store
