@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -76,6 +77,11 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 		}
 		data = data[keyBytes+valueBytes:]
 	}
+	if chunk.IsLast {
+		if err := w.finishTable(); err != nil { // not left to Install, which could not repeat it
+			return err
+		}
+	}
 	if len(chunk.RequestRecords) == 0 {
 		return nil
 	}
@@ -134,10 +140,18 @@ func (w *SnapshotWriter) finishTable() error {
 // Install atomically and durably replaces the range's keys and state. replaced lists the local
 // replicas that the snapshot supersedes, each of which must overlap it: an older descriptor of the
 // same range, and ranges that were merged into it, which get a permanent tombstone. All their keys
-// are deleted, also those outside the new span.
+// are deleted, also those outside the new span. After ENOSPC nothing is installed, the writer has
+// not ended, and Install may be repeated.
 func (w *SnapshotWriter) Install(replaced []*wire.Descriptor) error {
-	defer w.Abort()
-	if err := w.ingestTables(replaced); err != nil {
+	receivedCount := len(w.paths)
+	err := w.ingestTables(replaced)
+	if errors.Is(err, syscall.ENOSPC) {
+		w.engine.health.recordFailure(err)
+		w.removeTablesFrom(receivedCount)
+	} else {
+		w.Abort()
+	}
+	if err != nil {
 		return fmt.Errorf("install snapshot of range %d: %w", w.state.Range.RangeId, err)
 	}
 	return nil
@@ -205,8 +219,13 @@ func (w *SnapshotWriter) writeRecordTables(records *pebble.Batch) error {
 
 // Abort deletes the SSTs that were not installed. It has no effect on a writer that has ended.
 func (w *SnapshotWriter) Abort() {
+	w.removeTablesFrom(0)
+	w.hasEnded = true
+}
+
+func (w *SnapshotWriter) removeTablesFrom(firstIndex int) {
 	err := w.finishTable()
-	for _, path := range w.paths {
+	for _, path := range w.paths[firstIndex:] {
 		if removeErr := w.engine.options.FS.Remove(path); !errors.Is(removeErr, os.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
@@ -214,5 +233,5 @@ func (w *SnapshotWriter) Abort() {
 	if err != nil {
 		w.engine.options.Logger.Warn("snapshot cleanup failed", "range", w.state.Range.RangeId, "error", err)
 	}
-	w.paths, w.hasEnded = nil, true
+	w.paths = w.paths[:firstIndex]
 }

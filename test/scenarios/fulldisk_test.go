@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -85,4 +86,37 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	full.Start()
 	other.Start()
 	require.Equal(t, write.Value, s.getValue(leftKey))
+}
+
+func TestSnapshotInstallWaitsForDiskSpace(t *testing.T) {
+	// The first table holds the range's keys. The others, its records, are written by the install.
+	for name, isFailing := range map[string]func(op errorfs.Op) bool{
+		"record table": func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate && !strings.HasSuffix(op.Path, "/1.sst") },
+		"ingestion":    func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 4})
+			latest, full := s.putValue(leftKey), s.getSpareStores(leftKey)[0]
+			failureCount := 0
+			injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if !strings.Contains(op.Path, "/incoming/") || !isFailing(op) {
+					return nil
+				}
+				failureCount++
+				return syscall.ENOSPC
+			})}
+			stop := s.restartWithInjector(full, injector)
+			injector.On()
+			leader, follower, _ := s.getReplicas(leftKey)
+			move := s.startMove(leftKey, leader, follower, full)
+			s.RunFor(settleDelay)
+			require.NoError(t, s.Err())
+			require.Greater(t, failureCount, 1)
+			require.Nil(t, s.inspectReplica(full, s.getRangeID(leftKey)))
+
+			injector.Off()
+			s.requireValue(s.startRead(full, s.finishChange(move), leftKey, 0), latest)
+			stop()
+		})
+	}
 }
