@@ -11,6 +11,10 @@ import (
 // witnesses, which normally need one round trip to the leader, before they fall back to ReadIndex.
 const initializationTimeout = 50 * time.Millisecond
 
+// maxTieBreakerSilence is far above the silence at which a check is hedged. A witness that is
+// descheduled for a few milliseconds would otherwise send every disputed read to the stores.
+const maxTieBreakerSilence = 50 * time.Millisecond
+
 // reader is the part of a read that differs between a Get and one range of a LIST.
 type reader interface {
 	// handleStaleCandidate is called before a fetch at the barrier. It may offer a newer candidate.
@@ -163,12 +167,14 @@ func (r *read) awaitTieBreaker() bool {
 	if index < 0 {
 		return false
 	}
-	now := r.worker.loop.Now()
-	if r.check.statuses[index] == witnessNotQueried && r.target.witnesses[index].isPreferred(now) {
+	now, witness := r.worker.loop.Now(), r.target.witnesses[index]
+	if !witness.isActiveWithin(maxTieBreakerSilence, now) {
+		return false
+	}
+	if r.check.statuses[index] == witnessNotQueried && now >= witness.avoidUntil {
 		r.askWitness(index)
 	}
-	// A witness that still answers other checks is only late, and so would a store be.
-	return r.check.statuses[index] == witnessPending && r.target.witnesses[index].isHealthy(now)
+	return r.check.statuses[index] == witnessPending
 }
 
 func (r *read) isOverdue(witnessIndex int, now time.Duration) bool {

@@ -48,6 +48,10 @@ func (r *remote) getHedgeDelay() time.Duration {
 
 // isHealthy reports whether a new call is likely to be answered promptly.
 func (r *remote) isHealthy(now time.Duration) bool {
-	isSilent := r.pendingCount > 0 && now-r.activeAt > silenceFactor*r.getHedgeDelay()
-	return !isSilent && r.peer.IsResponsive()
+	return r.isActiveWithin(silenceFactor*r.getHedgeDelay(), now)
+}
+
+// isActiveWithin reports whether the node is responsive and has owed no reply for longer than maxSilence.
+func (r *remote) isActiveWithin(maxSilence, now time.Duration) bool {
+	return (r.pendingCount == 0 || now-r.activeAt <= maxSilence) && r.peer.IsResponsive()
 }
