@@ -82,6 +82,8 @@ func (o *operation) poll(now time.Duration) {
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
+	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.hasResponsiveMajority():
+		o.failAsCutOff()
 	case age >= stallAge && !o.acquireStallShare():
 		o.shedAfterStall()
 	case o.isRetryDue:
@@ -148,6 +150,14 @@ func (o *operation) failWithCause(code wire.Code, text string) {
 		text = fmt.Sprintf("%s; last failure: %s", text, o.lastFailure)
 	}
 	o.fail(code, text)
+}
+
+// failAsCutOff lets the client try another cache, instead of waiting for a leader that this one
+// may never reach.
+func (o *operation) failAsCutOff() {
+	reply := o.worker.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache reaches no majority of the range's replicas")
+	reply.GetError().IsCutOff = true
+	o.finish(reply)
 }
 
 func (o *operation) fail(code wire.Code, text string) {

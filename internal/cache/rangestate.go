@@ -92,6 +92,16 @@ func (s *rangeState) pickLeader() *storeClient {
 	return s.pickReplica(func(store *storeClient) bool { return store.peer.IsResponsive() })
 }
 
+func (s *rangeState) hasResponsiveMajority() bool {
+	count := 0
+	for _, store := range s.replicas {
+		if store.peer.IsResponsive() {
+			count++
+		}
+	}
+	return 2*count > len(s.replicas)
+}
+
 // skipReplica makes pickLeader move on from store. A late error from another store changes nothing.
 func (s *rangeState) skipReplica(store *storeClient) {
 	if s.pickLeader() == store {

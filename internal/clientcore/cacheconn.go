@@ -22,6 +22,8 @@ type cacheConn struct {
 	freeAttempts []*attempt
 	// inFlightCount counts the attempts that have an operation.
 	inFlightCount int
+	// avoidUntil is when a cache that was cut off from the stores gets its keys back.
+	avoidUntil time.Duration
 
 	batch batch
 }
@@ -38,6 +40,8 @@ func newCacheConn(loop event.Loop, address string, onReply func(*cacheConn, *Ope
 
 func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
 
+func (c *cacheConn) isAvoided() bool { return c.loop.Now() < c.avoidUntil }
+
 func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.operations) == 0 }
 
 // sendAttempt sends o now. onReply is called for it exactly once, after sendAttempt has returned.
@@ -47,7 +51,7 @@ func (c *cacheConn) sendAttempt(o *Operation) {
 		return
 	}
 	a := c.allocateAttempt()
-	a.operation = o
+	a.operation, o.sentAt = o, c.loop.Now()
 	c.inFlightCount++
 	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), maxAttemptTimeout), a.handleReply)
 }

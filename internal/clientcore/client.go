@@ -26,6 +26,8 @@ const (
 	failoverCheckInterval = 40 * time.Millisecond
 	// maxAttemptTimeout divides a long timeout into several attempts.
 	maxAttemptTimeout = rpc.DefaultTimeout
+	// cutOffAvoidance is how long operations start at other caches after one was cut off.
+	cutOffAvoidance = 5 * time.Second
 )
 
 // Config configures a Client. A zero field means the default.
@@ -53,6 +55,7 @@ type Client struct {
 	maxOutstanding int
 	// outstandingCount counts the operations that are held, in flight or waiting for a retry.
 	outstandingCount int
+	longestAttempt   time.Duration
 	isClosed         bool
 
 	router        *router
@@ -88,6 +91,14 @@ func (c *Client) IsReady() bool { return c.watcher.hasCompleted }
 
 // GetRoutingError returns why the last connection for routing updates failed, or nil.
 func (c *Client) GetRoutingError() error { return c.watcher.lastError }
+
+// TakeLongestAttempt returns the duration of the longest attempt that has ended since the last call,
+// whether by a reply, a timeout or a failover.
+func (c *Client) TakeLongestAttempt() time.Duration {
+	longest := c.longestAttempt
+	c.longestAttempt = 0
+	return longest
+}
 
 // Close closes all connections. Outstanding and later operations fail with UNAVAILABLE; one that is
 // waiting for a retry does so when its delay ends.
@@ -133,9 +144,19 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+	if o.sentAt != 0 {
+		c.longestAttempt, o.sentAt = max(c.longestAttempt, c.loop.Now()-o.sentAt), 0
+	}
 	failure := reply.GetError()
+	if failure.GetIsCutOff() {
+		o.cutOffCache = cache
+	}
 	switch {
 	case failure == nil && o.receiver.isExpectedReply(reply):
+		// Only a success elsewhere blames the cache: a range without a majority fails at all of them.
+		if o.cutOffCache != nil && o.cutOffCache != cache {
+			o.cutOffCache.avoidUntil = c.loop.Now() + cutOffAvoidance
+		}
 		c.retryBudget.recordSuccess()
 		c.finishOperation(o, reply, nil)
 	case failure == nil:

@@ -17,6 +17,8 @@ type Operation struct {
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
+	// sentAt is the start of the attempt in flight, or 0.
+	sentAt time.Duration
 
 	// cell and keyHash select the caches, and rank the first of them to try.
 	cell    uint32
@@ -26,6 +28,8 @@ type Operation struct {
 	// firstSentAt is nil for a read.
 	firstSentAt  *timestamppb.Timestamp
 	failureCount int
+	// cutOffCache is the last cache that said that it does not reach the key's range, or nil.
+	cutOffCache *cacheConn
 	// isOutcomeUnknown is set once an attempt of a write may have been applied.
 	isOutcomeUnknown bool
 	isCanceled       bool

@@ -181,3 +181,23 @@ func TestCloseFailsEveryOperation(t *testing.T) {
 	f.world.RunFor(time.Minute)
 	require.Equal(t, digest, f.world.GetDigest(), "a closed client sends nothing")
 }
+
+func TestLongestAttemptExcludesBackoffAndCoversSilence(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.runLoad(30, time.Millisecond, func(index int) { f.startPut(index, 0) }) // opens all connections
+	f.waitForResults(30)
+	f.client.TakeLongestAttempt()
+
+	f.failAttempts(exhausted, exhausted, success)
+	f.startPut(0, 0)
+	f.waitForResults(31)
+	require.InDelta(t, 2*oneWayLatency, f.client.TakeLongestAttempt(), float64(oneWayLatency))
+	require.Zero(t, f.client.TakeLongestAttempt())
+
+	for _, cache := range f.caches {
+		cache.Pause()
+	}
+	f.startPut(0, 200*time.Millisecond)
+	f.waitForResults(32)
+	require.GreaterOrEqual(t, f.client.TakeLongestAttempt(), 199*time.Millisecond)
+}

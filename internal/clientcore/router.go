@@ -48,16 +48,25 @@ func (r *router) spreadHotKey(o *Operation) {
 }
 
 // pickCache returns the first responsive cache of o's cell from o's rank on, else a responsive
-// cache elsewhere, else the cache of o's rank.
+// cache elsewhere, else the cache of o's rank. It skips an avoided cache for a first attempt, if
+// the cell has another.
 func (r *router) pickCache(o *Operation) *cacheConn {
 	addresses := r.getCellAddresses(o.cell)
 	getRankedCache := func(rank int) *cacheConn {
 		return r.getCache(addresses[routing.PickCache(o.keyHash, addresses, rank)])
 	}
+	var avoided *cacheConn
 	for offset := range addresses {
-		if cache := getRankedCache(o.rank + offset); cache.peer.IsResponsive() {
+		switch cache := getRankedCache(o.rank + offset); {
+		case !cache.peer.IsResponsive():
+		case o.failureCount > 0 || !cache.isAvoided():
 			return cache
+		case avoided == nil:
+			avoided = cache
 		}
+	}
+	if avoided != nil {
+		return avoided
 	}
 	if cache := r.findResponsiveCache(); cache != nil {
 		return cache

@@ -27,6 +27,7 @@ func TestBenchInjectsEveryFault(t *testing.T) {
 	result := runBench(t, "--local", "--workload", "testdata/every-fault.json", "--report", pagePath)
 	require.Len(t, result.Faults, 5)
 	require.Len(t, result.Timeline, 10)
+	require.Positive(t, result.MaxAttemptMilliseconds)
 	require.FileExists(t, pagePath)
 }
 

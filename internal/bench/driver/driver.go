@@ -53,6 +53,16 @@ type worker struct {
 	random  *rand.Rand
 }
 
+// takeLongestAttempt returns 0 if the clients do not time their attempts.
+func (w *worker) takeLongestAttempt() (longest time.Duration) {
+	for _, client := range w.clients {
+		if timer, ok := client.(target.AttemptTimer); ok {
+			longest = max(longest, timer.TakeLongestAttempt())
+		}
+	}
+	return longest
+}
+
 // class is a tenant class with the state that outlasts a trial.
 type class struct {
 	*workload.Tenant

@@ -130,6 +130,7 @@ func (d *Driver) newGenerator(w *worker, trial Trial, results *collector) *gener
 func (g *generator) readClock() time.Duration { return time.Since(g.origin) }
 
 func (g *generator) start() {
+	g.loop.After(max(0, -g.readClock()), func() { g.takeLongestAttempt() }) // discards the warm-up
 	for i := range g.streams {
 		g.scheduleNext(&g.streams[i])
 	}
@@ -170,6 +171,7 @@ func (g *generator) sendArrivals() {
 	case g.inFlightCount > 0 || now < g.recorder.duration:
 		g.loop.After(maxTickInterval, g.tick)
 	default:
+		g.recorder.totals.LongestAttempt = g.takeLongestAttempt()
 		g.recorder.finish()
 		g.onFinish()
 	}

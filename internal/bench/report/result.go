@@ -22,6 +22,8 @@ type Result struct {
 	ErrorCounts  map[string]uint64 `json:"error_counts"`
 	Failures     []string          `json:"failures,omitempty"`
 	CacheHitRate float64           `json:"cache_hit_rate"`
+	// MaxAttemptMilliseconds is 0 if the clients do not time their attempts.
+	MaxAttemptMilliseconds float64 `json:"max_attempt_ms,omitempty"`
 
 	ViolationCount    uint64            `json:"violations"`
 	ViolationCounts   map[string]uint64 `json:"violation_counts"`
@@ -125,6 +127,7 @@ func (m *Measurement) Summarize() *Result {
 		CheckedCount: m.Check.OperationCount, ReadBackKeyCount: m.Check.ReadBackKeyCount,
 		SendDelayP99: m.Traffic.SendDelay.GetMilliseconds(0.99),
 		Classes:      make(map[string]ByKind[TotalResult]), Trials: m.Trials,
+		MaxAttemptMilliseconds: round(1e3 * m.Traffic.LongestAttempt.Seconds()),
 	}
 	for _, count := range m.Check.ViolationCounts {
 		result.ViolationCount += count

@@ -35,6 +35,9 @@ func (r *Result) getFigures() []figure {
 	if len(r.ErrorCounts) > 0 {
 		add("errors", "%s", formatMap(r.ErrorCounts, "%d"))
 	}
+	if r.MaxAttemptMilliseconds > 0 {
+		add("longest attempt", "%.0f ms", r.MaxAttemptMilliseconds)
+	}
 	add("checker", "%d violations in %d operations, %d keys read back", r.ViolationCount, r.CheckedCount, r.ReadBackKeyCount)
 	if r.ViolationCount > 0 {
 		add("violations", "%s", formatMap(r.ViolationCounts, "%d"))

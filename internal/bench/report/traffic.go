@@ -1,5 +1,7 @@
 package report
 
+import "time"
+
 // Kind is a group of operations that share a latency limit.
 type Kind int
 
@@ -89,6 +91,8 @@ type Traffic struct {
 	ErrorCounts map[string]uint64 `json:"error_counts"`
 	// SendDelay is how late the generator sent its arrivals. It is part of every latency.
 	SendDelay Histogram `json:"send_delay"`
+	// LongestAttempt is the longest that one attempt of an operation was at a cache, or 0 if unknown.
+	LongestAttempt time.Duration `json:"longest_attempt_ns"`
 }
 
 // NewTraffic returns empty counts.
@@ -108,6 +112,7 @@ func (t *Traffic) Add(other *Traffic) {
 	}
 	addCounts(t.ErrorCounts, other.ErrorCounts)
 	t.SendDelay.Add(&other.SendDelay)
+	t.LongestAttempt = max(t.LongestAttempt, other.LongestAttempt)
 }
 
 func addCounts(sum, counts map[string]uint64) {

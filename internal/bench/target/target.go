@@ -34,6 +34,12 @@ type Client interface {
 	Close()
 }
 
+// AttemptTimer is a Client that times the single attempts of its operations.
+type AttemptTimer interface {
+	// TakeLongestAttempt returns the longest attempt that has ended since the last call.
+	TakeLongestAttempt() time.Duration
+}
+
 // Interfaces has a constructor for each way to reach a Zephyr cluster. endpoints are the HTTP
 // addresses of caches, and an empty certificateDirectory means plaintext.
 var Interfaces = map[string]func(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error){
