@@ -47,6 +47,8 @@ type leadership struct {
 	// mayBeProbing means that an empty append in the next Ready may be looking for a follower's log end.
 	mayBeProbing bool
 	idleTicks    int
+	// frozenTicks counts while the range is frozen, during which it stays awake.
+	frozenTicks int
 	// transferTicks is positive while Raft drops proposals because of a transfer.
 	transferTicks int
 	// blockedTicks counts while the gate stays at blockedIndex, and blockedTickLimit backs off.
@@ -165,6 +167,7 @@ func (l *leadership) tick() {
 	l.expireWrites()
 	l.transferIfGateIsBlocked()
 	l.advanceReconfiguration()
+	l.resumeAbandonedMerge()
 	if l.hasEnded {
 		return
 	}
@@ -188,6 +191,7 @@ func (l *leadership) tick() {
 func (l *leadership) isIdle() bool {
 	r := l.replica
 	return l.canPropose() && l.reconfiguration == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
+		r.descriptor().FrozenFor == nil &&
 		len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.getLastIndex() && r.hasLiveQuorum()
 }
 
@@ -254,14 +258,17 @@ func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64)
 
 // chooseSuccessor returns a follower that can take over at once, on preferredStoreID if possible.
 func (l *leadership) chooseSuccessor(preferredStoreID uint32) *wire.Replica {
-	canSucceed := func(member *wire.Replica) bool { return member.Role != roleOutgoing && l.isCaughtUp(member) }
 	preferred := l.findBestFollower(func(member *wire.Replica) bool {
-		return member.Store.Id == preferredStoreID && canSucceed(member)
+		return member.Store.Id == preferredStoreID && l.canSucceed(member)
 	})
 	if preferred != nil {
 		return preferred
 	}
-	return l.findBestFollower(canSucceed)
+	return l.findBestFollower(l.canSucceed)
+}
+
+func (l *leadership) canSucceed(member *wire.Replica) bool {
+	return member.Role != roleOutgoing && l.isCaughtUp(member)
 }
 
 func (l *leadership) transferTo(successor *wire.Replica) {

@@ -14,8 +14,12 @@ import (
 // after every store has applied the freeze, and a store keeps a frozen replica for as long as its
 // left replica is in the named generation.
 
-// freezeConfirmationTimeout is how long a slow store may keep the right range frozen.
-const freezeConfirmationTimeout = time.Second
+const (
+	// freezeConfirmationTimeout is how long a slow store may keep the right range frozen.
+	freezeConfirmationTimeout = time.Second
+	// abandonedMergeTicks is how long a frozen range waits for the controller's next step.
+	abandonedMergeTicks = int(2 * freezeConfirmationTimeout / tickInterval)
+)
 
 func (l *leadership) handleFreeze(c call, freeze *wire.Freeze) {
 	d := l.replica.descriptor()
@@ -39,6 +43,30 @@ func (l *leadership) handleUnfreeze(c call, evidence *wire.Descriptor) {
 	next.WitnessEpoch++
 	next.FrozenFor = nil
 	l.proposeChange(c, &wire.Change{Range: next})
+}
+
+// resumeAbandonedMerge takes the controller's part for a frozen range, from what the local left
+// replica shows. It makes the same two requests, whose receivers check all preconditions, so it is
+// as safe as a late or repeated request of a controller.
+func (l *leadership) resumeAbandonedMerge() {
+	s, d := l.replica.store, l.replica.descriptor()
+	if d.FrozenFor == nil {
+		l.frozenTicks = 0
+		return
+	}
+	l.frozenTicks++
+	left := s.replicas.findBefore(d.StartKey)
+	switch {
+	case l.frozenTicks < abandonedMergeTicks || left == nil || !l.canPropose():
+	case routing.IsMergeAborted(d, left.descriptor()):
+		l.handleUnfreeze(call{}, left.descriptor())
+	case l.frozenTicks%abandonedMergeTicks == 0 && isAwaitedBy(left.descriptor(), d):
+		if leader := routing.FindReplica(left.descriptor(), left.leaderID); leader != nil {
+			s.calls.Get(leader.Store.Address).Send(wrapStoreRequest(&wire.StoreRequest{
+				RangeId: left.getRangeID(), Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: d}},
+			}))
+		}
+	}
 }
 
 func isAwaitedBy(left, right *wire.Descriptor) bool {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/event"
@@ -28,6 +29,9 @@ type peer struct {
 	// heartbeat is the last one received. It is nil while the peer is not heard.
 	heartbeat   *wire.StoreHeartbeat
 	silentTicks int
+	// lag is the local wall clock at the arrival of heartbeat minus the one in it: the transit time
+	// less the peer's clock offset. The heartbeat has the same figure for the opposite direction.
+	lag time.Duration
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
 	// hasConfirmed means that the peer has seen no mark of this store that the disk lacks. Until
@@ -40,6 +44,16 @@ type peer struct {
 
 func (p *peer) reportsWitness(witnessID uint32) bool {
 	return slices.Contains(p.heartbeat.GetReachableWitnessIds(), witnessID)
+}
+
+// getRoundTrip, like getClockOffset, requires a heartbeat with hears_receiver.
+func (p *peer) getRoundTrip() time.Duration {
+	return time.Duration(p.heartbeat.ReceiverLagNanoseconds) + p.lag
+}
+
+// getClockOffset returns how far the peer's wall clock is ahead.
+func (p *peer) getClockOffset() time.Duration {
+	return time.Duration(p.heartbeat.ReceiverLagNanoseconds)/2 - p.lag/2
 }
 
 // takeMessages removes up to about maxBatchBytes of messages from the outbox.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/event"
@@ -92,6 +93,14 @@ func (s *peerSet) canLead(storeID uint32) bool {
 		return !s.store.isStopping
 	}
 	return s.isLive(storeID) && !s.byID[storeID].heartbeat.IsStopping
+}
+
+// isDegraded requires that storeID is this store or a live one.
+func (s *peerSet) isDegraded(storeID uint32) bool {
+	if storeID == s.store.self.Id {
+		return s.store.degradation.isDegraded()
+	}
+	return s.byID[storeID].heartbeat.IsDegraded
 }
 
 // reachesWitnessQuorum reports whether another store could open the commit gate for witnesses.
@@ -199,7 +208,8 @@ func (s *peerSet) flush() {
 func (s *peerSet) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 	return &wire.StoreHeartbeat{
 		BootEpoch: s.store.log.mark.BootEpoch, ReceiverMark: s.marks[p.member.Id],
-		IsHealthy: s.store.isHealthy(), IsStopping: s.store.isStopping,
+		IsHealthy: s.store.isHealthy(), IsStopping: s.store.isStopping, IsDegraded: s.store.degradation.isDegraded(),
+		UnixNanoseconds: s.store.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0,
 		ReachableWitnessIds: s.store.announcer.GetReachableIDs(), Roster: s.rosters[s.store.config.Node.Cell],
 	}
@@ -271,6 +281,7 @@ func (s *peerSet) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 		s.sendHeartbeat(p)
 	}
 	p.heartbeat, p.hasConfirmed = heartbeat, true
+	p.lag = time.Duration(s.store.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
 	s.learnRoster(heartbeat.Roster)
 	s.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver)
 }

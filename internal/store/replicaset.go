@@ -74,6 +74,17 @@ func (s *replicaSet) findByKey(key []byte) (found *replica) {
 	return found
 }
 
+// findBefore returns the last replica that starts before key, or nil.
+func (s *replicaSet) findBefore(key []byte) (found *replica) {
+	s.byKey.DescendLessOrEqual(replicaItem{startKey: key}, func(item replicaItem) bool {
+		if bytes.Compare(item.startKey, key) < 0 {
+			found = item.replica
+		}
+		return found == nil
+	})
+	return found
+}
+
 // findOverlapping returns the replicas that share a key with d.
 func (s *replicaSet) findOverlapping(d *wire.Descriptor) (found []*replica) {
 	start := d.StartKey

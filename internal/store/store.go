@@ -48,6 +48,7 @@ type Store struct {
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
 	disk        *diskMonitor
+	degradation *degradationMonitor
 	compactor   *compactor
 	reporter    *reporter
 	controllers *controllerHost
@@ -86,6 +87,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.rangeIDs = newRangeIDAllocator(s, disk.log.GetRangeIDEpoch())
 	s.load = newLoadMonitor(s)
 	s.disk = newDiskMonitor(s)
+	s.degradation = &degradationMonitor{store: s}
 	s.compactor = &compactor{store: s}
 	s.reporter = &reporter{store: s}
 	s.controllers = &controllerHost{store: s}

@@ -36,6 +36,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.log.tick()
 	s.applier.tick()
 	s.preVotes.tick()
+	s.degradation.tick()
 	s.peers.tick()
 	if isCurrent {
 		s.scheduler.tick()

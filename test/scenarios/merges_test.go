@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -80,4 +82,38 @@ func TestUnflushedSplitAndMergeAreReplayed(t *testing.T) {
 		s.requireValue(s.startRead(store, merged, rightKey, position), latest)
 		require.Nil(t, s.inspectReplica(store, rightID))
 	}
+}
+
+// freezeWithoutController freezes the range of rightKey, after which no controller is elected.
+func (s *scenario) freezeWithoutController() {
+	s.splitRange(splitKey)
+	s.putValue(rightKey)
+	s.holdRaftMessages(func(m raftMessage) bool { return routing.IsSystem(s.Ranges.FindByID(m.RangeId).GetRange()) })
+	s.freezeRightRange()
+	s.holdMessages(func(p *simloop.Packet) bool { return p.Message.GetControl() != nil })
+	for _, store := range s.GetNodes(1, simulation.RoleStore) {
+		store.Kill()
+	}
+	s.controller.stop()
+	s.StartAll()
+}
+
+func TestFrozenRangeMergesWithoutController(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.freezeWithoutController()
+	rightID := s.getRangeID(rightKey)
+	s.putValue(rightKey)
+	s.RunFor(settleDelay)
+	require.Nil(t, s.inspectReplica(s.GetNodes(1, simulation.RoleStore)[0], rightID))
+}
+
+func TestFrozenRangeUnfreezesWithoutController(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.freezeWithoutController()
+	rightID, stores := s.getRangeID(rightKey), s.GetNodes(1, simulation.RoleStore)
+	stores[1].Kill() // it cannot confirm the freeze, so the merge aborts
+	s.putValue(rightKey)
+	right := s.inspectReplica(stores[0], rightID).GetRange()
+	require.NotNil(t, right)
+	require.Nil(t, right.FrozenFor)
 }

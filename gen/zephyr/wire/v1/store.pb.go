@@ -176,7 +176,14 @@ type StoreHeartbeat struct {
 	// The sender is about to stop and accepts no leadership.
 	IsStopping bool `protobuf:"varint,7,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// A descriptor on the sender names the receiver.
-	SharesRange   bool `protobuf:"varint,8,opt,name=shares_range,json=sharesRange,proto3" json:"shares_range,omitempty"`
+	SharesRange bool `protobuf:"varint,8,opt,name=shares_range,json=sharesRange,proto3" json:"shares_range,omitempty"`
+	// The sender's wall clock.
+	UnixNanoseconds int64 `protobuf:"varint,9,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	// The sender's wall clock when the receiver's last heartbeat arrived, minus the one in that
+	// heartbeat. Meaningful only with hears_receiver.
+	ReceiverLagNanoseconds int64 `protobuf:"zigzag64,10,opt,name=receiver_lag_nanoseconds,json=receiverLagNanoseconds,proto3" json:"receiver_lag_nanoseconds,omitempty"`
+	// The sender's clock is wrong or its network is slow, so other stores should lead.
+	IsDegraded    bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +270,27 @@ func (x *StoreHeartbeat) GetIsStopping() bool {
 func (x *StoreHeartbeat) GetSharesRange() bool {
 	if x != nil {
 		return x.SharesRange
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetReceiverLagNanoseconds() int64 {
+	if x != nil {
+		return x.ReceiverLagNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
 	}
 	return false
 }
@@ -1586,7 +1614,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\theartbeat\x18\x04 \x01(\v2\x1e.zephyr.wire.v1.StoreHeartbeatR\theartbeat\x127\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xd8\x02\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xde\x03\n" +
 	"\x0eStoreHeartbeat\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x129\n" +
@@ -1598,7 +1626,12 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vis_stopping\x18\a \x01(\bR\n" +
 	"isStopping\x12!\n" +
-	"\fshares_range\x18\b \x01(\bR\vsharesRange\"\xb0\x04\n" +
+	"\fshares_range\x18\b \x01(\bR\vsharesRange\x12)\n" +
+	"\x10unix_nanoseconds\x18\t \x01(\x03R\x0funixNanoseconds\x128\n" +
+	"\x18receiver_lag_nanoseconds\x18\n" +
+	" \x01(\x12R\x16receiverLagNanoseconds\x12\x1f\n" +
+	"\vis_degraded\x18\v \x01(\bR\n" +
+	"isDegraded\"\xb0\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

@@ -79,6 +79,9 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.Roster = m.Roster.CloneVT()
 	r.IsStopping = m.IsStopping
 	r.SharesRange = m.SharesRange
+	r.UnixNanoseconds = m.UnixNanoseconds
+	r.ReceiverLagNanoseconds = m.ReceiverLagNanoseconds
+	r.IsDegraded = m.IsDegraded
 	if rhs := m.ReachableWitnessIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -713,6 +716,15 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if this.SharesRange != that.SharesRange {
+		return false
+	}
+	if this.UnixNanoseconds != that.UnixNanoseconds {
+		return false
+	}
+	if this.ReceiverLagNanoseconds != that.ReceiverLagNanoseconds {
+		return false
+	}
+	if this.IsDegraded != that.IsDegraded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1772,6 +1784,26 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDegraded {
+		i--
+		if m.IsDegraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ReceiverLagNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ReceiverLagNanoseconds)<<1)^uint64((m.ReceiverLagNanoseconds>>63))))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.UnixNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixNanoseconds))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.SharesRange {
 		i--
@@ -3170,6 +3202,15 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.SharesRange {
 		n += 2
 	}
+	if m.UnixNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixNanoseconds))
+	}
+	if m.ReceiverLagNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ReceiverLagNanoseconds))
+	}
+	if m.IsDegraded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4289,6 +4330,66 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SharesRange = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)
+			}
+			m.UnixNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverLagNanoseconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReceiverLagNanoseconds = int64(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7570,6 +7671,66 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SharesRange = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)
+			}
+			m.UnixNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverLagNanoseconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ReceiverLagNanoseconds = int64(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDegraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDegraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

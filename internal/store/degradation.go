@@ -1,0 +1,88 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	// maxClockOffset leaves most of the deduplication window, outside which a leader refuses writes.
+	maxClockOffset = 10 * time.Second
+	maxRoundTrip   = 100 * time.Millisecond
+	// The score rises by one per heartbeat interval in which the store is an outlier, and otherwise
+	// falls. A store hands off after 1.5 s, and accepts leadership again at most 4.5 s after the fault.
+	handOffScore        = 10
+	maxDegradationScore = 30
+	// handOffRetryTicks leaves time for writes between two transfers that fail.
+	handOffRetryTicks = 3 * leaderQuorumTicks
+)
+
+// degradationMonitor notices that this store passes every failure detector and still makes a bad
+// leader: its wall clock or its round trip times set it apart from a majority of the stores.
+//
+// Degradation is only a preference among stores that can lead, so a wrong verdict costs a transfer,
+// and a cell in which all stores are degraded works as if none were.
+type degradationMonitor struct {
+	store *Store
+	score int
+	// retryTick is the tick before which no further hand-off starts.
+	retryTick int
+}
+
+func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
+
+func (m *degradationMonitor) tick() {
+	s := m.store
+	if s.tickCount%peerHeartbeatTicks != 0 {
+		return
+	}
+	hasWrongClock := m.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
+	isSlow := m.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
+	if !hasWrongClock && !isSlow {
+		m.score = max(0, m.score-1)
+		return
+	}
+	m.score = min(m.score+1, maxDegradationScore)
+	if m.score >= handOffScore && s.tickCount >= m.retryTick {
+		m.retryTick = s.tickCount + handOffRetryTicks
+		if count := m.handOffLeaderships(); count > 0 {
+			s.logger.Warn("handing leaderships to other stores", "range_count", count, "has_wrong_clock", hasWrongClock, "is_slow", isSlow)
+		}
+	}
+}
+
+// holdsForMajority reports whether the peers that satisfy isDistant are a majority of this store
+// and the peers that it exchanges heartbeats with.
+func (m *degradationMonitor) holdsForMajority(isDistant func(p *peer) bool) bool {
+	storeCount, distantCount := 1, 0
+	for _, p := range m.store.peers.ordered {
+		if p.heartbeat.GetHearsReceiver() {
+			if storeCount++; isDistant(p) {
+				distantCount++
+			}
+		}
+	}
+	return 2*distantCount > storeCount
+}
+
+func (m *degradationMonitor) handOffLeaderships() (count int) {
+	peers := m.store.peers
+	for _, r := range m.store.replicas.list() {
+		l, witnesses := r.leader, r.descriptor().Witnesses
+		if l == nil {
+			continue
+		}
+		// A successor without witnesses would hand the range straight back.
+		successor := l.findBestFollower(func(member *wire.Replica) bool {
+			return l.canSucceed(member) && !peers.isDegraded(member.Store.Id) && !slices.Contains(l.backloggedIDs, member.Id) &&
+				(len(witnesses) == 0 || peers.reachesWitnessQuorum(member.Store.Id, witnesses))
+		})
+		if successor != nil {
+			l.transferTo(successor)
+			count++
+		}
+	}
+	return count
+}
