@@ -160,12 +160,5 @@ func (b *Batch) readValue(key []byte) ([]byte, error) {
 	if buffered := b.writes.findWrite(key); buffered != nil {
 		return buffered.value, nil
 	}
-	if b.reader == nil {
-		reader, err := b.engine.NewReader()
-		if err != nil {
-			return nil, err
-		}
-		b.reader = reader
-	}
-	return b.reader.findValue(key)
+	return b.engine.Get(key)
 }

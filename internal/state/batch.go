@@ -38,8 +38,6 @@ type Batch struct {
 	*batchBuffers
 	engine *Engine
 	batch  *pebble.Batch
-	// reader is opened by the first write that needs its key's value.
-	reader *Reader
 	// entryCount numbers the entries with writes.
 	entryCount       int
 	hasRangeDeletion bool
@@ -132,14 +130,11 @@ func (b *Batch) endOnError(err error) {
 		return
 	}
 	b.err = errors.Join(err, b.batch.Close())
-	if b.reader != nil {
-		b.reader.Close()
-	}
 	if cap(b.writes.arena) <= maxPooledArenaBytes {
 		b.writes.reset()
 		clear(b.states)
 		b.blob = b.section.Finish(b.blob)[:0]
 		batchBufferPool.Put(b.batchBuffers)
 	}
-	b.batchBuffers, b.batch, b.reader = nil, nil, nil
+	b.batchBuffers, b.batch = nil, nil
 }

@@ -17,15 +17,14 @@ import (
 )
 
 var (
-	benchmarkKeyCount        = flag.Int("key-count", 1_000_000, "keys that BenchmarkEngine preloads")
-	benchmarkBlockCacheBytes = flag.Int64("block-cache-bytes", 0, "block cache of BenchmarkEngine")
+	benchmarkKeyCount   = flag.Int("key-count", 1_000_000, "keys that BenchmarkEngine preloads")
+	benchmarkCacheBytes = flag.Int64("cache-bytes", 0, "Options.CacheBytes of BenchmarkEngine")
 )
 
 const (
 	benchmarkBucketCount = 4000
 	benchmarkBodyBytes   = 120
 	writesPerBatch       = 100
-	readsPerReader       = 16
 	// writeInterval advances the clock of the deduplication table.
 	writeInterval = 10 * time.Microsecond
 )
@@ -109,17 +108,12 @@ func measureCPU(b *testing.B, operationCount int, run func()) float64 {
 	return float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()) / 1000 / float64(operationCount)
 }
 
-func (w *workload) measureReads(b *testing.B, targets [][]byte, read func(*Reader, []byte) error) float64 {
+func (w *workload) measureReads(b *testing.B, targets [][]byte, read func(key []byte) error) float64 {
 	return measureCPU(b, len(targets), func() {
-		for start := 0; start < len(targets); start += readsPerReader {
-			reader, err := w.NewReader()
-			require.NoError(b, err)
-			for _, key := range targets[start : start+readsPerReader] {
-				if err := read(reader, key); err != nil {
-					b.Fatal(err)
-				}
+		for _, key := range targets {
+			if err := read(key); err != nil {
+				b.Fatal(err)
 			}
-			reader.Close()
 		}
 	})
 }
@@ -127,9 +121,9 @@ func (w *workload) measureReads(b *testing.B, targets [][]byte, read func(*Reade
 // BenchmarkEngine preloads keys, and then alternates writes with uniform reads. The cost of a write
 // includes its generation, flushes and compactions. Run it with -benchtime 1x.
 func BenchmarkEngine(b *testing.B) {
-	const roundCount, getCount, scanCount = 8, 4000 * readsPerReader, 200 * readsPerReader
+	const roundCount, getCount, scanCount = 8, 64_000, 3200
 	w := &workload{
-		testStore: openStore(b, Options{Directory: b.TempDir(), BlockCacheBytes: *benchmarkBlockCacheBytes}),
+		testStore: openStore(b, Options{Directory: b.TempDir(), CacheBytes: *benchmarkCacheBytes}),
 		random:    rand.NewChaCha8([32]byte{}),
 	}
 	defer func() { require.NoError(b, w.Close()) }()
@@ -140,12 +134,12 @@ func BenchmarkEngine(b *testing.B) {
 	w.waitForCompactions()
 	before := w.db.Metrics().Total()
 
-	getKey := func(reader *Reader, key []byte) error {
-		_, err := reader.Get(key)
+	getKey := func(key []byte) error {
+		_, err := w.Get(key)
 		return err
 	}
-	scanFromKey := func(reader *Reader, key []byte) error {
-		_, err := reader.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd))
+	scanFromKey := func(key []byte) error {
+		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd))
 		return err
 	}
 	sums, writeCount := map[string]float64{}, *benchmarkKeyCount/16
@@ -179,11 +173,8 @@ func BenchmarkScanTombstones(b *testing.B) {
 	s.writeSequence(keyCount, false)
 	s.writeSequence(keyCount, true)
 	for b.Loop() {
-		reader, err := s.NewReader()
-		require.NoError(b, err)
-		page, err := reader.Scan(newBucketScan(1000), []byte(keys.UserEnd))
+		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd))
 		require.NoError(b, err)
 		require.NotEmpty(b, page.ResumeKey)
-		reader.Close()
 	}
 }

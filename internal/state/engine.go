@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zephyrline/zephyr/internal/tableindex"
 )
 
 const (
@@ -32,12 +34,15 @@ type Engine struct {
 	health        *healthMonitor
 	requests      *requestStore
 	recentWrites  *recentWrites
+	tables        *tableindex.Index
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 
 	// lifetime is cancelled when Close starts.
 	lifetime       context.Context
 	cancelLifetime context.CancelFunc
+	// background holds the goroutines that end with lifetime.
+	background sync.WaitGroup
 	// closeMutex keeps db open during a metrics scrape, which the owner cannot order with Close.
 	closeMutex sync.RWMutex
 }
@@ -48,7 +53,12 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
 	e.pebbleOptions = newPebbleOptions(options, e.health)
 	e.recentWrites = newRecentWrites(options.getRecentWriteSlotCount())
-	e.pebbleOptions.EventListener.FlushEnd = e.recentWrites.recordFlush
+	e.tables = tableindex.New(newIndexOptions(options, e.recentWrites.flushedSequence.Load))
+	e.pebbleOptions.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		e.recentWrites.recordFlush(info)
+		e.tables.ScheduleRefresh()
+	}
+	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.tables.ScheduleRefresh() }
 	var err error
 	if e.db, err = pebble.Open(options.Directory, e.pebbleOptions); err == nil {
 		if err = e.initialize(); err != nil {
@@ -57,6 +67,12 @@ func Open(options Options) (*Engine, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
+	}
+	if options.IsDeterministic {
+		e.tables.Refresh(e.db)
+	} else {
+		e.tables.ScheduleRefresh()
+		e.background.Go(func() { e.tables.Run(e.db, e.lifetime.Done()) })
 	}
 	return e, nil
 }
@@ -108,6 +124,9 @@ func (e *Engine) Flush() error {
 	}
 	select {
 	case <-flushed:
+		if e.options.IsDeterministic {
+			e.tables.Refresh(e.db)
+		}
 		return nil
 	case <-e.lifetime.Done():
 		return errors.New("the storage was closed during a flush")
@@ -136,6 +155,8 @@ func (e *Engine) Close() error {
 	if e.options.Metrics != nil {
 		e.options.Metrics.Unregister(collector{e})
 	}
+	e.background.Wait()
+	e.tables.Close()
 	e.closeMutex.Lock()
 	defer e.closeMutex.Unlock()
 	return e.db.Close()

@@ -116,12 +116,9 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	}
 
 	s = openMemoryStore(t, fs)
-	reader, err := s.NewReader()
-	require.NoError(t, err)
-	defer reader.Close()
 	var damagedKey []byte
 	for index := range 1000 {
-		if value, err := reader.Get(formatKey(index)); err != nil {
+		if value, err := s.Get(formatKey(index)); err != nil {
 			require.True(t, IsCorruptionError(err), "error %v", err)
 			damagedKey = formatKey(index)
 		} else {
@@ -131,7 +128,7 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	require.NotNil(t, damagedKey)
 	require.True(t, s.IsCorrupt())
 
-	_, err = reader.Scan(newBucketScan(1000), []byte(keys.UserEnd))
+	_, err = s.Scan(newBucketScan(1000), []byte(keys.UserEnd))
 	require.True(t, IsCorruptionError(err))
 	snapshot := s.takeSnapshot(1)
 	defer snapshot.Close()

@@ -94,10 +94,7 @@ func (s *testStore) applyWrites(rangeID uint64, writes ...*wire.Write) []*wire.W
 }
 
 func (s *testStore) getValue(key []byte) []byte {
-	reader, err := s.NewReader()
-	require.NoError(s.t, err)
-	defer reader.Close()
-	value, err := reader.Get(key)
+	value, err := s.Get(key)
 	require.NoError(s.t, err)
 	return value
 }

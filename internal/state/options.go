@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,23 +15,26 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/tableindex"
 )
 
 const (
-	defaultBlockCacheBytes = 256 << 20
-	defaultMemTableBytes   = 64 << 20
+	defaultCacheBytes    = 256 << 20
+	defaultMemTableBytes = 64 << 20
 	// deterministicMemTableBytes exceeds what a simulation writes between two explicit flushes.
 	deterministicMemTableBytes = 8 << 20
 	// maxMemTableCount is the number of full memtables at which writes stall.
 	maxMemTableCount = 4
+	// maxOpenFileCount applies to Pebble and to the index for point reads, each.
+	maxOpenFileCount = 16384
 )
 
 // Options configures an Engine. A zero value selects the default.
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// BlockCacheBytes excludes the memtables.
-	BlockCacheBytes int64
+	// CacheBytes is shared equally by the block cache and the index for point reads. It excludes the memtables.
+	CacheBytes int64
 	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most four.
 	MemTableBytes int64
 	// IsDeterministic disables background flushes and compactions, for simulations.
@@ -46,7 +50,7 @@ func (o Options) applyDefaults() Options {
 	if o.IsDeterministic {
 		o.MemTableBytes = deterministicMemTableBytes
 	}
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, defaultBlockCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, defaultMemTableBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return o
@@ -61,6 +65,17 @@ func (o Options) getRecentWriteSlotCount() int64 {
 	return max(o.MemTableBytes/32, 1)
 }
 
+func newIndexOptions(options Options, getFlushedSequence func() uint64) tableindex.Options {
+	o := tableindex.Options{
+		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 2, MaxFileCount: maxOpenFileCount,
+		GetFlushedSequence: getFlushedSequence, Logger: options.Logger,
+	}
+	if !options.IsDeterministic {
+		o.HashSeed = rand.Uint64()
+	}
+	return o
+}
+
 // newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
 func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	o := &pebble.Options{
@@ -72,7 +87,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		// The Raft log is the write-ahead log.
 		DisableWAL: true,
 		// Pebble charges memtables to the block cache.
-		CacheSize:                   options.BlockCacheBytes + 2*options.MemTableBytes,
+		CacheSize:                   options.CacheBytes/2 + 2*options.MemTableBytes,
 		MemTableSize:                uint64(options.MemTableBytes),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       4,
@@ -84,7 +99,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		// Expired deduplication records are deleted by range after any write, so this also flushes the
 		// last point deletions of a store that has become idle, which lets compactions free their space.
 		FlushDelayDeleteRange:      30 * time.Second,
-		MaxOpenFiles:               16384,
+		MaxOpenFiles:               maxOpenFileCount,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
 	o.TargetFileSizes[0] = 8 << 20

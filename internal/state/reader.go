@@ -9,8 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/keys"
 )
 
-var tableIteratorOptions = pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: true}
-
 // Reader is a consistent view of all ranges, as of its creation. It belongs to one goroutine at a
 // time. It pins memtables and files, so it should be closed soon.
 //
@@ -22,16 +20,11 @@ type Reader struct {
 	// hasBounds is set while iterator is restricted to the span of an earlier scan.
 	hasBounds bool
 	budget    stepBudget
-	// tableIterator is nil, or a clone of iterator without the memtables. Their SSTs include every
-	// batch up to flushedSequence.
-	tableIterator   *pebble.Iterator
-	flushedSequence uint64
 }
 
-// NewReader returns a view that includes every batch whose Commit has returned. Of a batch whose
-// Commit is in progress, a scan sees all or nothing, while Get decides that for each key.
+// NewReader returns a view that includes every batch whose Commit has returned.
 func (e *Engine) NewReader() (*Reader, error) {
-	r := &Reader{engine: e, flushedSequence: e.recentWrites.flushedSequence.Load()}
+	r := &Reader{engine: e}
 	var err error
 	if r.iterator, err = e.db.NewIter(&pebble.IterOptions{UseL6Filters: true, SkipPoint: r.budget.countStep}); err != nil {
 		return nil, fmt.Errorf("open storage iterator: %w", err)
@@ -39,41 +32,21 @@ func (e *Engine) NewReader() (*Reader, error) {
 	return r, nil
 }
 
-// Get returns a copy of the value of key, or nil if there is none.
-func (r *Reader) Get(key []byte) ([]byte, error) {
-	value, err := r.findValue(key)
-	return bytes.Clone(value), err
-}
-
-// findValue is like Get, but the value is valid only until the next read.
-func (r *Reader) findValue(key []byte) (value []byte, err error) {
-	iterator, err := r.selectIterator(key)
-	if err == nil {
-		// A key is its own prefix, so this seek uses the bloom filters and finds no other key.
-		if iterator.SeekPrefixGE(key) {
-			value, err = iterator.ValueAndErr()
-		} else {
-			err = iterator.Error()
-		}
+// Get returns a copy of the value of key, or nil if there is none. Engine.Get is faster.
+func (r *Reader) Get(key []byte) (value []byte, err error) {
+	if r.hasBounds {
+		r.setBounds(nil, nil)
+	}
+	// A key is its own prefix, so this seek uses the bloom filters and finds no other key.
+	if r.iterator.SeekPrefixGE(key) {
+		value, err = r.iterator.ValueAndErr()
+	} else {
+		err = r.iterator.Error()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key %s: %w", keys.Format(key), err)
 	}
-	return value, nil
-}
-
-// selectIterator returns the cheapest iterator that can look up key.
-func (r *Reader) selectIterator(key []byte) (iterator *pebble.Iterator, err error) {
-	if string(key) < keys.UserStart || !r.engine.recentWrites.isFlushed(key, r.flushedSequence) {
-		if r.hasBounds {
-			r.setBounds(nil, nil)
-		}
-		return r.iterator, nil
-	}
-	if r.tableIterator == nil {
-		r.tableIterator, err = r.iterator.Clone(pebble.CloneOptions{IterOptions: &tableIteratorOptions})
-	}
-	return r.tableIterator, err
+	return bytes.Clone(value), nil
 }
 
 // ScanRaw calls visit for each key in [start, end), in order. The arguments of visit are valid
@@ -112,7 +85,4 @@ func (r *Reader) setBounds(start, end []byte) {
 func (r *Reader) Close() {
 	// The iterator repeats the error of its last read, which that read has already returned.
 	_ = r.iterator.Close()
-	if r.tableIterator != nil {
-		_ = r.tableIterator.Close()
-	}
 }

@@ -13,20 +13,15 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-func TestGetSkipsMemTablesOnlyForFlushedKeys(t *testing.T) {
+func TestTryGetAnswersOnlyForFlushedKeys(t *testing.T) {
 	s := newStore(t)
 	key := formatKey(0)
-	requireRead := func(expectedVersion uint64, skipsMemTables bool) {
+	requireRead := func(expectedVersion uint64, isFlushed bool) {
 		t.Helper()
-		reader, err := s.NewReader()
-		require.NoError(t, err)
-		defer reader.Close()
-		// The view must not depend on a flush that follows its creation.
+		require.Equal(t, expectedVersion, keys.GetVersion(s.getValue(key)))
+		_, isKnown := s.TryGet(key)
+		require.Equal(t, isFlushed, isKnown)
 		require.NoError(t, s.Flush())
-		value, err := reader.Get(key)
-		require.NoError(t, err)
-		require.Equal(t, expectedVersion, keys.GetVersion(value))
-		require.Equal(t, skipsMemTables, reader.tableIterator != nil)
 	}
 	s.writeSequence(1, false)
 	requireRead(1, false)
@@ -39,7 +34,7 @@ func TestGetSkipsMemTablesOnlyForFlushedKeys(t *testing.T) {
 	batch.DestroyRange(s.states[1].Range, 1, true)
 	require.NoError(t, batch.Commit())
 	requireRead(0, false)
-	requireRead(0, true)
+	require.Nil(t, s.getValue(key))
 }
 
 // TestReadsSeeCommitsDuringBackgroundFlushes has each worker overwrite and read back its own range.

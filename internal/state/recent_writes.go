@@ -51,9 +51,9 @@ func (r *recentWrites) recordFlush(info pebble.FlushInfo) {
 	}
 }
 
-// isFlushed reports whether no batch after flushedSequence has changed key.
-func (r *recentWrites) isFlushed(key []byte, flushedSequence uint64) bool {
-	return max(r.floor.Load(), r.getSlot(key).Load()) <= flushedSequence
+// getSequence returns an upper bound of the sequence number of the last batch that changed key.
+func (r *recentWrites) getSequence(key []byte) uint64 {
+	return max(r.floor.Load(), r.getSlot(key).Load())
 }
 
 func raiseTo(value *atomic.Uint64, minimum uint64) {

@@ -86,10 +86,15 @@ func (p *pageBuilder) addCommonPrefix(storagePrefix []byte, keyOffset int) {
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
 // bytes and work are bounded, so it may be short or empty. Its resume key is empty if the prefix
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
-func (r *Reader) Scan(scan *wire.Scan, rangeEnd []byte) (*wire.ScanPage, error) {
+func (e *Engine) Scan(scan *wire.Scan, rangeEnd []byte) (*wire.ScanPage, error) {
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
+	r, err := e.NewReader()
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
 	page := pageBuilderPool.Get().(*pageBuilder)
 	defer pageBuilderPool.Put(page)
 	page.items, page.itemCount = page.items[:0], 0

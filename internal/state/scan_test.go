@@ -17,13 +17,10 @@ import (
 
 // scanPages pages through ranges that end at the ascending rangeEnds, with one reader.
 func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wire.ScanPage, listing *zephyrv1.ListResponse) {
-	reader, err := s.NewReader()
-	require.NoError(s.t, err)
-	defer reader.Close()
 	listing = &zephyrv1.ListResponse{}
 	for scan = scan.CloneVT(); len(scan.StartKey) > 0; {
 		rangeEnd := rangeEnds[slices.IndexFunc(rangeEnds, func(end string) bool { return end > string(scan.StartKey) })]
-		page, err := reader.Scan(scan, []byte(rangeEnd))
+		page, err := s.Scan(scan, []byte(rangeEnd))
 		require.NoError(s.t, err)
 		require.LessOrEqual(s.t, page.ItemCount, scan.MaxItems)
 		if len(page.ResumeKey) > 0 {
@@ -33,11 +30,6 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 		require.NoError(s.t, listing.UnmarshalVT(page.Items))
 		require.EqualValues(s.t, page.ItemCount, len(listing.Objects)+len(listing.CommonPrefixes)-previousCount)
 		pages, scan.StartKey = append(pages, page), page.ResumeKey
-
-		// A point read must work between two scans.
-		format, err := reader.Get(encodeLocalKey(kindFormat))
-		require.NoError(s.t, err)
-		require.Equal(s.t, formatVersion, string(format))
 	}
 	return pages, listing
 }
@@ -151,11 +143,9 @@ func TestScanBoundsPageBytes(t *testing.T) {
 }
 
 func TestScanRefusesPrefixWithoutBucket(t *testing.T) {
-	reader, err := newStore(t).NewReader()
-	require.NoError(t, err)
-	defer reader.Close()
+	s := newStore(t)
 	for _, prefix := range []string{"", "bucket", "\x00", "\x01\x00", "\xff\x00"} {
-		_, err := reader.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd))
+		_, err := s.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd))
 		require.ErrorContains(t, err, "does not start with a bucket")
 	}
 }

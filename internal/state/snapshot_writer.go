@@ -186,6 +186,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 		return err
 	}
 	_, err = w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
+	w.engine.tables.Refresh(w.engine.db)
 	return err
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
-	// A job is the share of one worker, which reuses one iterator for all of it. A worker gets at most
+	// A job is the share of one worker. A worker gets at most
 	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
 	// would cap the read rate while CPUs are idle.
 	minReadJobCost = 48
@@ -207,13 +207,8 @@ func (r *reader) startJob(job []*read) {
 	r.jobCount++
 	now := r.store.loop.Now()
 	r.store.runOnWorker(func() error {
-		source, err := r.store.engine.NewReader()
-		if err != nil {
-			return err
-		}
-		defer source.Close()
 		for _, item := range job {
-			item.run(source, item.call.deadline <= now)
+			item.run(r.store.engine, item.call.deadline <= now)
 		}
 		return nil
 	}, func(err error) {
@@ -230,17 +225,17 @@ func (r *reader) startJob(job []*read) {
 var errReadExpired = errors.New("the deadline passed in the queue")
 
 // run is the part of a read that runs on a worker.
-func (i *read) run(source *state.Reader, isExpired bool) {
+func (i *read) run(engine *state.Engine, isExpired bool) {
 	switch {
 	case isExpired:
 		i.err = errReadExpired
 	case i.request.Scan != nil:
-		i.response.Page, i.err = source.Scan(i.request.Scan, i.rangeEnd)
+		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd)
 	default:
 		i.response.Values = make([][]byte, len(i.request.Keys))
 		i.forEachAdmitted(func(index int) {
 			if i.err == nil {
-				i.response.Values[index], i.err = source.Get(i.request.Keys[index])
+				i.response.Values[index], i.err = engine.Get(i.request.Keys[index])
 			}
 		})
 	}

@@ -56,7 +56,7 @@ func (s *scenario) readGroup(store *node, key string) *raftlog.Recovered {
 
 // readState returns the flushed state of a range, or nil.
 func (s *scenario) readState(image vfs.FS, rangeID uint64) *wire.RangeState {
-	engine, err := state.Open(state.Options{FS: image, Directory: s.getDirectory(image, "state"), BlockCacheBytes: 1 << 20, IsDeterministic: true})
+	engine, err := state.Open(state.Options{FS: image, Directory: s.getDirectory(image, "state"), CacheBytes: 1 << 20, IsDeterministic: true})
 	require.NoError(s.t, err)
 	defer func() { require.NoError(s.t, engine.Close()) }()
 	ranges, _, err := engine.Load()

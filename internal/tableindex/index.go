@@ -1,0 +1,198 @@
+// Package tableindex answers point reads from the SSTs of a Pebble database without Pebble.
+//
+// A Pebble lookup opens an iterator per level, and searches a filter, an index block and a data
+// block through the block cache: dozens of dependent cache misses. This package keeps a hash index
+// of each file in memory, about 6 bytes per key. A lookup probes one slot per level, and reads a
+// few entries from the page cache with one system call, which can refuse to wait for the disk.
+//
+// The index is derived from the files and never stored. Wherever it cannot answer, because a file
+// is new, damaged, unusual or beyond the memory limit, it says so, and the caller asks Pebble.
+package tableindex
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// maxRefreshBytes bounds the files that one refresh reads, and so the age of the view.
+	maxRefreshBytes = 512 << 20
+	// pauseFactor times the duration of listing the files separates two refreshes, which bounds the
+	// CPU share of the listing in a large database.
+	pauseFactor = 50
+)
+
+// Options configures an Index.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MaxMemoryBytes and MaxFileCount stop the indexing of further files. Upper levels come first.
+	MaxMemoryBytes int64
+	MaxFileCount   int
+	// HashSeed should be random, so that clients cannot choose keys that collide.
+	HashSeed uint64
+	// GetFlushedSequence returns a sequence number up to which all writes are in SSTs.
+	GetFlushedSequence func() uint64
+	Logger             *slog.Logger
+}
+
+// Index follows the SSTs of one database. It is safe for concurrent use.
+type Index struct {
+	options Options
+	// view is nil while the index can answer nothing.
+	view    atomic.Pointer[view]
+	changes chan struct{}
+
+	// mutex orders the refreshes, and guards the fields below.
+	mutex   sync.Mutex
+	builder tableBuilder
+	// tables maps a file number to its index, or to nil if indexing has failed.
+	tables map[uint64]*table
+}
+
+// New returns an index that answers nothing until its first refresh.
+func New(options Options) *Index {
+	return &Index{options: options, changes: make(chan struct{}, 1), builder: tableBuilder{hashSeed: options.HashSeed}}
+}
+
+// Get returns a copy of the value of key, or nil if there is none. The result includes the writes up
+// to minSequence. Unless mayBlock is set, Get does not wait for the disk. If isKnown is false, the
+// index could not answer.
+func (x *Index) Get(key []byte, minSequence uint64, mayBlock bool) (value []byte, isKnown bool) {
+	v := x.view.Load()
+	if v == nil || v.flushedSequence < minSequence || !v.mutex.TryRLock() {
+		return nil, false
+	}
+	defer v.mutex.RUnlock()
+	return v.findKey(key, xxh3.HashSeed(key, x.options.HashSeed), mayBlock)
+}
+
+// ScheduleRefresh tells Run that the set of files has changed. It does not block.
+func (x *Index) ScheduleRefresh() {
+	select {
+	case x.changes <- struct{}{}:
+	default:
+	}
+}
+
+// Run performs the scheduled refreshes until done is closed.
+func (x *Index) Run(db *pebble.DB, done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-x.changes:
+		}
+		select {
+		case <-done:
+			return
+		case <-time.After(pauseFactor * x.refreshView(db)):
+		}
+	}
+}
+
+// Refresh makes the index reflect the current files of db. The keys of an ingestion must not be read
+// before it has returned.
+func (x *Index) Refresh(db *pebble.DB) { x.refreshView(db) }
+
+// refreshView returns the duration of listing the files.
+func (x *Index) refreshView(db *pebble.DB) time.Duration {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	start, flushedSequence := time.Now(), x.options.GetFlushedSequence()
+	levels, err := db.SSTables()
+	if err != nil {
+		x.options.Logger.Warn("listing the storage files failed", "error", err)
+		x.replaceView(nil, nil)
+		return 0
+	}
+	slices.Reverse(levels[0]) // Pebble lists the oldest file of level 0 first.
+	files := slices.Concat(levels...)
+	listDuration := time.Since(start)
+
+	tables := x.collectTables(files)
+	spans := make([]span, len(files))
+	for index, file := range files {
+		spans[index] = span{start: file.Smallest.UserKey, end: file.Largest.UserKey, table: tables[uint64(file.BackingSSTNum)]}
+		if !file.Largest.IsExclusiveSentinel() {
+			spans[index].end = slices.Concat(file.Largest.UserKey, []byte{0})
+		}
+	}
+	x.replaceView(newView(spans, flushedSequence), tables)
+	return listDuration
+}
+
+// collectTables returns the indexes of files, in order, as far as the limits allow.
+func (x *Index) collectTables(files []pebble.SSTableInfo) map[uint64]*table {
+	tables := map[uint64]*table{}
+	var memoryBytes, readBytes int64
+	for _, file := range files {
+		if memoryBytes >= x.options.MaxMemoryBytes || len(tables) >= x.options.MaxFileCount {
+			break
+		}
+		number := uint64(file.BackingSSTNum)
+		if _, isCollected := tables[number]; isCollected {
+			continue
+		}
+		t, isKnown := x.tables[number]
+		if !isKnown {
+			if readBytes >= maxRefreshBytes {
+				x.ScheduleRefresh()
+				continue
+			}
+			t, readBytes = x.indexFile(number), readBytes+int64(file.Size)
+		}
+		if tables[number] = t; t != nil {
+			memoryBytes += t.getMemoryBytes()
+		}
+	}
+	return tables
+}
+
+// indexFile returns nil if it fails. Damage is reported by Pebble, when it reads the file instead.
+func (x *Index) indexFile(number uint64) *table {
+	path := x.options.FS.PathJoin(x.options.Directory, fmt.Sprintf("%06d.sst", number))
+	file, err := x.options.FS.Open(path, vfs.RandomReadsOption)
+	if err == nil {
+		var t *table
+		if t, err = x.builder.buildTable(file); err == nil {
+			return t
+		}
+		err = errors.Join(err, file.Close())
+	}
+	// A compaction may have deleted the file since it was listed.
+	if !errors.Is(err, errUnsupportedTable) && !errors.Is(err, os.ErrNotExist) {
+		x.options.Logger.Warn("indexing a storage file failed", "path", path, "error", err)
+	}
+	return nil
+}
+
+// replaceView publishes v, and closes the files that it does not use once their lookups have ended.
+func (x *Index) replaceView(v *view, tables map[uint64]*table) {
+	if old := x.view.Swap(v); old != nil {
+		old.mutex.Lock()
+	}
+	for number, t := range x.tables {
+		if t != nil && tables[number] != t {
+			_ = t.file.Close() // it was only read
+		}
+	}
+	x.tables = tables
+}
+
+// Close releases the files. Run must have returned.
+func (x *Index) Close() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.replaceView(nil, nil)
+}
