@@ -18,7 +18,7 @@ const (
 
 	// A leader's rates cover about a second. After its first unsmoothedReportCount reports, each
 	// has the weight smoothingWeight, unless it differs by more than the factor maxSmoothedRatio.
-	unsmoothedReportCount = 6
+	unsmoothedReportCount = 4
 	smoothingWeight       = 0.1
 	maxSmoothedRatio      = 1.7
 
@@ -53,7 +53,11 @@ func (e *loadEstimate) addReport(storeID uint32, load placement.Load) {
 		e.reportCount = 0
 	}
 	if e.reportCount++; e.reportCount > unsmoothedReportCount {
-		load.Reads, load.Writes = smoothRate(e.reported.Reads, load.Reads), smoothRate(e.reported.Writes, load.Writes)
+		previous := e.reported
+		if e.reportCount == unsmoothedReportCount+1 && e.held.Reads+e.held.Writes > 0 {
+			previous = e.held // the previous leader's average has less noise than one report
+		}
+		load.Reads, load.Writes = smoothRate(previous.Reads, load.Reads), smoothRate(previous.Writes, load.Writes)
 	}
 	e.reported, e.reporterID = load, storeID
 }

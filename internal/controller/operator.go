@@ -38,6 +38,8 @@ const (
 type operator struct {
 	cell         *cellController
 	runningCount int
+	// lastChangeAt is the controller's uptime when an operation other than a transfer last succeeded.
+	lastChangeAt time.Duration
 	// finishingMerges holds the frozen ranges for which a request is in flight.
 	finishingMerges map[uint64]bool
 }
@@ -86,6 +88,9 @@ func (o *operator) endOperation(record *rangeRecord, kind string, failure *wire.
 	next := &operation{target: record.operation.target}
 	if failure == nil {
 		record.failureCount = 0
+		if kind != placement.Transfer.String() {
+			o.lastChangeAt = o.cell.uptime
+		}
 	} else {
 		next.target, cooldown = nil, failureDelay<<min(record.failureCount, maxDelayDoublings)
 		record.failureCount++

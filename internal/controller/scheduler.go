@@ -111,6 +111,7 @@ func (s *scheduler) startPlan() {
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, ExportTargets: c.uplink.exportTargets,
+		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod,
 	}
 	summary.Stores, summary.Witnesses = c.members.summarize()
 	imports, waiters := s.imports, s.waiters

@@ -2,6 +2,7 @@ package splitpolicy
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"time"
 )
@@ -41,7 +42,8 @@ func (m *meter) ensureSampler(stride int) *sampler {
 func (m *meter) finishInterval(elapsed time.Duration) float64 {
 	rate := float64(m.count) / elapsed.Seconds()
 	m.count = 0
-	if m.smoothedRate = (m.smoothedRate + rate) / 2; m.smoothedRate < minReportedRate {
+	// Averaging the first rate with 0 would make a new range or leader look half as busy as it is.
+	if m.smoothedRate = (cmp.Or(m.smoothedRate, rate) + rate) / 2; m.smoothedRate < minReportedRate {
 		m.smoothedRate = 0
 	}
 	return rate

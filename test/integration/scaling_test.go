@@ -47,13 +47,13 @@ func TestScaleDoubleDrainAndDestroyStores(t *testing.T) {
 	}
 	runZephyr(t, append(benchArguments, "--preload-only")...).requireSuccess(t)
 	var output strings.Builder
-	bench := exec.CommandContext(t.Context(), binaryPath, append(benchArguments, "--skip-preload", "--warmup=5s", "--duration=100s")...)
+	bench := exec.CommandContext(t.Context(), binaryPath, append(benchArguments, "--skip-preload", "--warmup=5s", "--duration=120s")...)
 	bench.Stdout = &output
 	require.NoError(t, bench.Start())
 	time.Sleep(10 * time.Second)
 
 	cluster.addStores(3)
-	for addedAt := time.Now(); time.Since(addedAt) < 65*time.Second; time.Sleep(5 * time.Second) {
+	for addedAt := time.Now(); time.Since(addedAt) < 85*time.Second; time.Sleep(5 * time.Second) {
 		t.Logf("%3.0f s: %s", time.Since(addedAt).Seconds(), cluster.describeBalance())
 	}
 	t.Log(cluster.runClientCommand("status", "--events").requireSuccess(t))

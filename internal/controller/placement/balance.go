@@ -46,20 +46,30 @@ type criteria struct {
 	copyBudget int
 }
 
-// balanceStores plans transfers and moves. A transfer is nearly free, so no data moves until
-// transfers have done what they can. It returns true if nothing gains, not even after a wait.
+// balanceStores tries the remedies in the order of their cost: transfers are nearly free, a move
+// copies data, and a split invalidates cached entries. It returns true if no transfer or move gains,
+// not even after a wait.
 func (p *planner) balanceStores() (isStable bool) {
-	minScore := p.findBestScore() * minScoreRatio
-	if minScore == 0 {
+	if p.IsSettled && !p.hasImbalance(&resumeTolerance) {
 		return true
 	}
-	isMovable := func(r *Range) bool { return p.Now >= r.MovableAt && p.isMovable(r) }
-	if p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isTransferable, fraction: 1, minScore: minScore}) {
+	minScore := p.findBestScore() * minScoreRatio
+	if minScore > 0 && !p.balanceLeaders(&criteria{tolerance: transferTolerance, isEligible: p.isTransferable, fraction: 1, minScore: minScore}) {
+		return false
+	}
+	// A settled cell copies nothing until it has seen the result of its transfers.
+	if p.isQuiet() && p.planTransferPair() || p.IsSettled && !p.isQuiet() {
+		return false
+	}
+	if minScore > 0 {
+		isMovable := func(r *Range) bool { return p.Now >= r.MovableAt && p.isMovable(r) }
 		p.balanceReplicas(&criteria{
 			tolerance: moveTolerance, isEligible: isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget,
 		})
+	} else if p.isQuiet() {
+		p.splitCoarseRanges()
 	}
-	return false
+	return minScore == 0
 }
 
 // findBestScore returns the score of the best action that is possible now or after a wait.
@@ -82,9 +92,7 @@ func (p *planner) balanceLeaders(c *criteria) (isComplete bool) {
 		actionCount := len(p.actions)
 		for _, from := range p.findTransferSources() {
 			if best := p.findTransfer(from, c); best.r != nil {
-				target := best.r.Placement
-				target.Leader = best.to.ID
-				p.addAction(Transfer, ForBalance, best.r, target).Imbalance = best.cause.String()
+				p.addTransfer(best)
 			}
 		}
 		if len(p.actions) == actionCount {
@@ -94,9 +102,24 @@ func (p *planner) balanceLeaders(c *criteria) (isComplete bool) {
 	return false
 }
 
+func (p *planner) addTransfer(transfer shift) {
+	target := transfer.r.Placement
+	target.Leader = transfer.to.ID
+	p.addAction(Transfer, ForBalance, transfer.r, target).Imbalance = transfer.cause.String()
+}
+
+func (p *planner) hasImbalance(tolerance *vector) bool {
+	for d := range dimensionCount {
+		if p.sortIfImbalanced(d, tolerance) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // findTransferSources returns the live stores, busiest first, or none if leaders are balanced.
 func (p *planner) findTransferSources() []*node {
-	for _, d := range []dimension{leaderLoad, leaderCount} {
+	for _, d := range []dimension{leaderLoad, readLoad, leaderCount} {
 		if stores := p.sortIfImbalanced(d, &transferTolerance); stores != nil {
 			return stores
 		}
@@ -224,17 +247,14 @@ func (p *planner) findMove(from *node, targets []*node, c *criteria) shift {
 	return best
 }
 
-// splitCoarseRange splits a range of which a part could correct an imbalance that no whole range
-// can. A split invalidates cached entries, so one is tried before the next is planned.
-func (p *planner) splitCoarseRange() {
+// splitCoarseRanges splits ranges of which a part could correct an imbalance that no whole range
+// can. A split invalidates cached entries, so each store tries one before its next is planned.
+func (p *planner) splitCoarseRanges() {
 	c := &criteria{
 		tolerance: p.getSplitTolerance(), fraction: splitFraction, copyBudget: math.MaxInt,
 		isEligible: func(r *Range) bool { return p.isSplittable(r, &p.scale, 1) },
 	}
 	p.visitImbalances(c, func(from *node, targets []*node) {
-		if len(p.actions) > 0 {
-			return
-		}
 		if best := cmp.Or(p.findTransfer(from, c), p.findMove(from, targets, c)); best.r != nil {
 			p.addSplit(best)
 		}
@@ -250,7 +270,7 @@ func (p *planner) addSplit(useful shift) {
 func (p *planner) getSplitTolerance() vector {
 	tolerance := splitTolerance
 	if p.policy.DisableLoadSplits {
-		tolerance[leaderLoad], tolerance[writeLoad] = never, never
+		tolerance[leaderLoad], tolerance[readLoad], tolerance[writeLoad] = never, never, never
 	}
 	return tolerance
 }

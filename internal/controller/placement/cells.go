@@ -54,6 +54,7 @@ func (u *cellUsage) addRange(load Load, factor float64) {
 func (u *cellUsage) getVector() vector {
 	return vector{
 		leaderLoad:   u.reads*readCost + u.writes*leaderWriteCost,
+		readLoad:     u.reads * readCost,
 		writeLoad:    u.writes * replicaWriteCost * nominalReplicationFactor,
 		storedBytes:  u.sizeBytes * nominalReplicationFactor,
 		replicaCount: u.rangeCount * nominalReplicationFactor,

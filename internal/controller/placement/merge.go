@@ -52,7 +52,7 @@ func (p *planner) planMerges() {
 }
 
 // getMaxMergedBytes returns the largest result of a merge: well below what a store splits for its
-// size, and below what splitCoarseRange would split again.
+// size, and below what splitCoarseRanges would split again.
 func (p *planner) getMaxMergedBytes() uint64 {
 	meanBytes := max(p.scale.meanLevel[storedBytes]/p.scale.perUnit[storedBytes], float64(p.policy.MinStoreBytes))
 	coarseBytes := max(p.policy.MinSplitBytes, uint64(minSplitLevel*meanBytes))

@@ -23,6 +23,8 @@ type modelCell struct {
 	Summary
 	lastRangeID  uint64
 	actionCounts map[Kind]int
+	// lastChangeAt is the time of the last action other than a transfer.
+	lastChangeAt time.Duration
 	// stableUsage is the usage of a cell whose last plan was empty. A fleet round skips such a
 	// cell unless it has targets or offers.
 	stableUsage *wire.CellUsage
@@ -60,16 +62,28 @@ func drawLoad(random *rand.Rand) Load {
 	return Load{Reads: rate, Writes: rate * random.Float64(), SizeBytes: uint64(128+random.IntN(384)) * mebibyte}
 }
 
+// getPlan returns the next plan and counts its actions.
+func (c *modelCell) getPlan() []Action {
+	c.IsSettled = c.Now-c.lastChangeAt >= SettlePeriod
+	actions := Plan(&c.Summary)
+	for _, action := range actions {
+		c.actionCounts[action.Kind]++
+		if action.Kind != Transfer {
+			c.lastChangeAt = c.Now
+		}
+	}
+	return actions
+}
+
 // runPlan applies one plan, except for its exports, and returns it.
 func (c *modelCell) runPlan(t testing.TB) []Action {
-	actions := Plan(&c.Summary)
+	actions := c.getPlan()
 	c.Now += time.Second
 	isInvolved := map[uint64]bool{}
 	for _, action := range actions {
 		r := action.Range
 		require.False(t, isInvolved[r.ID] || r.IsBusy, "range %d is not available", r.ID)
 		isInvolved[r.ID] = true
-		c.actionCounts[action.Kind]++
 		switch action.Kind {
 		case Transfer, Move, ChangeWitnesses, Import:
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(action.Target.Stores))), c.ReplicationFactor)

@@ -163,6 +163,9 @@ func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement
 	return &p.actions[len(p.actions)-1]
 }
 
+// isQuiet reports whether no action, earlier or of this plan, is about to change the figures.
+func (p *planner) isQuiet() bool { return len(p.actions) == 0 && !p.hasPendingChanges }
+
 func (p *planner) isAvailable(r *Range) bool { return !r.IsBusy && !p.reserved[r.ID] }
 
 func (p *planner) isTransferable(r *Range) bool { return p.isAvailable(r) && !r.IsAboutToSplit }

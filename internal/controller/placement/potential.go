@@ -11,6 +11,9 @@ type dimension int
 const (
 	// leaderLoad is the CPU time that follows the leader, and writeLoad what every replica spends.
 	leaderLoad dimension = iota
+	// readLoad is the part of leaderLoad that also needs the block cache and the disk. It has the
+	// unit of leaderLoad, so it hardly matters where writes dominate.
+	readLoad
 	writeLoad
 	storedBytes
 	replicaCount
@@ -19,7 +22,7 @@ const (
 )
 
 func (d dimension) String() string {
-	return [...]string{"leader load", "write load", "bytes", "replica count", "leader count"}[d]
+	return [...]string{"leader load", "read load", "write load", "bytes", "replica count", "leader count"}[d]
 }
 
 type vector [dimensionCount]float64
@@ -46,19 +49,20 @@ const (
 
 var (
 	// Counts matter little. They spread idle ranges, whose future load is unknown.
-	weights = vector{leaderLoad: 1, writeLoad: 1, storedBytes: 1, replicaCount: 0.05, leaderCount: 0.02}
+	weights = vector{leaderLoad: 0.5, readLoad: 0.5, writeLoad: 1, storedBytes: 1, replicaCount: 0.05, leaderCount: 0.02}
 
 	// relativeHysteresis adds to minHysteresis in proportion to what an action shifts, because the
 	// noise of a measurement is proportional to it. Two stores that differ by one of several equal
 	// ranges would otherwise pass that range back and forth.
-	relativeHysteresis = vector{leaderLoad: 0.3, writeLoad: 0.3, storedBytes: 0.2}
+	relativeHysteresis = vector{leaderLoad: 0.3, readLoad: 0.3, writeLoad: 0.3, storedBytes: 0.2}
 
 	// A tolerance is a fraction of the mean. The one of a dimension that may not cause the kind
 	// of action is out of reach.
-	transferTolerance = vector{leaderLoad: 0.1, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
-	moveTolerance     = vector{leaderLoad: 0.12, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
-	exportTolerance   = vector{leaderLoad: 0.15, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.2, leaderCount: never}
-	splitTolerance    = vector{leaderLoad: 0.13, writeLoad: 0.1, storedBytes: 0.08, replicaCount: never, leaderCount: never}
+	transferTolerance = vector{leaderLoad: 0.1, readLoad: 0.1, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
+	moveTolerance     = vector{leaderLoad: 0.12, readLoad: 0.11, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
+	exportTolerance   = vector{leaderLoad: 0.15, readLoad: never, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.2, leaderCount: never}
+	resumeTolerance   = vector{leaderLoad: 0.17, readLoad: 0.14, writeLoad: 0.14, storedBytes: 0.14, replicaCount: 0.1, leaderCount: 0.1}
+	splitTolerance    = vector{leaderLoad: 0.13, readLoad: 0.11, writeLoad: 0.1, storedBytes: 0.08, replicaCount: never, leaderCount: never}
 )
 
 const never = 1e18
@@ -74,7 +78,7 @@ func (l Load) getReplicaUsage() vector {
 }
 
 func (l Load) getLeaderUsage() vector {
-	return vector{leaderLoad: l.Reads*readCost + l.Writes*leaderWriteCost, leaderCount: 1}
+	return vector{leaderLoad: l.Reads*readCost + l.Writes*leaderWriteCost, readLoad: l.Reads * readCost, leaderCount: 1}
 }
 
 // bin is a store or a cell.
@@ -85,7 +89,10 @@ type bin struct {
 }
 
 func newShare(storeCount, diskShare float64) vector {
-	return vector{leaderLoad: storeCount, writeLoad: storeCount, storedBytes: diskShare, replicaCount: storeCount, leaderCount: storeCount}
+	return vector{
+		leaderLoad: storeCount, readLoad: storeCount, writeLoad: storeCount,
+		storedBytes: diskShare, replicaCount: storeCount, leaderCount: storeCount,
+	}
 }
 
 func (b *bin) shiftUsage(to *bin, delta vector) {
@@ -101,15 +108,16 @@ type scale struct {
 	meanLevel vector
 	// minSize is the least level that a move must shift per replica to count as a correction.
 	minSize vector
-	// isBusy means that a load has reached half of the policy's minimum. Uneven replica counts then
-	// cause no move, because balancing the loads would undo it.
+	// isBusy means that a load has reached half of the policy's minimum. Uneven counts then
+	// cause no action, because balancing the loads would undo it.
 	isBusy bool
 }
 
 func newScale(total bin, policy Policy) scale {
 	meanWriteRate := total.usage[writeLoad] / replicaWriteCost / max(1, total.share[writeLoad])
 	minimum := vector{
-		leaderLoad: policy.MinStoreLoad, writeLoad: policy.MinStoreLoad,
+		leaderLoad: policy.MinStoreLoad, writeLoad: policy.MinStoreLoad / 2,
+		readLoad:     max(policy.MinStoreLoad, total.usage[leaderLoad]/max(1, total.share[leaderLoad])),
 		storedBytes:  max(float64(policy.MinStoreBytes), meanWriteRate*minBytesPerWriteRate),
 		replicaCount: minMeanCount, leaderCount: minMeanCount,
 	}
@@ -131,7 +139,7 @@ func (s *scale) getExcess(b *bin, d dimension) float64 {
 // isImbalanced reports whether from is above to by more than the tolerance, and either is further
 // than that from the mean. The first condition matters when one outlier has raised the mean.
 func (s *scale) isImbalanced(from, to *bin, d dimension, tolerance *vector) bool {
-	if s.isBusy && d == replicaCount {
+	if s.isBusy && (d == replicaCount || d == leaderCount) {
 		return false
 	}
 	high, low := s.getExcess(from, d), s.getExcess(to, d)

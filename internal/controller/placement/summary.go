@@ -118,6 +118,9 @@ func (p Policy) applyDefaults() Policy {
 	return p
 }
 
+// SettlePeriod is longer than the pauses within one round of balancing.
+const SettlePeriod = 8 * time.Second
+
 // Summary is the state of one cell.
 type Summary struct {
 	Cell              uint32
@@ -126,6 +129,9 @@ type Summary struct {
 	ReplicationFactor int
 	Stores, Witnesses []Node
 	Ranges            []*Range
+	// IsSettled means that nothing but transfers has run for SettlePeriod. Balancing then resumes
+	// only at wider tolerances, so that noise and drift do not keep it going.
+	IsSettled bool
 
 	// Total and ExportTargets come from the root controller, and are empty without it.
 	Total         *wire.CellUsage
@@ -198,8 +204,7 @@ func Plan(summary *Summary) []Action {
 	p.planImports()
 	p.planExports()
 	p.planMerges()
-	if isStable := p.balanceStores(); isStable && len(p.actions) == 0 && !p.hasPendingChanges {
-		p.splitCoarseRange()
+	if isStable := p.balanceStores(); isStable && p.isQuiet() {
 		p.balanceWitnesses()
 	}
 	return p.actions

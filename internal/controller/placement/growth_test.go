@@ -1,0 +1,141 @@
+package placement
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	stepInterval       = 500 * time.Millisecond
+	copyBytesPerSecond = 50 * mebibyte
+	// measurementNoise is the standard deviation of a reported figure, as a fraction of it.
+	measurementNoise = 0.03
+)
+
+// timedCell is a cell whose actions take time, whose figures are noisy, and whose ranges consist of
+// unequal slices of keys, so that the halves of a range differ.
+type timedCell struct {
+	*modelCell
+	random      *rand.Rand
+	states      map[*Range]*timedRange
+	copiedBytes uint64
+}
+
+type timedRange struct {
+	keySlices []Load
+	// The running operation ends at doneAt, and its cooldown a second later.
+	doneAt, steadyAt time.Duration
+}
+
+// newTimedCell returns 3 stores with five tenants, whose ratios of reads, writes and bytes differ.
+func newTimedCell(seed uint64, rangeCount int) *timedCell {
+	c := &timedCell{
+		modelCell: newModelCell(1, 3, 1), random: rand.New(rand.NewPCG(seed, 0)),
+		states: map[*Range]*timedRange{},
+	}
+	const slicesPerTenant = 100
+	var keySlices []Load
+	for _, tenant := range []Load{{4000, 240, 380}, {8000, 1200, 170}, {3200, 3400, 80}, {2000, 760, 10}, {7200, 1040, 360}} {
+		for range slicesPerTenant {
+			weight := math.Exp(c.random.NormFloat64()-0.5) / slicesPerTenant
+			keySlices = append(keySlices, Load{tenant.Reads * weight, tenant.Writes * weight, uint64(float64(tenant.SizeBytes*mebibyte) * weight)})
+		}
+	}
+	for part := range slices.Chunk(keySlices, (len(keySlices)+rangeCount-1)/rangeCount) {
+		c.states[c.addRange(Load{}, 1, 2, 3)] = &timedRange{keySlices: part}
+	}
+	return c
+}
+
+func (c *timedCell) runFor(duration time.Duration) {
+	for end := c.Now + duration; c.Now < end; c.Now += stepInterval {
+		for _, r := range c.Ranges {
+			c.updateRange(r, c.states[r])
+		}
+		for _, action := range c.getPlan() {
+			c.startAction(action)
+		}
+	}
+}
+
+func (c *timedCell) updateRange(r *Range, state *timedRange) {
+	r.Load, r.IsFluctuating = Load{}, c.Now < state.steadyAt
+	for _, load := range state.keySlices {
+		r.Load = Load{r.Reads + load.Reads, r.Writes + load.Writes, r.SizeBytes + load.SizeBytes}
+	}
+	addNoise := func(value float64) float64 { return value * (1 + measurementNoise*c.random.NormFloat64()) }
+	r.Load = Load{addNoise(r.Reads), addNoise(r.Writes), uint64(addNoise(float64(r.SizeBytes)))}
+	if r.Target != nil && c.Now >= state.doneAt {
+		r.Placement, r.IsCopying = *r.Target, false
+	}
+	if c.Now >= state.doneAt+time.Second {
+		r.Target, r.IsBusy = nil, false
+	}
+}
+
+func (c *timedCell) startAction(action Action) {
+	r, state := action.Range, c.states[action.Range]
+	r.IsBusy, r.Target, r.IsCopying, state.doneAt = true, &action.Target, action.Kind == Move, c.Now
+	switch action.Kind {
+	case Move:
+		c.copiedBytes += r.SizeBytes
+		state.doneAt += time.Duration(r.SizeBytes) * time.Second / copyBytesPerSecond
+	case Split:
+		c.halveRange(r, state, action.IsByLoad)
+	default:
+	}
+}
+
+func (c *timedCell) halveRange(r *Range, state *timedRange, isByLoad bool) {
+	if len(state.keySlices) == 1 {
+		return
+	}
+	sums := []float64{0}
+	for index, load := range state.keySlices {
+		weight := float64(load.SizeBytes)
+		if isByLoad {
+			weight = load.Reads + 2*load.Writes
+		}
+		sums = append(sums, sums[index]+weight)
+	}
+	middle, _ := slices.BinarySearch(sums, sums[len(sums)-1]/2)
+	middle = min(middle, len(state.keySlices)-1)
+	right := c.addRange(Load{}, r.Stores...)
+	right.Leader, state.steadyAt = r.Leader, c.Now+5*time.Second
+	c.states[right] = &timedRange{keySlices: state.keySlices[middle:], steadyAt: state.steadyAt}
+	state.keySlices = state.keySlices[:middle]
+}
+
+func TestDoublingEvensOutCoarseRangesAndStops(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTimedCell(seed, 3+int(seed%5))
+		c.runFor(30 * time.Second)
+		require.LessOrEqual(t, len(c.Ranges), 15, "seed %d", seed)
+		c.Stores = newModelCell(1, 6, 1).Stores
+		addedAt := c.Now
+		c.runFor(75 * time.Second)
+		t.Logf("seed %d: %d ranges, last action after %v, %d MiB copied", seed, len(c.Ranges), c.lastChangeAt-addedAt, c.copiedBytes/mebibyte)
+		c.requireBalance(t, 0.15)
+		require.LessOrEqual(t, c.getDeviation(readLoad), 0.15, "seed %d", seed)
+		clear(c.actionCounts)
+		c.runFor(time.Minute)
+		require.Empty(t, c.actionCounts, "seed %d", seed)
+	}
+}
+
+func TestExchangeOfLeadersAvoidsASplit(t *testing.T) {
+	c := newModelCell(1, 3, 1)
+	for _, reads := range []float64{13_000, 12_000} {
+		c.addRange(Load{Reads: reads, SizeBytes: 64 * mebibyte}, 1, 2, 3)
+		c.addRange(Load{Reads: reads - 4000, SizeBytes: 64 * mebibyte}, 2, 1, 3)
+		c.addRange(Load{Reads: reads - 2000, SizeBytes: 64 * mebibyte}, 3, 1, 2)
+	}
+	c.runUntilStable(t, 10)
+	require.Equal(t, map[Kind]int{Transfer: 2}, c.actionCounts)
+	require.Less(t, c.getDeviation(leaderLoad), 0.1)
+}
