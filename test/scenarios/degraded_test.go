@@ -172,7 +172,7 @@ func TestRestartedWitnessCausesNoFallThroughWhileAnotherIsLate(t *testing.T) {
 	restarted, late := witnesses[0], witnesses[1]
 	restarted.Kill()
 	restarted.Start()
-	s.waitUntil("the witness is ready", restarted.IsReady)
+	s.RunFor(settleDelay) // for the stores to reconnect
 	fetches := s.observeMessages(func(p *simloop.Packet) bool { return p.Message.GetReadRequest() != nil })
 	initializations := s.observeMessages(func(p *simloop.Packet) bool { return p.To == restarted.Address && p.Message.GetInitResponse() != nil })
 	readKeys()

@@ -165,7 +165,7 @@ func TestFallbackReadsAreShedAndSplitFinishes(t *testing.T) {
 			request := &zephyrv1.GetRequest{Bucket: simulation.Bucket, Key: fmt.Sprint("key", index)}
 			gets = append(gets, s.startCall(s.readerCache, &wire.Message{Body: &wire.Message_Get{Get: request}}, time.Second))
 		}
-		s.RunFor(500 * time.Millisecond)
+		s.RunFor(250 * time.Millisecond)
 	}
 	s.requireSuccess(split)
 
