@@ -123,7 +123,7 @@ func TestWipedWitnessIsRevokedOnlyAfterItsLease(t *testing.T) {
 	f.waitUntil("the replacement", func() bool { return f.countRanges(oldID) == 0 })
 	require.False(t, isRevoked)
 	f.waitUntil("the revocation", func() bool { return isRevoked })
-	require.Greater(t, f.Now(), wipedAt+defaultLease)
+	require.Greater(t, f.Now(), wipedAt+defaultLease*6/5, "the wait includes the margin for clock drift")
 }
 
 func TestControllerWithoutMajorityGrantsNoLease(t *testing.T) {

@@ -57,6 +57,18 @@ func TestBoundCoversEveryWrite(t *testing.T) {
 	})
 }
 
+func TestLateAnnouncementDoesNotLowerTheFloor(t *testing.T) {
+	tags := newTestTagSet(1<<20, 0)
+	state := tags.findOrCreate(routing.Tag{RangeID: 1})
+	recordKeys(tags, state, routing.NewPosition(1, 2), 1)
+	current, deposed := routing.NewPosition(2, 5), routing.NewPosition(1, 9)
+	for _, position := range []routing.Position{current, deposed} {
+		tags.record(&wire.Announcement{RangeId: 1, Position: uint64(position), RaisesFloor: true})
+	}
+	require.Equal(t, current, state.getBound(1))
+	require.Equal(t, current, state.getBound(0))
+}
+
 func TestBoundsAreExactAcrossTerms(t *testing.T) {
 	tags := newTestTagSet(1<<20, 0)
 	state := tags.findOrCreate(routing.Tag{RangeID: 1})

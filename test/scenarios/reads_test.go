@@ -2,7 +2,6 @@ package scenarios
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -107,9 +106,7 @@ func TestCacheWithOldWitnessSetSeesNewWrite(t *testing.T) {
 	s.putValue(leftKey)
 	s.getValue(leftKey)
 	old := s.getRoute(leftKey)
-	replacements := slices.DeleteFunc(getMembers(s.GetNodes(1, simulation.RoleWitness)), func(witness *wire.Member) bool {
-		return slices.ContainsFunc(old.Range.Witnesses, witness.EqualVT)
-	})
+	replacements := s.getSpareWitnesses(leftKey)
 
 	s.holdRoutingUpdates(s.readerCache)
 	s.startWrite(s.writer, s.newWrite(rightKey))

@@ -13,7 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/test/mutation"
 )
 
-const simulationPackage = "test/simulation"
+const simulationPackage, scenariosPackage = "test/simulation", "test/scenarios"
 
 var runsMutants = flag.Bool("mutants", false, "run TestMutantsFail, which rebuilds the tests once per mutant")
 
@@ -94,6 +94,59 @@ var mutants = []mutant{
 	{"merge-without-freeze", simulationPackage, replace("store/merge.go", "if !isAwaitedBy(left, right) {", "if false {")},
 	{"unfreeze-while-merge-can-apply", simulationPackage, replace("store/merge.go", " || !routing.IsMergeAborted(d, evidence)", " || d.FrozenFor == nil")},
 
+	{"replica-ignores-min-position", scenariosPackage, replace("store/reader.go", " || uint64(applied) < request.MinPosition", "")},
+	{"replica-serves-foreign-key", scenariosPackage, replace("store/reader.go", "return !routing.ContainsKey(d, key)", "return false")},
+	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\t\titem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse",
+		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse")},
+	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
+	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
+		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("state/apply.go", " d.FrozenFor != nil ||", ""))},
+	{"announcement-ignores-stamp", scenariosPackage, replace("store/leadership.go", "command.GetWitnesses())", "r.descriptor().Witnesses)")},
+	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/leadership.go", "witness.NewGate(r.log.commit), announcedIndex: r.log.commit",
+		"witness.NewGate(r.log.getLastIndex()), announcedIndex: r.log.getLastIndex()")},
+	{"blocked-leader-stays", scenariosPackage, replace("store/leadership.go", "\tl.transferIfGateIsBlocked()\n", "")},
+	{"system-range-takes-witnesses", scenariosPackage, replace("store/reconfigure.go", "!routing.IsSystem(d) && len(witnesses)", "len(witnesses)")},
+	{"write-through-under-routed-tag", scenariosPackage, replace("cache/write.go", "w.fillEntry(result, tag, position)", "w.fillEntry(result, w.target.tag, position)")},
+	{"list-checks-only-first-range", scenariosPackage, replace("cache/list.go", "\t\tl.startCheck()\n", `
+		if l.rangeCount > 0 {
+			l.check.bounds[0], l.check.bounds[1] = 1, 1
+			l.evaluate()
+			return
+		}
+		l.startCheck()
+	`)},
+
+	{"own-acknowledgement-passes-gate", "internal/store", replace("store/scheduler.go", "raftpb.MsgAppResp && !message.GetReject()",
+		"raftpb.MsgAppResp && !message.GetReject() && message.GetFrom() != uint64(r.id)")},
+	{"positions-order-by-index", "internal/routing", slices.Concat(
+		replace("routing/position.go", "Position(term<<indexBits | index)", "Position(index<<(64-indexBits) | term)"),
+		replace("routing/position.go", "uint64(p) >> indexBits", "uint64(p) & (1<<(64-indexBits) - 1)"),
+		replace("routing/position.go", "uint64(p) & (1<<indexBits - 1)", "uint64(p) >> (64 - indexBits)"))},
+	{"entry-without-effect-keeps-position", "internal/state", replace("state/apply.go", "\tcase outcome.IsRejected:\n",
+		"case outcome.IsRejected || command == nil:\noutcome.State.AppliedPosition = current.AppliedPosition\n")},
+	{"rejected-entry-has-results", "internal/state", replace("state/apply.go", "\tcase outcome.IsRejected:\n",
+		"case outcome.IsRejected:\noutcome.Results = slices.Repeat([]*wire.WriteResult{{IsFinal: true}}, len(command.Writes))\n")},
+	{"condition-misses-earlier-write", "internal/state", replace("state/apply.go", "b.writes.findWrite(key); buffered != nil", "b.writes.findWrite(key); false")},
+	{"snapshot-omits-position", "internal/state", replace("state/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
+		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
+	{"floor-can-fall", "internal/witness", replace("witness/table.go", "= max(t.floor, position), ", "= position, ")},
+	{"max-position-can-fall", "internal/witness", replace("witness/table.go", "\tt.maxPosition = max(t.maxPosition, position)", "t.maxPosition = position")},
+	{"bound-of-key-can-fall", "internal/witness", replace("witness/bucket.go", "b.stamps[i] = max(b.stamps[i], value)", "b.stamps[i] = value")},
+	{"nonce-repeats-after-restart", "internal/witness", replace("witness/tagset.go", "nonce: s.random.Uint64()", "nonce: 1")},
+	{"announcement-needs-lease", "internal/witness", replace("witness/server.go", "\ts.initializer.addStore(conn)\n",
+		"if !s.hasLease() {\nreturn s.checkAddressee(0)\n}\ns.initializer.addStore(conn)\n")},
+	{"revocation-acknowledges-nothing", "internal/witness", replace("witness/stream.go", "\t\ts.acknowledge(queue)\n", "")},
+	{"data-directory-is-not-locked", "internal/member", replace("member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))", "io.NopCloser(nil), error(nil)")},
+	{"empty-directory-keeps-id", "internal/controller", replace("controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
+		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
+	{"intent-to-revoke-is-not-committed", "internal/controller", replace("controller/leases.go", "\tm.save()\n", "")},
+	{"no-drift-margin", "internal/controller", replace("controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
+	{"lease-during-revocation", "internal/controller", slices.Concat(
+		replace("controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:"),
+		replace("controller/leases.go", "IsRetired: n.IsRevoking, ", ""),
+		replace("controller/leases.go", "if !n.IsRevoking {", "{"))},
+	{"failed-write-fills-entry", "internal/cache", replace("cache/write.go", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",
+		"case wire.Code_CODE_FAILED_PRECONDITION:\nw.fillEntry(result, tag, position)\n")},
 	{"lease-without-read-index", "internal/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
 		"\tfunc(done func(confirmation)) { done(confirmation{commitIndex: 1}) }(func(result confirmation) {")},
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness/stream.go", "d.entry.acknowledged |= d.witnessBit", `
