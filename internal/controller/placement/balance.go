@@ -255,7 +255,8 @@ func (p *planner) splitCoarseRanges() {
 		isEligible: func(r *Range) bool { return p.isSplittable(r, &p.scale, 1) },
 	}
 	p.visitImbalances(c, func(from *node, targets []*node) {
-		if best := cmp.Or(p.findTransfer(from, c), p.findMove(from, targets, c)); best.r != nil {
+		// Stores below the mean may differ. They are there because of load that no split can spread.
+		if best := cmp.Or(p.findTransfer(from, c), p.findMove(from, targets, c)); best.r != nil && p.scale.getExcess(&from.bin, best.cause) > 0 {
 			p.addSplit(best)
 		}
 	})

@@ -133,6 +133,16 @@ func TestUnsplittableHotRangeMovesNoOtherRange(t *testing.T) {
 	require.Equal(t, 1, Assess(&c.Summary).Nodes[c.Ranges[0].Leader].LeaderCount, "the other leaders leave the hot store")
 }
 
+func TestUnsplittableHotRangeSplitsNoCoarseNeighbour(t *testing.T) {
+	c := newModelCell(1, 6, 1)
+	c.addRange(Load{Writes: 200_000}, 1, 2, 3)
+	for _, stores := range [][]uint32{{2, 4, 5}, {4, 5, 6}, {5, 6, 3}, {6, 4, 3}} {
+		c.addRange(Load{Reads: 4000, Writes: 1000, SizeBytes: 32 * mebibyte}, stores...)
+	}
+	c.runUntilStable(t, 100)
+	require.Zero(t, c.actionCounts[Split])
+}
+
 func TestRangeThatIsAboutToSplitStaysInPlace(t *testing.T) {
 	c := newModelCell(1, 6, 1)
 	for range 2 {

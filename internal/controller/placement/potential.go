@@ -174,7 +174,7 @@ func (g *gradient) getGain(delta *vector) (gain float64, cause dimension) {
 		size := delta[d] * g.perUnit[d]
 		margin, hysteresis := g.difference[d]-size*g.closure[d], minHysteresis+size*g.hysteresis[d]
 		totalGain += weights[d] * size * (margin - hysteresis)
-		isTooSmall := delta[replicaCount] >= 1 && size < g.minSize[d]*delta[replicaCount]
+		isTooSmall := size < g.minSize[d]*delta[replicaCount]
 		if !g.isImbalanced[d] || margin < 0 || isTooSmall {
 			margin = 0
 		}
