@@ -73,16 +73,15 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 	if change.Range.GetRangeId() != state.Range.RangeId {
 		return nil, fmt.Errorf("the change has a descriptor of range %d", change.Range.GetRangeId())
 	}
-	var err error
 	if right := change.Absorbed; right != nil {
 		if local := absorbed.GetRange(); local.GetRangeId() != right.RangeId || local.GetFrozenFor() == nil {
 			return nil, fmt.Errorf("the merge requires a frozen local replica of range %d", right.RangeId)
 		}
 		state.LastVersion = max(state.LastVersion, absorbed.LastVersion)
-		err = b.deleteRange(right.RangeId, math.MaxUint32)
+		b.deleteRange(right.RangeId, math.MaxUint32)
 	}
 	state.Range = change.Range
-	err = errors.Join(err, b.putRange(state))
+	err := b.putRange(state)
 
 	var children []*wire.RangeState
 	for _, d := range change.Children {
@@ -158,7 +157,7 @@ func (b *Batch) applyWrite(
 // none. It is valid until the next call.
 func (b *Batch) readValue(key []byte) ([]byte, error) {
 	if buffered := b.writes.findWrite(key); buffered != nil {
-		return buffered.value, nil
+		return buffered.Value, nil
 	}
 	return b.engine.Get(key)
 }

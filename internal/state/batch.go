@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/dedup"
+	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
 // maxPooledArenaBytes keeps the buffers of an unusually large batch out of the pool.
@@ -19,6 +18,8 @@ var errBatchEnded = errors.New("the batch has already ended")
 // batchBuffers is the reusable memory of a Batch.
 type batchBuffers struct {
 	writes writeBuffer
+	// changes has the deleted spans and the local records. Commit adds the rest.
+	changes memtable.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
 	states map[uint64]*wire.RangeState
 	// section collects the deduplication records of sectionRangeID, and blob the finished sections.
@@ -37,17 +38,15 @@ var batchBufferPool = sync.Pool{New: func() any {
 type Batch struct {
 	*batchBuffers
 	engine *Engine
-	batch  *pebble.Batch
 	// entryCount numbers the entries with writes.
-	entryCount       int
-	hasRangeDeletion bool
+	entryCount int
 	// err is set once the batch has ended.
 	err error
 }
 
 // NewBatch returns an empty batch.
 func (e *Engine) NewBatch() *Batch {
-	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), engine: e, batch: e.db.NewBatch()}
+	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), engine: e}
 }
 
 // CreateRange stores state as a new replica. An error is returned by Commit.
@@ -58,28 +57,26 @@ func (b *Batch) CreateRange(state *wire.RangeState) {
 }
 
 // DestroyRange deletes the replica of d, and its keys if deletesKeys is set. Unless tombstone is
-// 0, it is recorded as a destroyed replica ID. An error is returned by Commit.
+// 0, it is recorded as a destroyed replica ID.
 func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys bool) {
 	if b.err != nil {
 		return
 	}
-	err := b.deleteRange(d.RangeId, tombstone)
+	b.deleteRange(d.RangeId, tombstone)
 	if deletesKeys {
-		b.hasRangeDeletion = true
 		b.writes.deleteSpan(d.StartKey, d.EndKey)
-		err = errors.Join(err, b.batch.DeleteRange(d.StartKey, d.EndKey, nil))
+		b.changes.DeletedSpans = append(b.changes.DeletedSpans, memtable.Span{Start: d.StartKey, End: d.EndKey})
 	}
-	b.endOnError(err)
 }
 
 func (b *Batch) putRange(state *wire.RangeState) error {
 	b.states[state.Range.RangeId] = state
-	return putDescriptorRecord(b.batch, state.Range)
+	return putDescriptorRecord(&b.changes, state.Range)
 }
 
-func (b *Batch) deleteRange(rangeID uint64, tombstone uint32) error {
+func (b *Batch) deleteRange(rangeID uint64, tombstone uint32) {
 	delete(b.states, rangeID)
-	return deleteRangeRecords(b.batch, rangeID, tombstone)
+	deleteRangeRecords(&b.changes, rangeID, tombstone)
 }
 
 // Commit makes the batch visible to new readers and to LookupRequest. It is durable after the
@@ -89,35 +86,17 @@ func (b *Batch) Commit() error {
 		return b.err
 	}
 	defer b.Abort()
-	err := b.writes.copyTo(b.batch)
+	for index := range b.writes.writes {
+		b.changes.Writes = append(b.changes.Writes, b.writes.writes[index].Write)
+	}
 	// The keys are distinct, so the order of iteration has no effect.
 	for _, state := range b.states {
-		err = errors.Join(err, putAppliedRecord(b.batch, state))
+		putAppliedRecord(&b.changes, state)
 	}
-	if err == nil {
-		b.blob = b.section.Finish(b.blob)
-		err = b.engine.requests.commitBatch(b.batch, b.blob)
-	}
-	if err == nil {
-		err = b.publishWrites()
-	}
-	if err != nil {
+	b.blob = b.section.Finish(b.blob)
+	if err := b.engine.requests.commitBatch(&b.changes, b.blob); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
-	return nil
-}
-
-// publishWrites makes the committed writes visible to point reads that skip the memtables.
-func (b *Batch) publishWrites() error {
-	if len(b.writes.writes) == 0 && !b.hasRangeDeletion {
-		return nil
-	}
-	sequence := uint64(b.batch.SeqNum())
-	if sequence == 0 {
-		// Pebble queues a very large batch as a memtable of its own, and clears its sequence number.
-		return b.engine.Flush()
-	}
-	b.engine.recentWrites.recordBatch(sequence, b.writes.writes, b.hasRangeDeletion)
 	return nil
 }
 
@@ -129,12 +108,14 @@ func (b *Batch) endOnError(err error) {
 	if err == nil || b.err != nil {
 		return
 	}
-	b.err = errors.Join(err, b.batch.Close())
+	b.err = err
 	if cap(b.writes.arena) <= maxPooledArenaBytes {
 		b.writes.reset()
+		clear(b.changes.Writes)
+		b.changes = memtable.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)
 		b.blob = b.section.Finish(b.blob)[:0]
 		batchBufferPool.Put(b.batchBuffers)
 	}
-	b.batchBuffers, b.batch = nil, nil
+	b.batchBuffers = nil
 }

@@ -139,7 +139,7 @@ func BenchmarkEngine(b *testing.B) {
 		return err
 	}
 	scanFromKey := func(key []byte) error {
-		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd))
+		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd), nil)
 		return err
 	}
 	sums, writeCount := map[string]float64{}, *benchmarkKeyCount/16
@@ -173,7 +173,7 @@ func BenchmarkScanTombstones(b *testing.B) {
 	s.writeSequence(keyCount, false)
 	s.writeSequence(keyCount, true)
 	for b.Loop() {
-		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd))
+		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil)
 		require.NoError(b, err)
 		require.NotEmpty(b, page.ResumeKey)
 	}

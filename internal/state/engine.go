@@ -1,6 +1,7 @@
 // Package state is the replicated state machine of a store: the keys, range states and
 // deduplication records of all its ranges, in one Pebble instance.
 //
+// Batches are committed to the engine's own memtables, and reach Pebble only when one is flushed.
 // Pebble's write-ahead log is off. A crash loses the memtables, that is, a suffix of the committed
 // batches. Each batch holds the applied position of its ranges together with the effects, so the
 // store recovers by replaying the Raft log from the positions that Load returns.
@@ -33,14 +34,14 @@ type Engine struct {
 	db            *pebble.DB
 	health        *healthMonitor
 	requests      *requestStore
-	recentWrites  *recentWrites
-	tables        *tableindex.Index
+	memTables     *memTableQueue
+	index         *tableindex.Index
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 
-	// lifetime is cancelled when Close starts.
+	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
-	cancelLifetime context.CancelFunc
+	cancelLifetime context.CancelCauseFunc
 	// background holds the goroutines that end with lifetime.
 	background sync.WaitGroup
 	// closeMutex keeps db open during a metrics scrape, which the owner cannot order with Close.
@@ -50,35 +51,39 @@ type Engine struct {
 // Open creates or opens the engine in options.Directory. It blocks while the disk is full.
 func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
-	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
+	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}, index: tableindex.New(newIndexOptions(options))}
+	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
 	e.pebbleOptions = newPebbleOptions(options, e.health)
-	e.recentWrites = newRecentWrites(options.getRecentWriteSlotCount())
-	e.tables = tableindex.New(newIndexOptions(options, e.recentWrites.flushedSequence.Load))
-	e.pebbleOptions.EventListener.FlushEnd = func(info pebble.FlushInfo) {
-		e.recentWrites.recordFlush(info)
-		e.tables.ScheduleRefresh()
+	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
+	if err := e.openStorage(); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
 	}
-	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.tables.ScheduleRefresh() }
-	var err error
-	if e.db, err = pebble.Open(options.Directory, e.pebbleOptions); err == nil {
+	e.background.Go(e.runFlusher)
+	if options.IsDeterministic {
+		e.index.Refresh(e.db)
+	} else {
+		e.index.ScheduleRefresh()
+		e.background.Go(func() { e.index.Run(e.db, e.lifetime.Done()) })
+	}
+	return e, nil
+}
+
+func (e *Engine) openStorage() (err error) {
+	if e.memTables, err = newMemTableQueue(e.lifetime, int(e.options.MemTableBytes)); err != nil {
+		return err
+	}
+	if e.db, err = pebble.Open(e.options.Directory, e.pebbleOptions); err == nil {
 		if err = e.initialize(); err != nil {
 			err = errors.Join(err, e.db.Close())
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
+		e.memTables.close()
 	}
-	if options.IsDeterministic {
-		e.tables.Refresh(e.db)
-	} else {
-		e.tables.ScheduleRefresh()
-		e.background.Go(func() { e.tables.Run(e.db, e.lifetime.Done()) })
-	}
-	return e, nil
+	return err
 }
 
 func (e *Engine) initialize() error {
-	e.lifetime, e.cancelLifetime = context.WithCancel(context.Background())
 	reader, err := e.NewReader()
 	if err != nil {
 		return err
@@ -87,7 +92,7 @@ func (e *Engine) initialize() error {
 	if err := e.checkFormat(reader); err != nil {
 		return err
 	}
-	if e.requests, err = loadRequestStore(e.db, reader); err != nil {
+	if e.requests, err = loadRequestStore(e.memTables, reader); err != nil {
 		return err
 	}
 	fs := e.options.FS
@@ -112,25 +117,7 @@ func (e *Engine) checkFormat(reader *Reader) error {
 	if version != nil || reader.iterator.First() {
 		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
 	}
-	return errors.Join(reader.iterator.Error(), e.db.Set(key, []byte(formatVersion), pebble.NoSync))
-}
-
-// Flush makes every committed batch durable. While the disk is full or failing, it blocks until
-// the disk recovers or the engine is closed.
-func (e *Engine) Flush() error {
-	flushed, err := e.db.AsyncFlush()
-	if err != nil {
-		return fmt.Errorf("flush storage: %w", err)
-	}
-	select {
-	case <-flushed:
-		if e.options.IsDeterministic {
-			e.tables.Refresh(e.db)
-		}
-		return nil
-	case <-e.lifetime.Done():
-		return errors.New("the storage was closed during a flush")
-	}
+	return errors.Join(reader.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
 }
 
 // IsCorrupt reports whether a read or a compaction has found a damaged file.
@@ -151,12 +138,13 @@ func (e *Engine) GetDiskUsage() (capacity, available uint64) {
 
 // Close releases the engine without flushing it. Every reader, snapshot and batch must have ended.
 func (e *Engine) Close() error {
-	e.cancelLifetime()
+	e.cancelLifetime(errors.New("the storage was closed"))
 	if e.options.Metrics != nil {
 		e.options.Metrics.Unregister(collector{e})
 	}
 	e.background.Wait()
-	e.tables.Close()
+	e.index.Close()
+	e.memTables.close()
 	e.closeMutex.Lock()
 	defer e.closeMutex.Unlock()
 	return e.db.Close()

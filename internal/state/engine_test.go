@@ -128,7 +128,7 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	require.NotNil(t, damagedKey)
 	require.True(t, s.IsCorrupt())
 
-	_, err = s.Scan(newBucketScan(1000), []byte(keys.UserEnd))
+	_, err = s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil)
 	require.True(t, IsCorruptionError(err))
 	snapshot := s.takeSnapshot(1)
 	defer snapshot.Close()

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -23,8 +22,8 @@ const (
 	defaultMemTableBytes = 64 << 20
 	// deterministicMemTableBytes exceeds what a simulation writes between two explicit flushes.
 	deterministicMemTableBytes = 8 << 20
-	// maxMemTableCount is the number of full memtables at which writes stall.
-	maxMemTableCount = 4
+	// pebbleMemTableBytes is small, so that most flushes bypass Pebble's memtable.
+	pebbleMemTableBytes = 256 << 10
 	// maxOpenFileCount applies to Pebble and to the index for point reads, each.
 	maxOpenFileCount = 16384
 )
@@ -35,7 +34,8 @@ type Options struct {
 	Directory string
 	// CacheBytes is shared equally by the block cache and the index for point reads. It excludes the memtables.
 	CacheBytes int64
-	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most four.
+	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three,
+	// each with a flush buffer of up to the same size.
 	MemTableBytes int64
 	// IsDeterministic disables background flushes and compactions, for simulations.
 	IsDeterministic bool
@@ -56,19 +56,10 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-// getRecentWriteSlotCount returns about ten slots per key of a memtable. In a simulation it returns
-// few, so that collisions occur.
-func (o Options) getRecentWriteSlotCount() int64 {
-	if o.IsDeterministic {
-		return 256
-	}
-	return max(o.MemTableBytes/32, 1)
-}
-
-func newIndexOptions(options Options, getFlushedSequence func() uint64) tableindex.Options {
+func newIndexOptions(options Options) tableindex.Options {
 	o := tableindex.Options{
 		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 2, MaxFileCount: maxOpenFileCount,
-		GetFlushedSequence: getFlushedSequence, Logger: options.Logger,
+		Logger: options.Logger,
 	}
 	if !options.IsDeterministic {
 		o.HashSeed = rand.Uint64()
@@ -85,20 +76,17 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		// The newest version with row blocks, which are cheaper to write than columnar ones.
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		// The Raft log is the write-ahead log.
-		DisableWAL: true,
-		// Pebble charges memtables to the block cache.
-		CacheSize:                   options.CacheBytes/2 + 2*options.MemTableBytes,
-		MemTableSize:                uint64(options.MemTableBytes),
-		MemTableStopWritesThreshold: maxMemTableCount,
+		DisableWAL:   true,
+		CacheSize:    options.CacheBytes / 2,
+		MemTableSize: pebbleMemTableBytes,
+		// Pebble has only one of the engine's memtables at a time.
+		MemTableStopWritesThreshold: math.MaxInt32,
 		L0CompactionThreshold:       4,
 		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
 		// only until random writes cover them.
-		L0CompactionFileThreshold: 48,
-		L0StopWritesThreshold:     40,
-		LBaseMaxBytes:             8 * options.MemTableBytes,
-		// Expired deduplication records are deleted by range after any write, so this also flushes the
-		// last point deletions of a store that has become idle, which lets compactions free their space.
-		FlushDelayDeleteRange:      30 * time.Second,
+		L0CompactionFileThreshold:  48,
+		L0StopWritesThreshold:      40,
+		LBaseMaxBytes:              8 * options.MemTableBytes,
 		MaxOpenFiles:               maxOpenFileCount,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}
@@ -120,7 +108,6 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	if options.IsDeterministic {
 		o.DisableAutomaticCompactions = true
 		o.DisableTableStats = true
-		o.FlushDelayDeleteRange = 0
 		o.L0StopWritesThreshold = math.MaxInt32
 		o.Experimental.FileCacheShards = 1
 	}

@@ -19,5 +19,9 @@ func (e *Engine) Get(key []byte) ([]byte, error) {
 func (e *Engine) TryGet(key []byte) (value []byte, isKnown bool) { return e.findValue(key, false) }
 
 func (e *Engine) findValue(key []byte, mayBlock bool) (value []byte, isKnown bool) {
-	return e.tables.Get(key, e.recentWrites.getSequence(key), mayBlock)
+	// A memtable is removed only after the index has its keys.
+	if value, exists := e.memTables.findValue(key); exists {
+		return value, true
+	}
+	return e.index.Get(key, mayBlock)
 }

@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
 // A RangeState is stored as two records, because every batch rewrites the applied position and
@@ -17,32 +16,27 @@ import (
 
 const appliedRecordBytes = 16
 
-func putAppliedRecord(batch *pebble.Batch, state *wire.RangeState) error {
-	var value [appliedRecordBytes]byte
-	binary.BigEndian.PutUint64(value[:], state.AppliedPosition)
-	binary.BigEndian.PutUint64(value[8:], state.LastVersion)
-	return batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), value[:], nil)
+func putAppliedRecord(batch *memtable.Batch, state *wire.RangeState) {
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
+	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), binary.BigEndian.AppendUint64(value, state.LastVersion))
 }
 
-func putDescriptorRecord(batch *pebble.Batch, d *wire.Descriptor) error {
+func putDescriptorRecord(batch *memtable.Batch, d *wire.Descriptor) error {
 	value, err := d.MarshalVT()
-	if err != nil {
-		return err
+	if err == nil {
+		batch.Set(encodeLocalKey(kindDescriptor, d.RangeId), value)
 	}
-	return batch.Set(encodeLocalKey(kindDescriptor, d.RangeId), value, nil)
+	return err
 }
 
 // deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The
 // tombstone is part of the key, so that the highest one wins without a read.
-func deleteRangeRecords(batch *pebble.Batch, rangeID uint64, tombstone uint32) error {
-	err := errors.Join(
-		batch.Delete(encodeLocalKey(kindApplied, rangeID), nil),
-		batch.Delete(encodeLocalKey(kindDescriptor, rangeID), nil),
-	)
-	if err != nil || tombstone == 0 {
-		return err
+func deleteRangeRecords(batch *memtable.Batch, rangeID uint64, tombstone uint32) {
+	batch.Delete(encodeLocalKey(kindApplied, rangeID))
+	batch.Delete(encodeLocalKey(kindDescriptor, rangeID))
+	if tombstone != 0 {
+		batch.Set(encodeLocalKey(kindTombstone, rangeID, uint64(tombstone)), nil)
 	}
-	return batch.Set(encodeLocalKey(kindTombstone, rangeID, uint64(tombstone)), nil, nil)
 }
 
 func (r *Reader) readRangeState(rangeID uint64) (*wire.RangeState, error) {

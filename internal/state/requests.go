@@ -8,17 +8,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/dedup"
+	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
 // requestStore keeps the deduplication table and its persistent copy equal. A blob's key starts
 // with the time bucket of its records, so one range deletion mirrors each eviction.
 type requestStore struct {
-	db    *pebble.DB
-	table dedup.Table
+	memTables *memTableQueue
+	table     dedup.Table
 	// bucketOffset maps the table's bucket numbers to those in keys. The blobs of earlier processes
 	// have lower numbers, and their records are in the table's bucket 0.
 	bucketOffset uint64
@@ -31,8 +30,8 @@ type requestStore struct {
 	firstStoredBucket uint64
 }
 
-func loadRequestStore(db *pebble.DB, reader *Reader) (*requestStore, error) {
-	s := &requestStore{db: db}
+func loadRequestStore(memTables *memTableQueue, reader *Reader) (*requestStore, error) {
+	s := &requestStore{memTables: memTables}
 	horizon, err := reader.readHorizon()
 	if err != nil {
 		return nil, err
@@ -54,17 +53,15 @@ func (r *Reader) readHorizon() (int64, error) {
 }
 
 // commitBatch commits batch together with blob, which may be empty.
-func (s *requestStore) commitBatch(batch *pebble.Batch, blob []byte) error {
+func (s *requestStore) commitBatch(batch *memtable.Batch, blob []byte) error {
 	if len(blob) == 0 {
-		return batch.Commit(pebble.NoSync)
+		return s.memTables.commitBatch(*batch)
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	_, openBucket := s.table.GetBuckets()
-	if err := batch.Set(encodeLocalKey(kindRequestBlob, s.bucketOffset+openBucket, s.lastBlob.Add(1)), blob, nil); err != nil {
-		return err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	batch.Set(encodeLocalKey(kindRequestBlob, s.bucketOffset+openBucket, s.lastBlob.Add(1)), blob)
+	if err := s.memTables.commitBatch(*batch); err != nil {
 		return err
 	}
 	return s.table.Insert(blob)
@@ -77,8 +74,7 @@ func (s *requestStore) importRecords(horizon int64, blob []byte) error {
 	if err != nil {
 		return err
 	}
-	batch := s.db.NewBatch()
-	if err := errors.Join(s.commitBatch(batch, unknown), batch.Close()); err != nil {
+	if err := s.commitBatch(&memtable.Batch{}, unknown); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -87,12 +83,14 @@ func (s *requestStore) importRecords(horizon int64, blob []byte) error {
 		return nil
 	}
 	s.table.RaiseHorizon(horizon)
-	return s.putHorizon(s.db)
+	return s.commitHorizon()
 }
 
-// putHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
-func (s *requestStore) putHorizon(writer pebble.Writer) error {
-	return writer.Set(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()), pebble.NoSync)
+// commitHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
+func (s *requestStore) commitHorizon(deletedSpans ...memtable.Span) error {
+	batch := newSingleWrite(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()))
+	batch.DeletedSpans = deletedSpans
+	return s.memTables.commitBatch(batch)
 }
 
 func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) error {
@@ -103,14 +101,9 @@ func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) erro
 	if firstBucket == 0 || s.bucketOffset+firstBucket == s.firstStoredBucket {
 		return nil
 	}
-	start := encodeLocalKey(kindRequestBlob, s.firstStoredBucket)
 	s.firstStoredBucket = s.bucketOffset + firstBucket
-	batch := s.db.NewBatch()
-	err := errors.Join(s.putHorizon(batch), batch.DeleteRange(start, encodeLocalKey(kindRequestBlob, s.firstStoredBucket), nil))
-	if err == nil {
-		err = batch.Commit(pebble.NoSync)
-	}
-	return errors.Join(err, batch.Close())
+	// The span includes the earlier ones, which it replaces in the memtable.
+	return s.commitHorizon(memtable.Span{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, s.firstStoredBucket)})
 }
 
 // LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as

@@ -3,7 +3,6 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -27,35 +26,6 @@ const (
 	keyField            = 1
 )
 
-// stepBudget stops an iterator inside a run of tombstones.
-//
-// Pebble skips any number of tombstones within one call, and can be stopped only at a key that is
-// given in advance. It does, however, pass each key to SkipPoint and compare each key with the
-// caller's limit slice. So countStep lowers that limit in place when the budget is exhausted.
-type stepBudget struct {
-	// remainingSteps is 0 outside a scan.
-	remainingSteps int
-	limit          [1]byte
-	// lastKey is the key that exhausted the budget.
-	lastKey []byte
-}
-
-// startScan returns the limit for the iterator calls of one page.
-func (b *stepBudget) startScan() []byte {
-	b.remainingSteps, b.limit[0] = maxPageSteps, keys.UserEnd[0]
-	return b.limit[:]
-}
-
-// countStep is the iterator's SkipPoint callback. It skips no key.
-func (b *stepBudget) countStep(key []byte) bool {
-	if b.remainingSteps > 0 {
-		if b.remainingSteps--; b.remainingSteps == 0 {
-			b.limit[0], b.lastKey = keys.LocalPrefix, bytes.Clone(key)
-		}
-	}
-	return false
-}
-
 // pageBuilder encodes a zephyr.v1.ListResponse without decoding the stored values.
 type pageBuilder struct {
 	items     []byte
@@ -63,8 +33,6 @@ type pageBuilder struct {
 	// nextKey is the lowest key that the items do not cover.
 	nextKey []byte
 }
-
-var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
 
 func (p *pageBuilder) addObject(storageKey []byte, keyOffset int, value []byte) {
 	key := storageKey[keyOffset:]
@@ -86,7 +54,8 @@ func (p *pageBuilder) addCommonPrefix(storagePrefix []byte, keyOffset int) {
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
 // bytes and work are bounded, so it may be short or empty. Its resume key is empty if the prefix
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
-func (e *Engine) Scan(scan *wire.Scan, rangeEnd []byte) (*wire.ScanPage, error) {
+// The items overwrite buffer, which may be nil, if they fit.
+func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
@@ -95,18 +64,15 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd []byte) (*wire.ScanPage, error) 
 		return nil, err
 	}
 	defer r.Close()
-	page := pageBuilderPool.Get().(*pageBuilder)
-	defer pageBuilderPool.Put(page)
-	page.items, page.itemCount = page.items[:0], 0
-	page.nextKey = append(page.nextKey[:0], getMaxKey(scan.StartKey, scan.Prefix)...)
+	page := &pageBuilder{items: buffer[:0], nextKey: bytes.Clone(getMaxKey(scan.StartKey, scan.Prefix))}
 
 	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
 	if err := r.fillPage(page, scan, getMinKey(prefixEnd, rangeEnd), prefixEnd); err != nil {
 		return nil, fmt.Errorf("scan from key %s: %w", keys.Format(scan.StartKey), err)
 	}
-	result := &wire.ScanPage{Items: bytes.Clone(page.items), ItemCount: page.itemCount}
+	result := &wire.ScanPage{Items: page.items, ItemCount: page.itemCount}
 	if bytes.Compare(page.nextKey, prefixEnd) < 0 {
-		result.ResumeKey = bytes.Clone(page.nextKey)
+		result.ResumeKey = page.nextKey
 	}
 	return result, nil
 }
@@ -121,34 +87,24 @@ func (r *Reader) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 		maxItems = maxPageItems
 	}
 	keyOffset := bytes.IndexByte(scan.Prefix, 0) + 1
-	r.setBounds(page.nextKey, end)
-	limit := r.budget.startScan()
-	defer func() { r.budget.remainingSteps = 0 }()
-
-	validity := r.iterator.SeekGEWithLimit(page.nextKey, limit)
-	for validity == pebble.IterValid && page.itemCount < maxItems && len(page.items) < maxPageBytes {
-		key := r.iterator.Key()
-		if commonPrefix := findCommonPrefix(key, scan); commonPrefix != nil {
+	for r.startSpan(page.nextKey, end, maxPageSteps); r.state == pebble.IterValid && page.itemCount < maxItems && len(page.items) < maxPageBytes; {
+		if commonPrefix := findCommonPrefix(r.key, scan); commonPrefix != nil {
 			page.addCommonPrefix(commonPrefix, keyOffset)
-			validity = r.iterator.SeekGEWithLimit(page.nextKey, limit)
-			continue
+			r.seekForward(page.nextKey)
+		} else {
+			page.addObject(r.key, keyOffset, r.value)
+			r.moveToNext()
 		}
-		value, err := r.iterator.ValueAndErr()
-		if err != nil {
-			return err
-		}
-		page.addObject(key, keyOffset, value)
-		validity = r.iterator.NextWithLimit(limit)
 	}
 
 	// A full page resumes directly after its last item, so that the next page includes a key that
 	// is written there in the meantime.
 	isFull := page.itemCount == maxItems
 	switch {
-	case validity == pebble.IterExhausted && (!isFull || bytes.Equal(end, prefixEnd)):
+	case r.state == pebble.IterExhausted && (!isFull || bytes.Equal(end, prefixEnd)):
 		page.skipTo(end)
-	case validity == pebble.IterAtLimit && !isFull:
-		page.skipTo(r.budget.lastKey)
+	case r.state == pebble.IterAtLimit && !isFull:
+		page.skipTo(r.key)
 	}
 	return r.iterator.Error()
 }

@@ -20,7 +20,7 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 	listing = &zephyrv1.ListResponse{}
 	for scan = scan.CloneVT(); len(scan.StartKey) > 0; {
 		rangeEnd := rangeEnds[slices.IndexFunc(rangeEnds, func(end string) bool { return end > string(scan.StartKey) })]
-		page, err := s.Scan(scan, []byte(rangeEnd))
+		page, err := s.Scan(scan, []byte(rangeEnd), nil)
 		require.NoError(s.t, err)
 		require.LessOrEqual(s.t, page.ItemCount, scan.MaxItems)
 		if len(page.ResumeKey) > 0 {
@@ -116,17 +116,39 @@ func TestScanResumeKeys(t *testing.T) {
 
 func TestScanBoundsWorkBehindTombstones(t *testing.T) {
 	const deletedCount = 5*maxPageSteps + 100
-	s := newStore(t)
-	s.writeSequence(deletedCount+1, false)
-	require.NoError(t, s.Flush())
-	s.writeSequence(deletedCount, true)
-	for _, delimiter := range []string{"", "/"} {
-		scan := newBucketScan(1000)
-		scan.Delimiter = []byte(delimiter)
-		pages, listing := s.scanPages(scan, []string{keys.UserEnd})
-		require.Len(t, pages, 6)
-		require.Equal(t, 1, len(listing.Objects)+len(listing.CommonPrefixes))
+	// The tombstones hide flushed keys, share a memtable with their keys, or are flushed themselves.
+	for _, flushCount := range []int{1, 0, 2} {
+		s := openStore(t, Options{FS: vfs.NewMem(), Directory: testDirectory, IsDeterministic: flushCount > 0})
+		s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+		for index, keyCount := range []int{deletedCount + 1, deletedCount} {
+			if s.writeSequence(keyCount, index == 1); index < flushCount {
+				require.NoError(t, s.Flush())
+			}
+		}
+		for _, delimiter := range []string{"", "/"} {
+			scan := newBucketScan(1000)
+			scan.Delimiter = []byte(delimiter)
+			pages, listing := s.scanPages(scan, []string{keys.UserEnd})
+			require.Len(t, pages, 6)
+			require.Equal(t, 1, len(listing.Objects)+len(listing.CommonPrefixes))
+		}
+		require.NoError(t, s.Close())
 	}
+}
+
+// A memtable key before a long run of flushed tombstones is listed, and one inside it is not skipped.
+func TestScanMergesMemTableKeysWithTombstones(t *testing.T) {
+	s := newStore(t)
+	for _, isDelete := range []bool{false, true} {
+		s.writeSequence(3*maxPageSteps, isDelete)
+		require.NoError(t, s.Flush())
+	}
+	indexes := []int{0, maxPageSteps - 2, maxPageSteps - 1, maxPageSteps, 2*maxPageSteps + 5}
+	for _, index := range indexes {
+		s.applyWrites(1, &wire.Write{Key: formatKey(index)})
+	}
+	_, listing := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
+	require.Len(t, listing.Objects, len(indexes))
 }
 
 func TestScanBoundsPageBytes(t *testing.T) {
@@ -145,7 +167,7 @@ func TestScanBoundsPageBytes(t *testing.T) {
 func TestScanRefusesPrefixWithoutBucket(t *testing.T) {
 	s := newStore(t)
 	for _, prefix := range []string{"", "bucket", "\x00", "\x01\x00", "\xff\x00"} {
-		_, err := s.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd))
+		_, err := s.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd), nil)
 		require.ErrorContains(t, err, "does not start with a bucket")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -71,7 +70,7 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 // An ingestion that overlaps the memtable forces a second flush, which blocks all commits.
 func TestInstallDoesNotOverlapRecordsOfOtherRanges(t *testing.T) {
 	var target *testStore
-	writeRecord := func() error { return target.db.Set(encodeLocalKey(kindApplied, 2), nil, pebble.NoSync) }
+	writeRecord := func() error { return target.memTables.commitBatch(newSingleWrite(encodeLocalKey(kindApplied, 2), nil)) }
 	// Another range applies an entry during each flush.
 	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, incomingDirectory) {

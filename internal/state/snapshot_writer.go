@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +16,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/memtable"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -166,18 +165,21 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	}
 	d := w.state.Range
 	span := pebble.KeyRange{Start: d.StartKey, End: d.EndKey}
-	var records pebble.Batch
-	err := errors.Join(putAppliedRecord(&records, w.state), putDescriptorRecord(&records, d))
+	var records memtable.Batch
+	putAppliedRecord(&records, w.state)
 	for _, old := range replaced {
 		if !routing.IsOverlapping(old, d) {
 			return fmt.Errorf("the replaced range %d does not overlap the snapshot", old.RangeId)
 		}
 		span = pebble.KeyRange{Start: getMinKey(span.Start, old.StartKey), End: getMaxKey(span.End, old.EndKey)}
 		if old.RangeId != d.RangeId {
-			err = errors.Join(err, deleteRangeRecords(&records, old.RangeId, math.MaxUint32))
+			deleteRangeRecords(&records, old.RangeId, math.MaxUint32)
 		}
 	}
-	if err := errors.Join(err, w.writeRecordTables(&records)); err != nil {
+	if err := putDescriptorRecord(&records, d); err != nil {
+		return err
+	}
+	if err := w.writeRecordTables(records.Writes); err != nil {
 		return err
 	}
 	// An ingestion is durable at once, so the batches before it must be too. They include the
@@ -185,33 +187,23 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	if err := w.engine.Flush(); err != nil {
 		return err
 	}
-	_, err = w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
-	w.engine.tables.Refresh(w.engine.db)
+	_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
+	w.engine.index.Refresh(w.engine.db)
 	return err
 }
 
 // writeRecordTables writes each set and deletion of records to an SST of its own. One SST for all
 // would span the records of other ranges in the memtable, and Pebble holds back every commit until
 // it has flushed a memtable that an ingestion overlaps.
-func (w *SnapshotWriter) writeRecordTables(records *pebble.Batch) error {
-	writeByKey := map[string]func() error{}
-	for reader := records.Reader(); len(reader) > 0; {
-		kind, key, value, _, err := reader.Next()
+func (w *SnapshotWriter) writeRecordTables(records []memtable.Write) error {
+	for _, record := range records {
+		err := w.startTable()
+		if err == nil && record.IsDelete {
+			err = w.table.Delete(record.Key)
+		} else if err == nil {
+			err = w.table.Set(record.Key, record.Value)
+		}
 		if err != nil {
-			return err
-		}
-		writeByKey[string(key)] = func() error {
-			if kind == pebble.InternalKeyKindDelete {
-				return w.table.Delete(key)
-			}
-			return w.table.Set(key, value)
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(writeByKey)) {
-		if err := w.startTable(); err != nil {
-			return err
-		}
-		if err := writeByKey[key](); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,9 @@ func (e *Engine) CountKeys(start, end []byte, limit int) (count int, err error) 
 // CompactSpan compacts [start, end) down to the bottom level, which frees the space of its
 // deleted keys.
 func (e *Engine) CompactSpan(start, end []byte) error {
+	if err := e.Flush(); err != nil {
+		return err
+	}
 	if err := e.db.Compact(e.lifetime, start, end, false); err != nil {
 		return fmt.Errorf("compact from key %s: %w", keys.Format(start), err)
 	}
@@ -73,7 +76,7 @@ func (e *Engine) FindSplitKey(start, end []byte) ([]byte, error) {
 
 // bisectSpan searches the keys in [low, end) for the one that halves the estimated size of
 // [start, end). Both bounds move to existing keys, so gaps in the key space cost no steps. The
-// iterator must be restricted to the span.
+// iterator must be restricted to the span. Like the estimate, the search ignores the memtables.
 func (r *Reader) bisectSpan(start, end, low []byte) ([]byte, error) {
 	totalBytes, err := r.engine.EstimateSize(start, end)
 	if err != nil || !r.iterator.Last() {

@@ -230,7 +230,7 @@ func (i *read) run(engine *state.Engine, isExpired bool) {
 	case isExpired:
 		i.err = errReadExpired
 	case i.request.Scan != nil:
-		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd)
+		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, nil)
 	default:
 		i.response.Values = make([][]byte, len(i.request.Keys))
 		i.forEachAdmitted(func(index int) {

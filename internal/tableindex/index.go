@@ -41,9 +41,7 @@ type Options struct {
 	MaxFileCount   int
 	// HashSeed should be random, so that clients cannot choose keys that collide.
 	HashSeed uint64
-	// GetFlushedSequence returns a sequence number up to which all writes are in SSTs.
-	GetFlushedSequence func() uint64
-	Logger             *slog.Logger
+	Logger   *slog.Logger
 }
 
 // Index follows the SSTs of one database. It is safe for concurrent use.
@@ -65,12 +63,12 @@ func New(options Options) *Index {
 	return &Index{options: options, changes: make(chan struct{}, 1), builder: tableBuilder{hashSeed: options.HashSeed}}
 }
 
-// Get returns a copy of the value of key, or nil if there is none. The result includes the writes up
-// to minSequence. Unless mayBlock is set, Get does not wait for the disk. If isKnown is false, the
+// Get returns a copy of the value of key, or nil if there is none. It reflects the files of the last
+// refresh. Unless mayBlock is set, Get does not wait for the disk. If isKnown is false, the
 // index could not answer.
-func (x *Index) Get(key []byte, minSequence uint64, mayBlock bool) (value []byte, isKnown bool) {
+func (x *Index) Get(key []byte, mayBlock bool) (value []byte, isKnown bool) {
 	v := x.view.Load()
-	if v == nil || v.flushedSequence < minSequence || !v.mutex.TryRLock() {
+	if v == nil || !v.mutex.TryRLock() {
 		return nil, false
 	}
 	defer v.mutex.RUnlock()
@@ -101,15 +99,14 @@ func (x *Index) Run(db *pebble.DB, done <-chan struct{}) {
 	}
 }
 
-// Refresh makes the index reflect the current files of db. The keys of an ingestion must not be read
-// before it has returned.
+// Refresh makes the index reflect the current files of db.
 func (x *Index) Refresh(db *pebble.DB) { x.refreshView(db) }
 
 // refreshView returns the duration of listing the files.
 func (x *Index) refreshView(db *pebble.DB) time.Duration {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	start, flushedSequence := time.Now(), x.options.GetFlushedSequence()
+	start := time.Now()
 	levels, err := db.SSTables()
 	if err != nil {
 		x.options.Logger.Warn("listing the storage files failed", "error", err)
@@ -128,7 +125,7 @@ func (x *Index) refreshView(db *pebble.DB) time.Duration {
 			spans[index].end = slices.Concat(file.Largest.UserKey, []byte{0})
 		}
 	}
-	x.replaceView(newView(spans, flushedSequence), tables)
+	x.replaceView(newView(spans), tables)
 	return listDuration
 }
 

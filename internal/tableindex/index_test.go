@@ -35,7 +35,7 @@ func openDatabase(t *testing.T, fs vfs.FS, directory string) *testDatabase {
 	require.NoError(t, err)
 	index := New(Options{
 		FS: fs, Directory: directory, MaxMemoryBytes: 1 << 30, MaxFileCount: 1000,
-		GetFlushedSequence: func() uint64 { return 7 }, Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(func() {
 		index.Close()
@@ -67,7 +67,7 @@ func (d *testDatabase) writeKeys(random *rand.Rand, start, end int) {
 // countKnownKeys checks every answer against the model.
 func (d *testDatabase) countKnownKeys(mayBlock bool) (count int) {
 	for number := range keyCount {
-		if value, isKnown := d.index.Get(formatKey(number), 0, mayBlock); isKnown {
+		if value, isKnown := d.index.Get(formatKey(number), mayBlock); isKnown {
 			require.Equal(d.t, d.values[number], value, "key %d", number)
 			count++
 		}
@@ -117,18 +117,6 @@ func TestViewOutlivesDeletedFiles(t *testing.T) {
 	require.Equal(t, keyCount, d.countKnownKeys(true))
 	// How many of these are known depends on the file system.
 	d.countKnownKeys(false)
-}
-
-func TestGetRequiresFlushedSequence(t *testing.T) {
-	d := openDatabase(t, vfs.NewMem(), "data")
-	isKnown := func(minSequence uint64) bool {
-		_, isKnown := d.index.Get(formatKey(0), minSequence, true)
-		return isKnown
-	}
-	require.False(t, isKnown(0))
-	d.index.Refresh(d.DB)
-	require.True(t, isKnown(7))
-	require.False(t, isKnown(8))
 }
 
 func TestMemoryLimitPrefersUpperLevels(t *testing.T) {

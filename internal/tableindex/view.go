@@ -19,8 +19,6 @@ type span struct {
 type view struct {
 	// mutex is held shared by lookups. It is locked for good when the view is replaced.
 	mutex sync.RWMutex
-	// flushedSequence bounds the Pebble sequence numbers that the view certainly includes.
-	flushedSequence uint64
 	// starts has the first key of each interval, in order.
 	starts [][]byte
 	// tables has, for each interval, the tables that overlap it, newest first.
@@ -28,8 +26,8 @@ type view struct {
 }
 
 // newView returns the view of spans, in which a key's newer entries precede its older ones.
-func newView(spans []span, flushedSequence uint64) *view {
-	v := &view{flushedSequence: flushedSequence, starts: [][]byte{nil}}
+func newView(spans []span) *view {
+	v := &view{starts: [][]byte{nil}}
 	for _, s := range spans {
 		v.starts = append(v.starts, s.start, s.end)
 	}

@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"client", "internal/bootstrap", "internal/adminclient", "internal/httpapi", "internal/admin", "internal/statuspage"},
 	{"internal/cache", "internal/controller", "internal/store", "internal/clientcore"},
 	{"internal/witness", "internal/state", "internal/transport", "internal/simloop"},
-	{"internal/member", "internal/raftlog", "internal/dedup", "internal/tableindex", "internal/splitpolicy", "internal/systemrange"},
+	{"internal/member", "internal/raftlog", "internal/dedup", "internal/tableindex", "internal/memtable", "internal/splitpolicy", "internal/systemrange"},
 	{"internal/routing", "internal/rpc", "internal/admission", "internal/certs", "internal/cgroup", "internal/offheap"},
 	{"internal/keys", "internal/event"},
 	{"gen"},

@@ -1,0 +1,110 @@
+package memtable
+
+import (
+	"bytes"
+	"hash/maphash"
+)
+
+// prefetchCount is the number of records whose cache misses an iterator overlaps.
+const prefetchCount = 8
+
+// View is the content of a table between two batches.
+type View struct {
+	table *Table
+	// endOffset hides the versions of later batches.
+	endOffset    uint32
+	deletedSpans []deletedSpan
+}
+
+// GetView returns the current content.
+func (t *Table) GetView() View {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return View{table: t, endOffset: t.tree.usedBytes, deletedSpans: *t.deletedSpans.Load()}
+}
+
+// Get is like Table.Get.
+func (v View) Get(key []byte) (value []byte, exists bool) {
+	if _, record := v.table.findSlot(key, maphash.Bytes(hashSeed, key)); record != 0 {
+		if version := v.findVersion(record, key); version != 0 {
+			return v.table.tree.getData(version), true
+		}
+	}
+	return nil, v.IsInDeletedSpan(key)
+}
+
+// findVersion returns the visible version of record, whose key is key, or 0.
+func (v View) findVersion(record uint32, key []byte) uint32 {
+	version := v.table.tree.getLink(record)
+	for version >= v.endOffset {
+		version = v.table.tree.getLink(version)
+	}
+	if v.isDeletedAfter(key, version) {
+		return 0
+	}
+	return version
+}
+
+// IsInDeletedSpan reports whether the view hides key in older data.
+func (v View) IsInDeletedSpan(key []byte) bool { return v.isDeletedAfter(key, 0) }
+
+func (v View) isDeletedAfter(key []byte, version uint32) bool {
+	for index := range v.deletedSpans {
+		span := &v.deletedSpans[index]
+		if version < span.offset && bytes.Compare(key, span.End) < 0 && bytes.Compare(span.Start, key) <= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// GetDeletedSpans returns the spans that the view hides in older data.
+func (v View) GetDeletedSpans() (spans []Span) {
+	for _, span := range v.deletedSpans {
+		spans = append(spans, span.Span)
+	}
+	return spans
+}
+
+// Iterator visits the sets and deletions of a view in key order, except those that a span deleted.
+type Iterator struct {
+	View
+	// Key is nil at the end, and Value is nil for a deletion.
+	Key, Value []byte
+	// records[index:count] follow the current one. They are copied from a leaf, which may change.
+	records      [nodeCapacity]uint32
+	index, count int
+}
+
+// Seek moves to the first key at or after key.
+func (i *Iterator) Seek(key []byte) {
+	i.loadRecords(key, true)
+	i.Next()
+}
+
+func (i *Iterator) loadRecords(key []byte, isInclusive bool) {
+	i.table.mutex.RLock()
+	defer i.table.mutex.RUnlock()
+	i.index, i.count = 0, copy(i.records[:], i.table.tree.findRecords(key, isInclusive))
+}
+
+// Next moves to the following key.
+func (i *Iterator) Next() {
+	for tree := &i.table.tree; i.count > 0; {
+		if i.index%prefetchCount == 0 {
+			for _, record := range i.records[i.index:min(i.index+prefetchCount, i.count)] {
+				tree.getLink(record)
+			}
+		}
+		record := i.records[i.index]
+		i.Key = tree.getData(record)
+		if i.index++; i.index == i.count {
+			i.loadRecords(i.Key, false)
+		}
+		if version := i.findVersion(record, i.Key); version != 0 {
+			i.Value = tree.getData(version)
+			return
+		}
+	}
+	i.Key, i.Value = nil, nil
+}
