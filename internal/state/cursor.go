@@ -3,66 +3,68 @@ package state
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
-// stepBudget stops a Pebble iterator inside a run of tombstones.
-//
-// Pebble skips any number of tombstones within one call, and can be stopped only at a key that is
-// given in advance. It does, however, pass each key to SkipPoint and compare each key with the
-// caller's limit slice. So countStep lowers that limit in place when the budget is exhausted.
-type stepBudget struct {
-	// remainingSteps is 0 if there is no budget, or none left.
-	remainingSteps int
-	// limit is nil if there is no budget.
-	limit []byte
-	// lastKey is the key that exhausted the budget.
-	lastKey []byte
+// flushedSource iterates over the data below the memtables, as tableindex.Iterator describes.
+type flushedSource interface {
+	Start(start, end []byte) (key, value []byte)
+	SeekForward(target []byte) (key, value []byte)
+	Next() (key, value []byte)
+	Error() error
+	Close()
 }
 
-// countStep is the iterator's SkipPoint callback. It skips no key.
-func (b *stepBudget) countStep(key []byte) bool {
-	if b.remainingSteps > 0 {
-		if b.remainingSteps--; b.remainingSteps == 0 {
-			b.limit[0], b.lastKey = keys.LocalPrefix, bytes.Clone(key)
-		}
-	}
-	return false
-}
-
-// cursor merges the memtables and Pebble into the existing keys of a span, in order. Its sources
-// are the indexes of memTables, followed by Pebble.
+// cursor merges the memtables and the flushed data into the existing keys of a span, in order. Its
+// sources are the indexes of memTables, followed by flushed.
 type cursor struct {
-	// memTables is newest first. The key of each is nil at the end of the span.
-	memTables []memtable.Iterator
-	iterator  *pebble.Iterator
-	// iteratorState is the result of the last move of iterator.
-	iteratorState pebble.IterValidityState
-	budget        stepBudget
-	// remainingSkips is the budget for keys that memtables hide. It is negative if there is none.
+	queue  *memTableQueue
+	pinned []*memTable
+	// memTables iterates over pinned. The key of each is nil at the end of the span.
+	memTables                []memtable.Iterator
+	flushed                  flushedSource
+	flushedKey, flushedValue []byte
+	end                      []byte
+	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative.
 	remainingSkips int
-	end            []byte
 
-	// key and value are valid until the next move. If state is IterAtLimit, a budget is exhausted,
-	// and key is the first one that the cursor has not examined.
-	state      pebble.IterValidityState
+	// key and value are valid until the next move. key is nil at the end or after an error. If only
+	// value is nil, the cursor has stopped for good, and key is the first one that it has not examined.
 	key, value []byte
 	// sourcesAtKey has a bit for each source that is at key.
 	sourcesAtKey uint
 }
 
-// startSpan moves to the first key of [start, end). Unless maxSteps is 0, it bounds the keys that
-// the cursor examines from now on, deleted ones included, and the span must consist of user keys.
-func (c *cursor) startSpan(start, end []byte, maxSteps int) {
-	c.end, c.budget, c.remainingSkips = end, stepBudget{}, -1
-	if maxSteps > 0 {
-		c.budget, c.remainingSkips = stepBudget{remainingSteps: maxSteps, limit: []byte(keys.UserEnd)}, maxSteps
+// open creates a consistent view, unless openFlushed returns nil. openFlushed must not block.
+func (c *cursor) open(queue *memTableQueue, openFlushed func() flushedSource) bool {
+	// No table is frozen or removed meanwhile, so the flushed data has nothing newer than the tables,
+	// and everything older.
+	queue.mutex.RLock()
+	defer queue.mutex.RUnlock()
+	if c.flushed = openFlushed(); c.flushed == nil {
+		return false
 	}
-	c.iterator.SetBounds(start, end)
-	c.iteratorState = c.iterator.SeekGEWithLimit(start, c.budget.limit)
+	c.queue, c.pinned, c.remainingSkips = queue, queue.getTables(), -1
+	c.memTables = make([]memtable.Iterator, len(c.pinned))
+	for index, table := range c.pinned {
+		table.pinCount.Add(1)
+		c.memTables[index].View = table.GetView()
+	}
+	return true
+}
+
+// Close releases the view.
+func (c *cursor) Close() {
+	c.flushed.Close()
+	for _, table := range c.pinned {
+		c.queue.unpinTable(table)
+	}
+}
+
+// startSpan moves to the first key of [start, end).
+func (c *cursor) startSpan(start, end []byte) {
+	c.end = end
+	c.flushedKey, c.flushedValue = c.flushed.Start(start, end)
 	for index := range c.memTables {
 		c.memTables[index].Seek(start)
 		c.checkEnd(&c.memTables[index])
@@ -78,8 +80,8 @@ func (c *cursor) checkEnd(table *memtable.Iterator) {
 
 // seekForward moves to the first key at or after target, which is above the current key.
 func (c *cursor) seekForward(target []byte) {
-	if c.iteratorState == pebble.IterValid && bytes.Compare(c.iterator.Key(), target) < 0 {
-		c.iteratorState = c.iterator.SeekGEWithLimit(target, c.budget.limit)
+	if c.flushedKey != nil && bytes.Compare(c.flushedKey, target) < 0 {
+		c.flushedKey, c.flushedValue = c.flushed.SeekForward(target)
 	}
 	for index := range c.memTables {
 		if table := &c.memTables[index]; table.Key != nil && bytes.Compare(table.Key, target) < 0 {
@@ -90,7 +92,6 @@ func (c *cursor) seekForward(target []byte) {
 	c.findExistingKey()
 }
 
-// moveToNext requires the state IterValid.
 func (c *cursor) moveToNext() {
 	c.advanceSources()
 	c.findExistingKey()
@@ -103,43 +104,39 @@ func (c *cursor) advanceSources() {
 			c.checkEnd(&c.memTables[index])
 		}
 	}
-	if c.isIteratorAtKey() {
-		c.iteratorState = c.iterator.NextWithLimit(c.budget.limit)
+	if c.isFlushedAtKey() {
+		c.flushedKey, c.flushedValue = c.flushed.Next()
 	}
 }
 
-func (c *cursor) isIteratorAtKey() bool { return c.sourcesAtKey&(1<<len(c.memTables)) != 0 }
+func (c *cursor) isFlushedAtKey() bool { return c.sourcesAtKey&(1<<len(c.memTables)) != 0 }
 
 func (c *cursor) findExistingKey() {
-	for {
-		newest := c.findLowestKey()
-		switch {
-		case c.key == nil || c.iteratorState == pebble.IterExhausted && c.iterator.Error() != nil:
-			c.state = pebble.IterExhausted
-			return
-		case c.iteratorState == pebble.IterAtLimit && c.isIteratorAtKey() || c.remainingSkips == 0:
-			c.state = pebble.IterAtLimit
-			return
-		case c.loadValue(newest):
-			c.state = pebble.IterValid
+	for c.value = nil; ; c.remainingSkips-- {
+		if c.flushedKey == nil && c.flushed.Error() != nil {
+			c.key = nil
 			return
 		}
-		c.remainingSkips--
+		newest := c.findLowestKey()
+		if c.key == nil || c.remainingSkips == 0 || c.hasPebbleStopped() {
+			return
+		}
+		if c.value = c.getValue(newest); c.value != nil {
+			return
+		}
 		c.advanceSources()
 	}
+}
+
+func (c *cursor) hasPebbleStopped() bool {
+	_, isPebble := c.flushed.(*pebbleSource)
+	return isPebble && c.isFlushedAtKey() && c.flushedValue == nil
 }
 
 // findLowestKey sets key and sourcesAtKey, and returns the newest of those sources.
 func (c *cursor) findLowestKey() (newest int) {
 	newest = len(c.memTables)
-	switch c.sourcesAtKey = 1 << newest; c.iteratorState {
-	case pebble.IterValid:
-		c.key = c.iterator.Key()
-	case pebble.IterAtLimit:
-		c.key = c.budget.lastKey
-	case pebble.IterExhausted:
-		c.key = nil
-	}
+	c.key, c.sourcesAtKey = c.flushedKey, 1<<newest
 	for index := len(c.memTables) - 1; index >= 0; index-- {
 		key := c.memTables[index].Key
 		if key == nil {
@@ -154,19 +151,15 @@ func (c *cursor) findLowestKey() (newest int) {
 	return newest
 }
 
-// loadValue sets value from source, and reports whether key exists.
-func (c *cursor) loadValue(source int) bool {
+// getValue returns the value of key in source, or nil if key is deleted.
+func (c *cursor) getValue(source int) []byte {
 	for index := range source {
 		if c.memTables[index].IsInDeletedSpan(c.key) {
-			return false
+			return nil
 		}
 	}
 	if source < len(c.memTables) {
-		c.value = c.memTables[source].Value
-		return c.value != nil
+		return c.memTables[source].Value
 	}
-	// The iterator retains an error, and is exhausted after its next move.
-	var err error
-	c.value, err = c.iterator.ValueAndErr()
-	return err == nil
+	return c.flushedValue
 }

@@ -114,10 +114,10 @@ func (e *Engine) checkFormat(reader *Reader) error {
 	if err != nil || string(version) == formatVersion {
 		return err
 	}
-	if version != nil || reader.iterator.First() {
+	if version != nil || reader.pebble.iterator.First() {
 		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
 	}
-	return errors.Join(reader.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
+	return errors.Join(reader.pebble.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
 }
 
 // IsCorrupt reports whether a read or a compaction has found a damaged file.

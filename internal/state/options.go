@@ -24,7 +24,7 @@ const (
 	deterministicMemTableBytes = 8 << 20
 	// pebbleMemTableBytes is small, so that most flushes bypass Pebble's memtable.
 	pebbleMemTableBytes = 256 << 10
-	// maxOpenFileCount applies to Pebble and to the index for point reads, each.
+	// maxOpenFileCount applies to Pebble and to the table index, each.
 	maxOpenFileCount = 16384
 )
 
@@ -32,7 +32,7 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// CacheBytes is shared equally by the block cache and the index for point reads. It excludes the memtables.
+	// CacheBytes limits the table index to three quarters, and Pebble's block cache to the rest.
 	CacheBytes int64
 	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three,
 	// each with a flush buffer of up to the same size.
@@ -58,7 +58,7 @@ func (o Options) applyDefaults() Options {
 
 func newIndexOptions(options Options) tableindex.Options {
 	o := tableindex.Options{
-		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 2, MaxFileCount: maxOpenFileCount,
+		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 4 * 3, MaxFileCount: maxOpenFileCount,
 		Logger: options.Logger,
 	}
 	if !options.IsDeterministic {
@@ -77,7 +77,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		// The Raft log is the write-ahead log.
 		DisableWAL:   true,
-		CacheSize:    options.CacheBytes / 2,
+		CacheSize:    options.CacheBytes / 4,
 		MemTableSize: pebbleMemTableBytes,
 		// Pebble has only one of the engine's memtables at a time.
 		MemTableStopWritesThreshold: math.MaxInt32,

@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
 // Reader is a consistent view of all ranges, as of its creation. It belongs to one goroutine at a
@@ -17,25 +14,22 @@ import (
 type Reader struct {
 	cursor
 	engine *Engine
-	pinned []*memTable
+	pebble pebbleSource
 }
 
 // NewReader returns a view that includes every batch whose Commit has returned, and all or nothing
 // of any other.
 func (e *Engine) NewReader() (*Reader, error) {
-	// No table is frozen or removed meanwhile, so Pebble has nothing newer than the tables, and
-	// everything older.
-	e.memTables.mutex.RLock()
-	defer e.memTables.mutex.RUnlock()
-	r := &Reader{engine: e, pinned: e.memTables.getTables()}
+	r := &Reader{engine: e}
 	var err error
-	if r.iterator, err = e.db.NewIter(&pebble.IterOptions{UseL6Filters: true, SkipPoint: r.budget.countStep}); err != nil {
+	r.open(e.memTables, func() flushedSource {
+		if err = r.pebble.open(e.db); err != nil {
+			return nil
+		}
+		return &r.pebble
+	})
+	if err != nil {
 		return nil, fmt.Errorf("open storage iterator: %w", err)
-	}
-	r.memTables = make([]memtable.Iterator, len(r.pinned))
-	for index, table := range r.pinned {
-		table.pinCount.Add(1)
-		r.memTables[index].View = table.GetView()
 	}
 	return r, nil
 }
@@ -47,12 +41,12 @@ func (r *Reader) Get(key []byte) (value []byte, err error) {
 			return bytes.Clone(value), nil
 		}
 	}
-	r.iterator.SetBounds(nil, nil)
+	r.pebble.iterator.SetBounds(nil, nil)
 	// A key is its own prefix, so this seek uses the bloom filters and finds no other key.
-	if r.iterator.SeekPrefixGE(key) {
-		value, err = r.iterator.ValueAndErr()
+	if r.pebble.iterator.SeekPrefixGE(key) {
+		value, err = r.pebble.iterator.ValueAndErr()
 	} else {
-		err = r.iterator.Error()
+		err = r.pebble.iterator.Error()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read key %s: %w", keys.Format(key), err)
@@ -74,20 +68,11 @@ func (r *Reader) visitSpan(start, end []byte, visit func(key, value []byte) bool
 	if bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	for r.startSpan(start, end, 0); r.state == pebble.IterValid && visit(r.key, r.value); {
+	for r.startSpan(start, end); r.key != nil && visit(r.key, r.value); {
 		r.moveToNext()
 	}
-	if err := r.iterator.Error(); err != nil {
+	if err := r.pebble.iterator.Error(); err != nil {
 		return fmt.Errorf("scan from key %s: %w", keys.Format(start), err)
 	}
 	return nil
-}
-
-// Close releases the view.
-func (r *Reader) Close() {
-	// The iterator repeats the error of its last read, which that read has already returned.
-	_ = r.iterator.Close()
-	for _, table := range r.pinned {
-		r.engine.memTables.unpinTable(table)
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -15,7 +14,7 @@ const (
 	maxPageItems = 1000
 	// A page ends with the item that reaches maxPageBytes.
 	maxPageBytes = 1 << 20
-	// maxPageSteps bounds the keys that one page visits, deleted ones included.
+	// maxPageSteps bounds the deleted keys that one page passes.
 	maxPageSteps = 16 << 10
 )
 
@@ -59,15 +58,34 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
-	r, err := e.NewReader()
+	var indexed cursor
+	if indexed.open(e.memTables, e.openIndexIterator) {
+		page, err := indexed.readPage(scan, rangeEnd, buffer)
+		if indexed.Close(); err == nil {
+			return page, nil
+		}
+	}
+	reader, err := e.NewReader()
 	if err != nil {
 		return nil, err
 	}
-	defer r.Close()
+	defer reader.Close()
+	reader.pebble.limitSteps(maxPageSteps)
+	return reader.readPage(scan, rangeEnd, buffer)
+}
+
+func (e *Engine) openIndexIterator() flushedSource {
+	if iterator := e.index.NewIterator(); iterator != nil {
+		return iterator
+	}
+	return nil
+}
+
+func (c *cursor) readPage(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
 	page := &pageBuilder{items: buffer[:0], nextKey: bytes.Clone(getMaxKey(scan.StartKey, scan.Prefix))}
 
 	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
-	if err := r.fillPage(page, scan, getMinKey(prefixEnd, rangeEnd), prefixEnd); err != nil {
+	if err := c.fillPage(page, scan, getMinKey(prefixEnd, rangeEnd), prefixEnd); err != nil {
 		return nil, fmt.Errorf("scan from key %s: %w", keys.Format(scan.StartKey), err)
 	}
 	result := &wire.ScanPage{Items: page.items, ItemCount: page.itemCount}
@@ -78,7 +96,7 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 }
 
 // fillPage adds the items in [page.nextKey, end) that fit, and advances page.nextKey.
-func (r *Reader) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []byte) error {
+func (c *cursor) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []byte) error {
 	if bytes.Compare(page.nextKey, end) >= 0 {
 		return nil
 	}
@@ -87,13 +105,14 @@ func (r *Reader) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 		maxItems = maxPageItems
 	}
 	keyOffset := bytes.IndexByte(scan.Prefix, 0) + 1
-	for r.startSpan(page.nextKey, end, maxPageSteps); r.state == pebble.IterValid && page.itemCount < maxItems && len(page.items) < maxPageBytes; {
-		if commonPrefix := findCommonPrefix(r.key, scan); commonPrefix != nil {
+	c.remainingSkips = maxPageSteps
+	for c.startSpan(page.nextKey, end); c.value != nil && page.itemCount < maxItems && len(page.items) < maxPageBytes; {
+		if commonPrefix := findCommonPrefix(c.key, scan); commonPrefix != nil {
 			page.addCommonPrefix(commonPrefix, keyOffset)
-			r.seekForward(page.nextKey)
+			c.seekForward(page.nextKey)
 		} else {
-			page.addObject(r.key, keyOffset, r.value)
-			r.moveToNext()
+			page.addObject(c.key, keyOffset, c.value)
+			c.moveToNext()
 		}
 	}
 
@@ -101,12 +120,12 @@ func (r *Reader) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 	// is written there in the meantime.
 	isFull := page.itemCount == maxItems
 	switch {
-	case r.state == pebble.IterExhausted && (!isFull || bytes.Equal(end, prefixEnd)):
+	case c.key == nil && (!isFull || bytes.Equal(end, prefixEnd)):
 		page.skipTo(end)
-	case r.state == pebble.IterAtLimit && !isFull:
-		page.skipTo(r.key)
+	case c.key != nil && c.value == nil && !isFull:
+		page.skipTo(c.key)
 	}
-	return r.iterator.Error()
+	return c.flushed.Error()
 }
 
 // skipTo records that no item precedes key.

@@ -34,17 +34,30 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 	return pages, listing
 }
 
+// runWithAndWithoutIndex runs test on a store with the table index, and on one that has no memory for
+// it and so scans through Pebble.
+func runWithAndWithoutIndex(t *testing.T, test func(t *testing.T, options Options)) {
+	for name, cacheBytes := range map[string]int64{"index": 0, "Pebble": 1} {
+		t.Run(name, func(t *testing.T) {
+			test(t, Options{Directory: testDirectory, CacheBytes: cacheBytes, IsDeterministic: true})
+		})
+	}
+}
+
 func newBucketScan(maxItems uint32) *wire.Scan {
 	return &wire.Scan{StartKey: keys.Encode("bucket", ""), Prefix: keys.Encode("bucket", ""), MaxItems: maxItems}
 }
 
-func TestScanMatchesModel(t *testing.T) {
+func TestScanMatchesModel(t *testing.T) { runWithAndWithoutIndex(t, testScanMatchesModel) }
+
+func testScanMatchesModel(t *testing.T, options Options) {
 	characters := rapid.SampledFrom([]rune{0, '-', '/', '0', 'a', 0xe000, 0x10000})
 	generateText := func(t *rapid.T, minLength, maxLength int) string {
 		return rapid.StringOfN(characters, minLength, maxLength, -1).Draw(t, "text")
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		s := openStore(t, Options{FS: vfs.NewMem(), Directory: testDirectory, IsDeterministic: true})
+		options.FS = vfs.NewMem()
+		s := openStore(t, options)
 		defer func() { require.NoError(t, s.Close()) }()
 		s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
 		s.applyWrites(1, newPut("bucke\x00a", ""), newPut("bucket-\x00a", ""))
@@ -114,11 +127,14 @@ func TestScanResumeKeys(t *testing.T) {
 	}
 }
 
-func TestScanBoundsWorkBehindTombstones(t *testing.T) {
+func TestScanBoundsWorkBehindTombstones(t *testing.T) { runWithAndWithoutIndex(t, testScanBoundsWork) }
+
+func testScanBoundsWork(t *testing.T, options Options) {
 	const deletedCount = 5*maxPageSteps + 100
 	// The tombstones hide flushed keys, share a memtable with their keys, or are flushed themselves.
 	for _, flushCount := range []int{1, 0, 2} {
-		s := openStore(t, Options{FS: vfs.NewMem(), Directory: testDirectory, IsDeterministic: flushCount > 0})
+		options.FS, options.IsDeterministic = vfs.NewMem(), flushCount > 0
+		s := openStore(t, options)
 		s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
 		for index, keyCount := range []int{deletedCount + 1, deletedCount} {
 			if s.writeSequence(keyCount, index == 1); index < flushCount {
@@ -138,7 +154,14 @@ func TestScanBoundsWorkBehindTombstones(t *testing.T) {
 
 // A memtable key before a long run of flushed tombstones is listed, and one inside it is not skipped.
 func TestScanMergesMemTableKeysWithTombstones(t *testing.T) {
-	s := newStore(t)
+	runWithAndWithoutIndex(t, testScanMergesKeys)
+}
+
+func testScanMergesKeys(t *testing.T, options Options) {
+	options.FS = vfs.NewMem()
+	s := openStore(t, options)
+	defer func() { require.NoError(t, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
 	for _, isDelete := range []bool{false, true} {
 		s.writeSequence(3*maxPageSteps, isDelete)
 		require.NoError(t, s.Flush())

@@ -79,10 +79,10 @@ func (e *Engine) FindSplitKey(start, end []byte) ([]byte, error) {
 // iterator must be restricted to the span. Like the estimate, the search ignores the memtables.
 func (r *Reader) bisectSpan(start, end, low []byte) ([]byte, error) {
 	totalBytes, err := r.engine.EstimateSize(start, end)
-	if err != nil || !r.iterator.Last() {
-		return nil, errors.Join(err, r.iterator.Error())
+	if err != nil || !r.pebble.iterator.Last() {
+		return nil, errors.Join(err, r.pebble.iterator.Error())
 	}
-	high := bytes.Clone(r.iterator.Key())
+	high := bytes.Clone(r.pebble.iterator.Key())
 	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
 		middle := computeMiddleKey(low, high)
 		leftBytes, err := r.engine.EstimateSize(start, middle)
@@ -90,12 +90,12 @@ func (r *Reader) bisectSpan(start, end, low []byte) ([]byte, error) {
 			return nil, err
 		}
 		switch {
-		case leftBytes < totalBytes/2 && r.iterator.SeekGE(middle):
-			low = bytes.Clone(r.iterator.Key())
-		case leftBytes >= totalBytes/2 && r.iterator.SeekLT(middle):
-			high = bytes.Clone(r.iterator.Key())
+		case leftBytes < totalBytes/2 && r.pebble.iterator.SeekGE(middle):
+			low = bytes.Clone(r.pebble.iterator.Key())
+		case leftBytes >= totalBytes/2 && r.pebble.iterator.SeekLT(middle):
+			high = bytes.Clone(r.pebble.iterator.Key())
 		default:
-			return low, r.iterator.Error()
+			return low, r.pebble.iterator.Error()
 		}
 	}
 	return low, nil

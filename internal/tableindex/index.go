@@ -1,9 +1,10 @@
-// Package tableindex answers point reads from the SSTs of a Pebble database without Pebble.
+// Package tableindex answers point reads and scans from the SSTs of a Pebble database without Pebble.
 //
 // A Pebble lookup opens an iterator per level, and searches a filter, an index block and a data
 // block through the block cache: dozens of dependent cache misses. This package keeps a hash index
-// of each file in memory, about 6 bytes per key. A lookup probes one slot per level, and reads a
-// few entries from the page cache with one system call, which can refuse to wait for the disk.
+// of each file in memory, about 7 bytes per key. A lookup probes one slot per level, and reads a
+// few entries from the page cache with one system call, which can refuse to wait for the disk. A
+// scan starts from a sparse ordered index, and also reads the page cache directly.
 //
 // The index is derived from the files and never stored. Wherever it cannot answer, because a file
 // is new, damaged, unusual or beyond the memory limit, it says so, and the caller asks Pebble.
@@ -67,12 +68,22 @@ func New(options Options) *Index {
 // refresh. Unless mayBlock is set, Get does not wait for the disk. If isKnown is false, the
 // index could not answer.
 func (x *Index) Get(key []byte, mayBlock bool) (value []byte, isKnown bool) {
-	v := x.view.Load()
-	if v == nil || !v.mutex.TryRLock() {
+	v := x.acquireView()
+	if v == nil {
 		return nil, false
 	}
 	defer v.mutex.RUnlock()
 	return v.findKey(key, xxh3.HashSeed(key, x.options.HashSeed), mayBlock)
+}
+
+// acquireView returns nil, or the current view with its mutex held shared.
+func (x *Index) acquireView() *view {
+	for {
+		// The mutex of a view is locked only after its replacement.
+		if v := x.view.Load(); v == nil || v.mutex.TryRLock() {
+			return v
+		}
+	}
 }
 
 // ScheduleRefresh tells Run that the set of files has changed. It does not block.

@@ -75,7 +75,29 @@ func (d *testDatabase) countKnownKeys(mayBlock bool) (count int) {
 	return count
 }
 
-func TestGetMatchesModel(t *testing.T) {
+// checkIteration visits [start, end) with a mix of steps and seeks, and returns the iterator's error.
+func (d *testDatabase) checkIteration(random *rand.Rand, start, end int) error {
+	iterator := d.index.NewIterator()
+	defer iterator.Close()
+	key, value := iterator.Start(formatKey(start), formatKey(end))
+	for number := start; number < end && iterator.Error() == nil; number++ {
+		if !bytes.Equal(key, formatKey(number)) {
+			require.Nil(d.t, d.values[number], "key %d", number)
+			continue
+		}
+		require.Equal(d.t, d.values[number], value, "key %d", number)
+		if random.IntN(100) == 0 {
+			number += random.IntN(200)
+			key, value = iterator.SeekForward(formatKey(number + 1))
+		} else {
+			key, value = iterator.Next()
+		}
+	}
+	require.Nil(d.t, key)
+	return iterator.Error()
+}
+
+func TestReadsMatchModel(t *testing.T) {
 	for _, deletesRanges := range []bool{false, true} {
 		d, random := openDatabase(t, vfs.NewMem(), "data"), rand.New(rand.NewPCG(1, 2))
 		for range 80 {
@@ -100,7 +122,10 @@ func TestGetMatchesModel(t *testing.T) {
 				d.writeKeys(random, start, end)
 			}
 			d.index.Refresh(d.DB)
+			start = random.IntN(keyCount)
+			err := d.checkIteration(random, start, start+1+random.IntN(keyCount-start))
 			if knownCount := d.countKnownKeys(false); !deletesRanges {
+				require.NoError(t, err)
 				require.Equal(t, keyCount, knownCount)
 			}
 		}
@@ -142,4 +167,5 @@ func TestDamageAfterIndexingIsNotServed(t *testing.T) {
 		require.NoError(t, file.Close())
 	}
 	require.Less(t, d.countKnownKeys(true), keyCount)
+	require.ErrorIs(t, d.checkIteration(rand.New(rand.NewPCG(1, 2)), 0, keyCount), errUnreadableRun)
 }

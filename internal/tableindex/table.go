@@ -11,6 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// runsPerGroup runs share one separator.
+const runsPerGroup = 2
+
 // run locates the entries between two restart points of a data block.
 type run struct {
 	offset, length uint32
@@ -18,20 +21,31 @@ type run struct {
 	checksum uint32
 }
 
-// table is the hash index of one SST file. It is immutable.
+// table is the index of one SST file. It is immutable.
 type table struct {
 	// slots is an open-addressing table with at least one empty slot, which is 0. The bits of
 	// runMask hold the index of the key's run plus 1, and the others come from the key's hash.
 	slots   []uint32
 	runMask uint32
 	runs    []run
-	file    vfs.File
+	// separators concatenates, for each group of runs, a key that is above all keys of the earlier
+	// groups and at most the first of its own. The first one is empty. separatorOffsets bounds them.
+	separators       []byte
+	separatorOffsets []uint32
+	file             vfs.File
 	// descriptor is that of file, or vfs.InvalidFd if file is in memory.
 	descriptor uintptr
 }
 
 func (t *table) getMemoryBytes() int64 {
-	return int64(len(t.slots))*int64(unsafe.Sizeof(t.slots[0])) + int64(len(t.runs))*int64(unsafe.Sizeof(run{}))
+	const wordBytes = 4
+	return int64((len(t.slots)+len(t.separatorOffsets))*wordBytes + len(t.runs)*int(unsafe.Sizeof(run{})) + len(t.separators))
+}
+
+func (t *table) getGroupCount() int { return len(t.separatorOffsets) - 1 }
+
+func (t *table) getSeparator(group int) []byte {
+	return t.separators[t.separatorOffsets[group]:t.separatorOffsets[group+1]]
 }
 
 func (t *table) getHomeSlot(hash uint64) int {

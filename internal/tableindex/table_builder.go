@@ -17,7 +17,7 @@ import (
 // readAheadBytes is how much of a file a build reads at once.
 const readAheadBytes = 256 << 10
 
-var errUnsupportedTable = errors.New("the table has range deletions or several versions of a key, is too large, or is not in the row format")
+var errUnsupportedTable = errors.New("the table has range deletions or several versions of a key, is empty or too large, or is not in the row format")
 
 // tableBuilder indexes SST files, and keeps its buffers between them.
 type tableBuilder struct {
@@ -30,7 +30,9 @@ type tableBuilder struct {
 	hashes       []uint64
 	runs         []run
 	// runEnds has, for each run, the index in hashes after its last key.
-	runEnds []int
+	runEnds          []int
+	separators       []byte
+	separatorOffsets []uint32
 }
 
 // buildTable reads all data blocks of file.
@@ -46,6 +48,7 @@ func (b *tableBuilder) buildTable(file vfs.File) (*table, error) {
 	}
 	b.window, b.windowOffset, b.previousKey = b.window[:0], 0, b.previousKey[:0]
 	b.hashes, b.runs, b.runEnds = b.hashes[:0], b.runs[:0], b.runEnds[:0]
+	b.separators, b.separatorOffsets = b.separators[:0], append(b.separatorOffsets[:0], 0)
 	for _, handle := range layout.Data {
 		data, err := b.readBlock(file, handle.Handle)
 		if err == nil {
@@ -56,8 +59,12 @@ func (b *tableBuilder) buildTable(file vfs.File) (*table, error) {
 		}
 	}
 
+	if len(b.runs) == 0 {
+		return nil, errUnsupportedTable
+	}
 	t := &table{
 		slots: make([]uint32, len(b.hashes)*4/3+1), runMask: 1<<bits.Len(uint(len(b.runs))) - 1, runs: slices.Clone(b.runs),
+		separators: slices.Clone(b.separators), separatorOffsets: slices.Clone(b.separatorOffsets),
 		file: file, descriptor: file.Fd(),
 	}
 	keyIndex := 0
@@ -92,13 +99,28 @@ func (b *tableBuilder) addRun(data []byte, offset uint32) (err error) {
 		}
 		// Pebble keeps older versions only for its snapshots. A lookup could find the wrong one.
 		key := b.decoder.getKey()
-		if bytes.Equal(key, b.previousKey) {
+		if bytes.Compare(key, b.previousKey) <= 0 {
 			return errUnsupportedTable
+		}
+		if len(b.separatorOffsets) <= (len(b.runs)+runsPerGroup-1)/runsPerGroup {
+			b.addSeparator(key)
 		}
 		b.previousKey, b.hashes = append(b.previousKey[:0], key...), append(b.hashes, xxh3.HashSeed(key, b.hashSeed))
 	}
 	b.runEnds = append(b.runEnds, len(b.hashes))
 	return nil
+}
+
+// addSeparator starts a group with the shortest prefix of its first key that exceeds previousKey.
+func (b *tableBuilder) addSeparator(key []byte) {
+	if len(b.hashes) > 0 {
+		length := 0
+		for length < len(b.previousKey) && key[length] == b.previousKey[length] {
+			length++
+		}
+		b.separators = append(b.separators, key[:length+1]...)
+	}
+	b.separatorOffsets = append(b.separatorOffsets, uint32(len(b.separators)))
 }
 
 // borrowedFile keeps an sstable.Reader from closing its file.
