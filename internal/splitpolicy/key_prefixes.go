@@ -31,6 +31,14 @@ func getCommonLength(a, b []byte) int {
 	return length
 }
 
+// getCommonDepth counts the bucket and the directories that a and b share.
+func getCommonDepth(a, b []byte) int {
+	if !bytes.HasPrefix(b, getBucketPrefix(a)) {
+		return 0
+	}
+	return 1 + bytes.Count(a[:getCommonLength(a, b)], []byte("/"))
+}
+
 // getConstantPrefix returns the prefix that all keys of a stream are expected to have: the common
 // prefix of two of its keys, up to the first digit after the bucket, where a date or counter starts.
 func getConstantPrefix(a, b []byte) []byte {

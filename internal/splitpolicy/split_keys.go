@@ -18,7 +18,7 @@ const (
 	minSeparatedLoad = 0.05
 	// maxPartCount bounds the parts into which one split divides a span.
 	maxPartCount = 16
-	// quantileTolerance is the fraction of a part by which a split key may move to a shorter one.
+	// quantileTolerance is the fraction of a part by which a split key may move to a lesser depth.
 	quantileTolerance = 0.15
 	// outlierFraction of a hot bucket's units, at each end, is ignored to find its hot prefix.
 	outlierFraction = 0.02
@@ -125,7 +125,7 @@ func isEarlierStreamKey(startKey []byte, stream loadUnit) bool {
 }
 
 // splitEvenly divides units into parts of at most about partLoad. Near each quantile it picks the
-// boundary with the shortest common prefix, so that buckets and directories stay whole.
+// boundary at the least depth, so that buckets and directories stay whole, and then the nearest.
 func splitEvenly(units []loadUnit) (splitKeys [][]byte) {
 	totalLoad := sumLoad(units)
 	partCount := int(min(math.Ceil(totalLoad/partLoad-partSlack), maxPartCount))
@@ -134,12 +134,13 @@ func splitEvenly(units []loadUnit) (splitKeys [][]byte) {
 	index, leftLoad := 0, 0.0
 	for part := 1; part < partCount; part++ {
 		var best []byte
-		bestLength := math.MaxInt
+		bestCost := math.Inf(1)
 		for index < len(units)-1 && (best == nil || leftLoad < (float64(part)+quantileTolerance)*loadPerPart) {
 			index, leftLoad = index+1, leftLoad+units[index].load
 			left, right := units[index-1].lastKey, units[index].firstKey
-			if length := getCommonLength(left, right); leftLoad >= (float64(part)-quantileTolerance)*loadPerPart && length < bestLength {
-				best, bestLength = getSeparator(left, right), length
+			offset := leftLoad/loadPerPart - float64(part)
+			if cost := float64(getCommonDepth(left, right)) + math.Abs(offset); offset >= -quantileTolerance && cost < bestCost {
+				best, bestCost = getSeparator(left, right), cost
 			}
 		}
 		if best != nil {

@@ -167,6 +167,9 @@ func TestRandomFloodSplitsIntoOnePartPerStore(t *testing.T) {
 		require.Equal(t, []time.Duration{time.Second}, s.splitTimes)
 		loaded := slices.DeleteFunc(s.ranges, func(r *simulatedRange) bool { return r.decision.WritesPerSecond == 0 })
 		require.Len(t, loaded, storeCount)
+		for _, r := range loaded {
+			require.InEpsilon(t, flood.ratePerSecond/storeCount, r.decision.WritesPerSecond, 0.2)
+		}
 	}
 }
 
