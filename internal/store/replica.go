@@ -19,9 +19,11 @@ const (
 	leaderHeartbeatTicks = 2
 	leaderQuorumTicks    = 24
 
-	maxAppendBytes        = 1 << 20
-	maxInflightAppends    = 256
-	maxInflightBytes      = 16 << 20
+	maxAppendBytes     = 1 << 20
+	maxInflightAppends = 256
+	// maxInflightBytes is what one iteration may have to encode and encrypt for a replica that
+	// catches up. The loop serves nothing else meanwhile.
+	maxInflightBytes      = 4 << 20
 	maxApplyingEntryBytes = 8 << 20
 )
 

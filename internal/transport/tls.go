@@ -3,10 +3,15 @@ package transport
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 )
 
 // maxRecordBytes is the most plaintext that one TLS record holds.
-const maxRecordBytes = 16 << 10
+const (
+	maxRecordBytes = 16 << 10
+	// recordOverheadBytes is the header, content type and tag of a TLS 1.3 record.
+	recordOverheadBytes = 5 + 1 + 16
+)
 
 // tlsSession encrypts and decrypts in memory, so that the loop does all socket I/O itself.
 type tlsSession struct {
@@ -23,6 +28,8 @@ func newTLSSession(tcp net.Conn, config *tls.Config, wrap func(net.Conn, *tls.Co
 
 // encrypt appends the records for plaintext to buffer.
 func (s *tlsSession) encrypt(buffer, plaintext []byte) ([]byte, error) {
+	// Growing record by record would copy a large output about five times, into untouched pages.
+	buffer = slices.Grow(buffer, len(plaintext)+(len(plaintext)/maxRecordBytes+1)*recordOverheadBytes)
 	// Decrypting can leave a record behind: an alert, or the response to a key update.
 	s.stream.output = append(buffer, s.stream.output...)
 	_, err := s.conn.Write(plaintext)
