@@ -13,6 +13,11 @@ const (
 	// samplingThreshold operations in one interval.
 	samplingThreshold = 1024
 	initialStride     = 32
+
+	// A rate of at least minCollapsingRate that falls by collapseFactor is not averaged. The ranges
+	// that a flood has just left would otherwise be moved for load that they no longer have.
+	minCollapsingRate = 1000
+	collapseFactor    = 4
 )
 
 // meter counts and samples one kind of operation.
@@ -42,6 +47,9 @@ func (m *meter) ensureSampler(stride int) *sampler {
 func (m *meter) finishInterval(elapsed time.Duration) float64 {
 	rate := float64(m.count) / elapsed.Seconds()
 	m.count = 0
+	if m.smoothedRate >= minCollapsingRate && rate < m.smoothedRate/collapseFactor {
+		m.smoothedRate = 0
+	}
 	// Averaging the first rate with 0 would make a new range or leader look half as busy as it is.
 	if m.smoothedRate = (cmp.Or(m.smoothedRate, rate) + rate) / 2; m.smoothedRate < minReportedRate {
 		m.smoothedRate = 0

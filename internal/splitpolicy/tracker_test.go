@@ -132,7 +132,12 @@ func TestRatesConvergeAndDecayToZero(t *testing.T) {
 	s.runFor(4*time.Second, s.newTenants(2000, false), s.newTenants(5000, true))
 	require.InEpsilon(t, 2000, s.ranges[0].decision.WritesPerSecond, 0.01)
 	require.InEpsilon(t, 5000, s.ranges[0].decision.ReadsPerSecond, 0.01)
-	s.runFor(8 * time.Second)
+	s.runFor(evaluationInterval)
+	require.Zero(t, s.ranges[0].decision, "a collapse counts at once")
+	s.ranges[0].tracker.RecordWrite(nil)
+	s.runFor(2 * evaluationInterval)
+	require.Positive(t, s.ranges[0].decision.WritesPerSecond, "a low rate decays")
+	s.runFor(2 * time.Second)
 	require.Zero(t, s.ranges[0].decision)
 	require.Zero(t, s.ranges[0].tracker)
 }
