@@ -30,10 +30,38 @@ One run each. The floods are those of [split-policy.md](split-policy.md), and th
 | The stores reported 91,000 replica writes per second where the caches sent 19,000. A new leader of an idle range with no flushed data never reported, so the last rate of the preload stayed. | A leader always reports its first size estimate. Held rates halve at each further transfer. | Writes came within 10% of the mean instead of 68%. Moves still had not stopped after 65 s. |
 | A deleted bucket of 1 KiB records merged only after 58 s. The trigger for its compaction assumed 100 bytes per record. | Compare the deletes with the remaining keys, counted up to that number. | 3 s, with `--merge-max-rate` raised from 20 to 200 at the same time. |
 
-Ignoring leader counts too in a busy cell cut the model's transfers under noise from 27 to 9, but raised its moves from 3 to 9. It was not kept, so transfers for `leader count` and `leader load` still alternate.
+Ignoring leader counts too in a busy cell cut the model's transfers under noise from 27 to 9, but raised its moves from 3 to 9. It was kept only once cells could settle, as described below.
 
 ## Splits for balance
 A range is split if moving a part of it would gain. With a quarter as that part, one model case stopped 17% from the mean. With an eighth, and with split tolerances lowered by 2 points at the same time, the worst of 45 cases was 12%.
+
+## Doubling that stops
+After doubling from 3 to 6 stores, reads stayed 17 to 40% off and moves went on. A model with unequal key slices, 3% of noise and copies that take time (`growth_test.go`) reproduced both, and showed three causes:
+
+- Only the sum of reads and leader writes was balanced. One tenant sends half of the writes, so the stores that lead it were short of reads by design.
+- The tolerances were edges with no hysteresis. A store came to rest just inside one, and noise took it across again and again.
+- Splits came one at a time for the whole cell, and cut by size, which may leave all the load on one side.
+
+The table adds one change per row, to a version that already cut at the median of the load. Each has 100 seeds of 180 s, and gives the median and the 90th percentile.
+
+| change | last move or split, s | reads off | writes off | ranges | transfers |
+| --- | --- | --- | --- | --- | --- |
+| none | 89, 159 | 15%, 24% | 13%, 17% | 21, 26 | 5, 9 |
+| reads as a dimension | 108, 174 | 9%, 13% | 12%, 17% | 24, 34 | 7, 18 |
+| a settled cell resumes at 13 to 15%, and a busy one ignores leader counts | 53, 164 | 8%, 12% | 13%, 17% | 23, 31 | 6, 11 |
+| least mean of write load halved | 62, 134 | 9%, 13% | 6%, 9% | 24, 31 | 6, 11 |
+| two stores exchange leaders | 62, 146 | 8%, 11% | 6%, 9% | 21, 26 | 19, 50 |
+| one split per store at a time | 40, 58 | 8%, 11% | 6%, 8% | 25, 30 | 17, 34 |
+| no exchange of nearly equal ranges | 37, 64 | 8%, 11% | 6%, 9% | 25, 31 | 11, 17 |
+| more distance between the tolerances | 36, 50 | 8%, 11% | 6%, 9% | 26, 31 | 10, 15 |
+
+On real processes that version was even after 51 s with 29 copies instead of 104, and then did nothing for 30 s. But the reads drifted as the caches warmed, and at 14% a whole new round began, with 5 splits and 3 moves in 3 s. So the exchange became any pair of transfers through one store, pairs come before moves, and transfers do not end the settled state. In the model with drifting reads, that cut the mean over 120 s from 2.4 splits and 0.9 moves to 1.3 and 0.2.
+
+Failures:
+- Pairs with a hysteresis of a tenth of the range's load passed the seventh of 7 equal hot ranges around 6 stores, 234 transfers in 500 plans. A pair must now leave its stores within 25% of the mean.
+- Beside an ascending flood, the other tenants' ranges were split 8 times in 15 s, which held their hit rate near 40%. The rule that a small replica corrects nothing was skipped for a fraction of a range, so a split looked useful and no move followed. In the model that is 11 splits against 0.
+
+Reading from followers would even out reads with no placement at all. It was not built: every block would be cached three times.
 
 ## Cost of a plan
 25,000 ranges on 12 stores, on 6 busy cores, three iterations each:
@@ -45,7 +73,7 @@ A range is split if moving a part of it would gain. With a quarter as that part,
 | one visit per source store instead of one per dimension | 19 ms | 237 ms |
 
 ## Open
-- Doubling converges slowly: 104 copies in 61 s, where half of the 123 replicas would do, and from 20 to 36 s almost nothing improved. A likely cause, not confirmed, is that every action waits while one with 8 times its score is in backoff.
+- Ranges that a passing load has split merge only once they are cold and small.
 - With 10,000 empty ranges on 4 stores and 6 contended cores, repair ran at about 28 ranges a second with about 50 moves in flight, and balancing at about 40. While it balanced, the controller's store used about 20% of a core more than the other source stores.
 - Each snapshot install flushes the memtable, and each snapshot reads all deduplication records of its store. Installing a small snapshot through the memtable, with one flush for several, was not tried.
 - Under overload, moves of hot ranges exceeded a timeout of 10 s and were discarded. The timeout is now 20 s. Whether the time goes to the snapshot or to catching up was not measured.

@@ -40,6 +40,25 @@ gives every new range an empty tracker:
 - A rollover in the middle of the sampled second spends half of the parts on the old prefix. Some
   parts then split again a second later.
 
+## As few ranges as spread the load
+With the fixed threshold, the preload of `main.json` at 450,000 writes per second left about 150 ranges on 3 stores:
+37 load splits followed its four streams through the buckets. Under the later load a Raft entry held 1 or 2 writes.
+
+| option | outcome |
+| --- | --- |
+| Merge the ranges afterwards | Not built. They are never cold, and each merge invalidates cached entries under load. |
+| A budget of ranges per store | Not built. A cell with much data exceeds any budget, and its floods must still split. |
+| Hot only at twice the cluster's load per store, with parts of one store's share | Chosen. A smaller range fits on one store, so a transfer or move does what the split would. |
+
+The controller sends the total with each heartbeat response. It lags by a second or two, so the leader takes its
+own range's load as a lower bound, and a flood in a quiet cell still splits into one part per store. With it came a size
+limit of 1 GiB instead of 512 MiB, and splits for balance that wait for steady load and cut at its sampled median.
+These were measured only together: at `--key-scale 0.35` with the limit scaled alike, the preload left 7 ranges. The first 10 s
+at 100,000 operations per second added 4, and the next 25 s had no split and no transfer.
+
+With one part per store, unequal parts matter. The shortest separator cut hexadecimal keys at 3, 6, 8, b and d, a ratio
+of 3 to 2. Within one directory the cut is now at the quantile.
+
 ## On real processes
 `zephyr bench --local`, one run per row, with the servers on 16 to 21 cores of a 32-core guest whose
 other cores and whose disk were busy. [docs/scaling.md](../docs/scaling.md) has the current figures.
