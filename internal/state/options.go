@@ -81,7 +81,9 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		MemTableSize: pebbleMemTableBytes,
 		// Pebble has only one of the engine's memtables at a time.
 		MemTableStopWritesThreshold: math.MaxInt32,
-		L0CompactionThreshold:       4,
+		// Pebble compacts at half this many sublevels, and then rewrites most of the base level. A
+		// sublevel costs a point read only one probe.
+		L0CompactionThreshold: 10,
 		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
 		// only until random writes cover them.
 		L0CompactionFileThreshold:  48,
