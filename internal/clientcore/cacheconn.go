@@ -46,12 +46,13 @@ func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.o
 
 // sendAttempt sends o now. onReply is called for it exactly once, after sendAttempt has returned.
 func (c *cacheConn) sendAttempt(o *Operation) {
+	o.sentAt = c.loop.Now()
 	if o.isCanceled {
 		c.loop.Post(func() { c.onReply(c, o, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
 		return
 	}
 	a := c.allocateAttempt()
-	a.operation, o.sentAt = o, c.loop.Now()
+	a.operation = o
 	c.inFlightCount++
 	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), maxAttemptTimeout), a.handleReply)
 }

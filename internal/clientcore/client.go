@@ -24,8 +24,9 @@ const (
 	// failoverCheckInterval is how often a client with outstanding operations looks for
 	// unresponsive caches.
 	failoverCheckInterval = 40 * time.Millisecond
-	// maxAttemptTimeout divides a long timeout into several attempts.
-	maxAttemptTimeout = rpc.DefaultTimeout
+	// maxAttemptTimeout divides a long timeout into several attempts. The cache learns it as the
+	// request's deadline, so each attempt ends within a second, also one that waits for a leader.
+	maxAttemptTimeout = 900 * time.Millisecond
 	// cutOffAvoidance is how long operations start at other caches after one was cut off.
 	cutOffAvoidance = 5 * time.Second
 )
@@ -144,9 +145,7 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
-	if o.sentAt != 0 {
-		c.longestAttempt, o.sentAt = max(c.longestAttempt, c.loop.Now()-o.sentAt), 0
-	}
+	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
 	failure := reply.GetError()
 	if failure.GetIsCutOff() {
 		o.cutOffCache = cache

@@ -17,7 +17,7 @@ type Operation struct {
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
-	// sentAt is the start of the attempt in flight, or 0.
+	// sentAt is the start of the latest attempt.
 	sentAt time.Duration
 
 	// cell and keyHash select the caches, and rank the first of them to try.

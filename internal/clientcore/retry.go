@@ -81,6 +81,9 @@ func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown
 		o.firstSentAt != nil && c.loop.WallTime().Sub(o.firstSentAt.AsTime()) > deduplicationWindow {
 		return 0, false
 	}
+	if failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && c.loop.Now()-o.sentAt >= maxBackoff {
+		return 0, true // The attempt itself took longer than any backoff.
+	}
 	// Moving to another cache is outside the budget: it adds no load to the one that failed.
 	if isCacheDown {
 		if o.failureCount <= maxImmediateFailovers && c.router.pickCache(o).peer.IsResponsive() {

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/clientcore"
 	"github.com/zephyrline/zephyr/internal/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -189,4 +191,26 @@ func TestRestartedWitnessCausesNoFallThroughWhileAnotherIsLate(t *testing.T) {
 	readKeys()
 	require.True(t, fetches.hasMatched())
 	late.Process.Resume()
+}
+
+func TestAttemptsEndWithinOneSecondWhileWritesCannotCommit(t *testing.T) {
+	const outage = 3 * time.Second
+	s := newScenario(t, simulation.Options{})
+	client := clientcore.New(s.StartProcess("timed-client"), clientcore.Config{CacheAddresses: []string{s.writerCache.Address}})
+	s.waitUntil("the client is ready", client.IsReady)
+	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == s.getRangeID(leftKey) && m.hasType(raftpb.MsgAppResp)
+	})
+	s.getLeader(leftKey).Kill() // so that the write waits for a leader, which the cache's own limit exempts
+
+	isDone := false
+	client.Put(&zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: leftKey}, callTimeout, func(_ *wire.WriteReply, failure *wire.Error) {
+		require.Nil(t, failure)
+		isDone = true
+	})
+	s.RunFor(outage)
+	require.False(t, isDone)
+	acknowledgements.stop()
+	require.True(t, s.RunUntil(func() bool { return isDone }, 300*time.Millisecond), "the client was in a backoff")
+	require.Less(t, client.TakeLongestAttempt(), time.Second)
 }
