@@ -28,7 +28,7 @@ which the cluster worked.
 | Power loss of the three remaining stores, after the repair | 8,622 | As above. |
 
 ## What cost more time than it should
-None of these is a wrong answer, and none was changed.
+None of these is a wrong answer. [degraded-nodes.md](degraded-nodes.md) has the later fixes.
 - **A leader with a wrong clock keeps its ranges.** It refuses every write as outside the
   deduplication window, although its followers would accept them. It could compare its clock with
   its peers' and hand over.

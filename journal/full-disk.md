@@ -24,3 +24,14 @@ One run of `zephyr dev` on a 64 MiB tmpfs that `dd` then filled, so that all thr
 ## A related crash loop
 
 A conditional write whose lookup met a corrupt block was fatal at apply, and each restart replayed it. The store now retires, as it does for damage that it finds at boot.
+
+## A full disk during a snapshot install
+
+`ENOSPC` in `Install` ended the process. Pebble's ingestion changes nothing unless it succeeds, so the error is safe to survive.
+
+| Option | Result |
+| --- | --- |
+| Drop the snapshot, and restart the replicas that it was to replace | Not built. They are stopped by then, and no other path revives a stopped replica. |
+| Repeat the install every 250 ms | Chosen, as for the log. The last table of keys is now finished with the last chunk, where an error only drops the transfer, because a table that failed to close cannot be written again. The cost: the received files keep their space while the install waits. |
+
+A failed `fdatasync` stays fatal, with `ENOSPC` too. Writing the frame again before a second one would be right only if every file system then forgot the failure completely, which no test here can show.

@@ -88,7 +88,7 @@ Two tests had passed for the wrong reason. The test of a controller without a ma
 before the controller stepped down. The first script for the late acknowledgement delivered it after
 its call had timed out.
 
-These rules have no mutant, because a second mechanism hides each one alone: clamping the leader's own
+These rules had no mutant at that point, because a second mechanism hides each one alone: clamping the leader's own
 acknowledgement (a quorum includes a clamped follower), a replica's wait for `min_position` (the cache
 rejects a lower position), the new epoch at an unfreeze (nothing is cached under a frozen tag), and
 committing the intent to revoke (the controller that waits is the one that grants). That is by
@@ -101,7 +101,42 @@ Seeds 1 to 100,000 at commit `620f1e5`: 99,993 passed, and none gave a wrong ans
 - Six (8343, 20193, 24220, 41375, 86041 and 86506) exceeded the checker's minute. The search is
   exponential in puts of unknown outcome. It now first tries without those that nobody saw, which can
   only find a real linearization, and all six pass.
-- **Seed 97504 still fails its progress check.** The injector wipes `store-1d` and, 0.5 s later, `store-1b`,
+- **Seed 97504 failed its progress check.** The injector wipes `store-1d` and, 0.5 s later, `store-1b`,
   which are two of the three voters of the cell's system range. It allows the second loss because
   `isRebuilt` reads descriptors from the stores' reports, and the move onto `store-1d` had not been
-  reported yet. The range is rightly unavailable. The injector should read the stores' applied state.
+  reported yet. The range is rightly unavailable.
+
+## The injector reads applied state
+
+The log of seed 97504 confirms that diagnosis: the wipes are at 2.019 s and 2.519 s, and the first report
+that names `store-1d` as a voter arrives at 2.602 s. `lossTracker` now reads the descriptors in the stores'
+memory, and keeps those of a store that stops. Over seeds 1 to 800, on the same product code, the injector
+lost 413 stores before and 414 after, so it is no more cautious. The seed passes with its one legal loss.
+A seed replays only on one commit, so `TestLossOfUnreportedVoterCountsUntilItIsReplaced` scripts the case.
+
+## An independent check of three test changes
+
+Made by a model that had not written them.
+
+| Change | Verdict |
+| --- | --- |
+| Seeds lose 2 of 5 replicas (`7880123`) | Stricter. With 3 replicas the limit is still one loss, and with 5 the old schedules remain possible. It is rare: of 416 losses in 800 seeds, 31 were with 5 replicas, and 10 of those were a second one. |
+| The shedding scenario's burst went from 2,000 to 6,000 (`856ca94`) | The size is justified: the product's limit had risen from 1,024 to 4,096, so 2,000 shed nothing. But the commit also doubled the time between bursts, to 500 ms, and does not say so. The test passes at 250 ms, which is **restored**. Then 27,230 of 60,000 reads are shed, and the leader sees one key per success. |
+| `observeOldIdentity` skips 1 ms (`386b4eb`, seed 22) | As strict. It first requires that the store is stopped, so that millisecond can hold only messages of the old process, whose latency is at most 0.3 ms. Its tests pass with seeds 1 to 40. |
+
+## A mutant for every rule
+
+A second reading of the protocol, sentence by sentence, gave 29 more mutants, for 84 in all. They include
+the five rules above that had only an argument. Where a second mechanism hides a rule from clients, the test
+watches the node that keeps it: `witnessrules_test.go` has eight such scenarios. The clamp of the leader's
+own acknowledgement shows only with a single voter, which the product refuses, so its test builds one by hand.
+
+Three mutants survived, and each now has a test:
+
+- No test failed without the **drift margin** of a revocation. They asked only for one whole lease.
+- No test failed when a late announcement could **lower a witness's floor**.
+- The older mutant **`admin-entry-before-commit-sync`** survived the scripts and 2,000 seeds. It leaves the
+  fsync racing the apply job, and the script had that race only once. The new scenario repeats that
+  race 20 times with random delays, and compares the applied index with the commit index on the disk.
+
+"Use `AsyncStorageWrites`" has no mutant of its own: its purpose is that clamp.

@@ -231,3 +231,24 @@ func TestConditionOnCorruptBlockChangesNothing(t *testing.T) {
 	}
 	s.requireRebuilt(damaged, d, latest)
 }
+
+// The apply job and the fsync of the commit index start together, so the follower's jobs get
+// random delays, and the race is repeated.
+func TestAdminEntryAppliesOnlyAfterItsCommitIsDurable(t *testing.T) {
+	const splitCount = 20
+	s := newScenario(t, simulation.Options{})
+	_, follower, _ := s.getReplicas(leftKey)
+	follower.Process.SetWorkDelay(simloop.Interval{Max: 20 * time.Millisecond})
+	for index := range splitCount {
+		before := s.getRoute(leftKey).Range
+		split := s.startSplit(fmt.Sprint(splitKey, 99-index))
+		applied := s.inspectReplica(follower, before.RangeId)
+		for deadline := s.Now() + waitTimeout; applied.Range.Generation == before.Generation; {
+			require.Less(t, s.Now(), deadline)
+			applied = s.inspectReplica(follower, before.RangeId)
+		}
+		require.GreaterOrEqual(t, s.readGroup(follower, leftKey).Commit, routing.Position(applied.AppliedPosition).Index())
+		s.finishChange(split)
+		s.RunFor(200 * time.Millisecond)
+	}
+}

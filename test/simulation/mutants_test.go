@@ -62,7 +62,7 @@ var mutants = []mutant{
 	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
 	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordUnlistedSender(fromStoreID, message.From)\n\t\tif r.isActive() {",
 		"\t\tif r.isActive() {\n\t\t\tr.recordUnlistedSender(fromStoreID, message.From)")},
-	{"admin-entry-before-commit-sync", simulationPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
+	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
 	{"no-old-disk-detection", simulationPackage, replace("store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false")},
 
 	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
