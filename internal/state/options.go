@@ -86,7 +86,7 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 		L0CompactionThreshold: 10,
 		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
 		// only until random writes cover them.
-		L0CompactionFileThreshold:  48,
+		L0CompactionFileThreshold:  96,
 		L0StopWritesThreshold:      40,
 		LBaseMaxBytes:              8 * options.MemTableBytes,
 		MaxOpenFiles:               maxOpenFileCount,
@@ -94,12 +94,17 @@ func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
+		BlockSize:      16 << 10,
 		IndexBlockSize: 256 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1
+	// The estimated debt of a settled tree is about the size of its upper levels. That must not start
+	// further compactions at once, which would take CPUs from requests.
+	o.Experimental.CompactionDebtConcurrency = 4 * uint64(o.LBaseMaxBytes)
+	// At Pebble's 10%, steady deletes cause half of all compactions.
+	o.Experimental.TombstoneDenseCompactionThreshold = 0.5
 	// Every flush has local records. A file that also held user keys would overlap all keys between.
 	o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
 		pebble.KeyRange{Start: []byte{keys.LocalPrefix}, End: []byte(keys.UserStart)}, pebble.SpanPolicy{})
