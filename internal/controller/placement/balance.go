@@ -61,6 +61,11 @@ func (p *planner) balanceStores() (isStable bool) {
 	if p.isQuiet() && p.planTransferPair() || p.IsSettled && !p.isQuiet() {
 		return false
 	}
+	// The parts of a new hot range are the cheapest to move, and the ranges that its load has left
+	// may not have reported that yet. Other copies would only take the budget.
+	if slices.ContainsFunc(p.Ranges, func(r *Range) bool { return r.IsAboutToSplit }) {
+		return false
+	}
 	if minScore > 0 {
 		isMovable := func(r *Range) bool { return p.Now >= r.MovableAt && p.isMovable(r) }
 		p.balanceReplicas(&criteria{

@@ -153,6 +153,20 @@ func TestRangeThatIsAboutToSplitStaysInPlace(t *testing.T) {
 	require.NotEmpty(t, Plan(&c.Summary))
 }
 
+func TestMovesWaitForARangeThatIsAboutToSplit(t *testing.T) {
+	c := newModelCell(1, 6, 1)
+	for leader := range uint32(3) {
+		c.addRange(Load{Writes: 30_000}, 1, 2, 3).Leader = leader + 1
+	}
+	hot := c.addRange(Load{Writes: 200_000}, 1, 2, 3)
+	hot.IsAboutToSplit = true
+	c.runUntilStable(t, 10)
+	require.Zero(t, c.actionCounts[Move])
+	hot.IsAboutToSplit = false
+	c.runUntilStable(t, 100)
+	require.Positive(t, c.actionCounts[Move])
+}
+
 func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
 	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
 	for range 7 {
