@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/admission"
@@ -19,6 +20,8 @@ const (
 	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
 	// would cap the read rate while CPUs are idle.
 	minReadJobCost = 48
+	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
+	maxLoopReads = 128
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
@@ -37,11 +40,13 @@ type read struct {
 	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
 	response wire.ReadResponse
 	rangeEnd []byte
-	cost     int
-	err      error
+	// pageBuffer is memory for the items of a scan.
+	pageBuffer []byte
+	cost       int
+	err        error
 }
 
-// reader serves reads on workers.
+// reader serves lookups on the loop where it can, and other reads on workers.
 type reader struct {
 	store        *Store
 	limiter      *admission.FairLimiter
@@ -49,6 +54,11 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
+	// pageBuffers holds the buffers of answered scans, at most one per worker.
+	pageBuffers [][]byte
+	// loopReadCount counts the keys that the iteration at iterationAt has been asked for.
+	loopReadCount int
+	iterationAt   time.Duration
 }
 
 func newReader(s *Store) *reader {
@@ -143,7 +153,35 @@ func (r *reader) tryStart(item *read) bool {
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
 		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
-		r.admit(item)
+		if r.readOnLoop(item) {
+			r.reply(item)
+		} else {
+			r.admit(item)
+		}
+	}
+	return true
+}
+
+// readOnLoop reads keys for as long as none needs the disk, and reports whether that was all of
+// them. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
+func (r *reader) readOnLoop(item *read) bool {
+	if now := r.store.loop.Now(); now != r.iterationAt {
+		r.iterationAt, r.loopReadCount = now, 0
+	}
+	storageKeys := item.request.Keys
+	if r.loopReadCount += len(storageKeys); item.request.Scan != nil || r.loopReadCount > maxLoopReads {
+		return false
+	}
+	item.response.Values = make([][]byte, 0, len(storageKeys))
+	for _, key := range storageKeys {
+		value, isKnown := r.store.engine.TryGet(key)
+		if !isKnown {
+			return false
+		}
+		item.response.Values = append(item.response.Values, value)
+	}
+	for _, key := range storageKeys {
+		r.store.load.recordRead(item.replica.leader, key, 1)
 	}
 	return true
 }
@@ -206,6 +244,11 @@ func (r *reader) startJobs() {
 func (r *reader) startJob(job []*read) {
 	r.jobCount++
 	now := r.store.loop.Now()
+	for _, item := range job {
+		if last := len(r.pageBuffers) - 1; last >= 0 && item.request.Scan != nil {
+			item.pageBuffer, r.pageBuffers = r.pageBuffers[last], r.pageBuffers[:last]
+		}
+	}
 	r.store.runOnWorker(func() error {
 		for _, item := range job {
 			item.run(r.store.engine, item.call.deadline <= now)
@@ -230,11 +273,12 @@ func (i *read) run(engine *state.Engine, isExpired bool) {
 	case isExpired:
 		i.err = errReadExpired
 	case i.request.Scan != nil:
-		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, nil)
+		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, i.pageBuffer)
 	default:
-		i.response.Values = make([][]byte, len(i.request.Keys))
+		knownCount := len(i.response.Values) // from readOnLoop
+		i.response.Values = append(i.response.Values, make([][]byte, len(i.request.Keys)-knownCount)...)
 		i.forEachAdmitted(func(index int) {
-			if i.err == nil {
+			if i.err == nil && index >= knownCount {
 				i.response.Values[index], i.err = engine.Get(i.request.Keys[index])
 			}
 		})
@@ -254,7 +298,14 @@ func (r *reader) finish(item *read, jobErr error) {
 		r.store.metrics.readErrors.Inc()
 		item.call.fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.store.self.Address, err)
 	default:
-		r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
-		item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
+		r.reply(item)
+	}
+}
+
+func (r *reader) reply(item *read) {
+	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
+	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
+	if page := item.response.Page; page != nil && len(r.pageBuffers) < r.store.config.WorkerCount {
+		r.pageBuffers = append(r.pageBuffers, page.Items)
 	}
 }
