@@ -80,9 +80,6 @@ func (c *Client) connect(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger}
-	if config.MaxBatchDelay != 0 {
-		loopConfig.PacingInterval = min(config.MaxBatchDelay, transport.DefaultPacingInterval)
-	}
 	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
+	"github.com/zephyrline/zephyr/internal/cpuset"
 )
 
 var (
@@ -52,7 +53,7 @@ func runBenchmarks(ctx context.Context) (err error) {
 	}
 	var cpus []int
 	if *serverCPUs != "" {
-		if cpus, err = bench.ParseCPUList(*serverCPUs); err != nil {
+		if cpus, err = cpuset.Parse(*serverCPUs); err != nil {
 			return fmt.Errorf("--server-cpus: %w", err)
 		}
 	}
@@ -61,7 +62,7 @@ func runBenchmarks(ctx context.Context) (err error) {
 	if err := members.start(*binaryPath, *etcdFlags, cpus); err != nil {
 		return err
 	}
-	if err := bench.AvoidCPUs(cpus); err != nil {
+	if err := cpuset.Exclude(cpus); err != nil {
 		return err
 	}
 	for index, load := range loads {

@@ -104,7 +104,7 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	for index := range keyCount {
 		g.keys = append(g.keys, fmt.Sprintf("key:%012d", index))
 	}
-	if g.loop, err = transport.NewLoop(transport.LoopConfig{Credentials: credentials, PacingInterval: -1}); err != nil {
+	if g.loop, err = transport.NewLoop(transport.LoopConfig{Credentials: credentials}); err != nil {
 		return nil, err
 	}
 	g.loop.Run(func() {

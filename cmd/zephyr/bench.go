@@ -32,13 +32,13 @@ type benchFlags struct {
 	local   localcluster.Options
 	output  benchOutput
 
-	workloadPath, limitsName, serverCPUs, startAt, profilePath string
-	rate, rateScale, keyScale                                  float64
-	seed                                                       uint64
-	warmup, duration                                           time.Duration
-	clientCount                                                int
-	isLocal                                                    bool
-	nodeFlags                                                  []string
+	workloadPath, limitsName, startAt, profilePath string
+	rate, rateScale, keyScale                      float64
+	seed                                           uint64
+	warmup, duration                               time.Duration
+	clientCount                                    int
+	isLocal                                        bool
+	nodeFlags                                      []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -96,7 +96,7 @@ func (f *benchFlags) addClusterFlags(command *cobra.Command) {
 
 	flags.BoolVar(&f.isLocal, "local", false, "start a cluster on this machine, with TLS")
 	addClusterSizeFlags(command, &f.local)
-	flags.StringVar(&f.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, such as 0-11, and the generator to the rest")
+	flags.Var((*cpuList)(&f.local.ServerCPUs), "server-cpus", "pin all nodes to the CPUs in `LIST`, such as 0-11, and the generator to the rest")
 	flags.Var((*byteSize)(&f.local.ServerMemoryBytes), "server-memory", "cap all nodes together, page cache included")
 	flags.BoolVar(&f.local.DisableLoadSplits, "no-load-splits", false, "split ranges only by size")
 	flags.Int64Var(&f.local.CacheEntries, "cache-entries", 0,
@@ -229,11 +229,6 @@ func (f *benchFlags) parseLocalFlags() (err error) {
 	}
 	if f.options.PreloadOnly && f.local.Directory == "" {
 		return errors.New("--local --preload-only needs --dir")
-	}
-	if f.serverCPUs != "" {
-		if f.local.ServerCPUs, err = bench.ParseCPUList(f.serverCPUs); err != nil {
-			return fmt.Errorf("--server-cpus: %w", err)
-		}
 	}
 	f.local.ExtraArguments = make(map[string][]string)
 	for _, nodeFlag := range f.nodeFlags {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/adminclient"
+	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 )
@@ -59,6 +60,17 @@ func (c *positiveCount) Set(text string) error {
 
 func (c *positiveCount) String() string { return strconv.Itoa(int(*c)) }
 func (c *positiveCount) Type() string   { return "int" }
+
+// cpuList is a flag value such as 0-7,16.
+type cpuList []int
+
+func (l *cpuList) Set(text string) (err error) {
+	*l, err = cpuset.Parse(text)
+	return err
+}
+
+func (l *cpuList) String() string { return cpuset.Format(*l) }
+func (l *cpuList) Type() string   { return "list" }
 
 // addClusterSizeFlags adds the node counts of a local cluster to command.
 func addClusterSizeFlags(command *cobra.Command, options *localcluster.Options) {

@@ -156,13 +156,3 @@ func TestGeneratorsDetectStaleReads(t *testing.T) {
 	t.Parallel()
 	require.Contains(t, runGenerators(t, defectStaleGet).ViolationCounts, string(checker.KindStaleValue))
 }
-
-func TestParseCPUList(t *testing.T) {
-	cpus, err := bench.ParseCPUList("8,0-2,2")
-	require.NoError(t, err)
-	require.Equal(t, []int{0, 1, 2, 8}, cpus)
-	for _, text := range []string{"", "a", "3-1", "-1", "1-", "0-99999"} {
-		_, err := bench.ParseCPUList(text)
-		require.Error(t, err, text)
-	}
-}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
@@ -114,7 +115,10 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 	if c.local, err = localcluster.Start(ctx, local); err != nil || len(local.ServerCPUs) == 0 {
 		return err
 	}
-	return AvoidCPUs(local.ServerCPUs)
+	if err := cpuset.Exclude(local.ServerCPUs); err != nil {
+		return fmt.Errorf("move the load generator off the server CPUs: %w", err)
+	}
+	return nil
 }
 
 // copyDirectory copies the files of source into destination and keeps private keys private.

@@ -40,7 +40,7 @@ func measureBatching(t *testing.T, config Config, meanGap time.Duration) (batchS
 }
 
 func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
-	batchSize, maxDelay := measureBatching(t, Config{}, 400*time.Microsecond)
+	batchSize, maxDelay := measureBatching(t, Config{}, DefaultMaxBatchDelay*2/5)
 	require.Greater(t, batchSize, 3.0)
 	require.LessOrEqual(t, maxDelay, DefaultMaxBatchDelay+schedulingTolerance)
 }
@@ -51,7 +51,7 @@ func TestIdleConnectionHasNoDelay(t *testing.T) {
 }
 
 func TestNegativeDelayDisablesBatching(t *testing.T) {
-	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, 400*time.Microsecond)
+	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, DefaultMaxBatchDelay*2/5)
 	require.Less(t, maxDelay, schedulingTolerance)
 }
 

@@ -48,12 +48,12 @@ func TestMain(m *testing.M) {
 // intervals, to two caches of two loops each, in another process, that answer with a constant value.
 // Run it with -benchtime 2s or more.
 func BenchmarkEcho(b *testing.B) {
-	const off = -1
+	const off, pacing = -1, time.Millisecond
 	for _, rate := range []int{20_000, 100_000, 300_000, 600_000} {
 		for _, variant := range []struct {
 			name               string
 			pacing, batchDelay time.Duration
-		}{{"plain", off, off}, {"paced", 0, off}, {"batched", off, 0}, {"default", 0, 0}} {
+		}{{"plain", 0, off}, {"paced", pacing, off}, {"batched", 0, 0}, {"both", pacing, 0}} {
 			b.Run(fmt.Sprintf("rate=%d/%s", rate, variant.name), func(b *testing.B) {
 				measureEcho(b, rate, variant.pacing, variant.batchDelay)
 			})
@@ -187,7 +187,7 @@ func runEchoServer(directory, pacingText string) error {
 		}
 		loops, handlers := make([]*transport.Loop, echoLoopsPerCache), make([]event.Handler, echoLoopsPerCache)
 		for index := range loops {
-			if loops[index], err = transport.NewLoop(transport.LoopConfig{Credentials: credentials, PacingInterval: pacing}); err != nil {
+			if loops[index], err = transport.NewLoop(transport.LoopConfig{Credentials: credentials, MaxPacingInterval: pacing}); err != nil {
 				return err
 			}
 			reply := &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{Value: make([]byte, 120)}}}

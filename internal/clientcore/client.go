@@ -16,7 +16,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxBatchDelay  = time.Millisecond
+	DefaultMaxBatchDelay  = 250 * time.Microsecond
 	DefaultMaxOutstanding = 1 << 16
 )
 

@@ -26,6 +26,9 @@ type Loop interface {
 	WallTime() time.Time
 	// ReadClocks reads CLOCK_BOOTTIME and the wall clock at the moment of the call.
 	ReadClocks() (sinceBoot time.Duration, wallTime time.Time)
+	// GetPacingInterval returns how long the loop now lets requests wait so that they form batches.
+	// It is 0 unless the loop is short of CPU, and so tells whether a delay is worth its saving.
+	GetPacingInterval() time.Duration
 	// Rand returns the loop's random source, which is seeded anew in each process.
 	Rand() *rand.Rand
 
@@ -50,6 +53,8 @@ type Conn interface {
 	// Send encodes message before it returns. It does nothing on a closed connection, and
 	// closes a connection whose unsent bytes pass the transport's limit.
 	Send(message *wire.Message)
+	// SendWithin is like Send, but message may wait up to delay for another to share a write with.
+	SendWithin(message *wire.Message, delay time.Duration)
 	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
 	BufferedBytes() int
 	// Role returns the role in the peer's certificate, or RoleAny without TLS.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/cgroup"
+	"github.com/zephyrline/zephyr/internal/cpuset"
 )
 
 // launcher starts all processes from one dedicated thread, for two reasons. A child inherits the
@@ -70,24 +71,13 @@ func runPinned(cpus []int, run func() error) (err error) {
 	if len(cpus) == 0 {
 		return run()
 	}
-	var original, requested, granted unix.CPUSet
-	for _, cpu := range cpus {
-		requested.Set(cpu)
-	}
+	var original unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &original); err != nil {
 		return err
 	}
-	if err := unix.SchedSetaffinity(0, &requested); err != nil {
-		return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
-	}
 	defer func() { err = errors.Join(err, unix.SchedSetaffinity(0, &original)) }()
-	if err := unix.SchedGetaffinity(0, &granted); err != nil {
+	if err := cpuset.PinThread(cpus...); err != nil {
 		return err
-	}
-	for _, cpu := range cpus {
-		if !granted.IsSet(cpu) {
-			return fmt.Errorf("pin to CPUs %v: CPU %d is not available", cpus, cpu)
-		}
 	}
 	return run()
 }

@@ -24,6 +24,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/transport"
 )
 
+// The longest pacing intervals. A cache takes most of the latency budget, because the batches that
+// it forms also save the stores' and the witnesses' CPU.
+const (
+	maxClientPacingInterval = 1500 * time.Microsecond
+	maxPeerPacingInterval   = 250 * time.Microsecond
+)
+
 const (
 	maxThreadCount = 256
 	// drainTimeout bounds the hand-off of work at shutdown, and closeTimeout the closing of files.
@@ -179,20 +186,25 @@ func (n *Node) startLoops() error {
 	if n.config.EnableFaultInjection {
 		n.faults = transport.NewFaults()
 	}
-	loopCount := 1
+	loopCount, maxPacingInterval := 1, maxPeerPacingInterval
 	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
-		loopCount = n.config.Cache.ThreadCount
+		loopCount, maxPacingInterval = n.config.Cache.ThreadCount, maxClientPacingInterval
 	}
 	config := transport.LoopConfig{
 		Credentials: n.credentials, Address: n.description.Address, Faults: n.faults,
-		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics),
+		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics), MaxPacingInterval: maxPacingInterval,
 	}
-	for range loopCount {
+	for index := range loopCount {
 		loop, err := transport.NewLoop(config)
 		if err != nil {
 			return err
 		}
 		n.loops = append(n.loops, loop)
+		if cpus := n.config.LoopCPUs; len(cpus) > 0 {
+			if err := loop.Pin(cpus[index%len(cpus)]); err != nil {
+				return fmt.Errorf("--loop-cpus: %w", err)
+			}
+		}
 	}
 	return nil
 }

@@ -57,6 +57,8 @@ func newConn(id uint64, loop *Loop, remoteAddress string, handler event.Handler)
 	return c
 }
 
+func (c *conn) SendWithin(message *wire.Message, _ time.Duration) { c.Send(message) }
+
 func (c *conn) Send(message *wire.Message) {
 	if c.isClosed {
 		return

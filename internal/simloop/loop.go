@@ -45,6 +45,9 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 	return time.Hour + l.process.world.now, l.WallTime()
 }
 
+// GetPacingInterval implements [event.Loop]. A simulated loop is never short of CPU.
+func (l *Loop) GetPacingInterval() time.Duration { return 0 }
+
 // Rand implements [event.Loop].
 func (l *Loop) Rand() *rand.Rand { return l.random }
 

@@ -23,6 +23,8 @@ const (
 	// maxReadBytes and maxClientReadBytes bound what one connection delivers in one iteration.
 	maxReadBytes       = 256 << 10
 	maxClientReadBytes = 32 << 10
+	// maxHeldBytes is the output from which a write costs mostly by the byte, so waiting saves little.
+	maxHeldBytes = 16 << 10
 	// maxRetainedBytes is the largest output buffer that is kept for reuse.
 	maxRetainedBytes = 1 << 20
 )
@@ -44,7 +46,10 @@ type conn struct {
 	isClosed  bool
 	// isDirty is set while the connection is in set.dirty.
 	isDirty bool
-	blocked blockedDirections
+	// flushAt is when the frames that SendWithin holds are due, or 0 if it holds none.
+	flushAt    time.Duration
+	flushIfDue func()
+	blocked    blockedDirections
 
 	decoder frameDecoder
 	// frames holds the plaintext of messages that have not been flushed.
@@ -63,7 +68,9 @@ func (c *conn) Role() event.Role { return c.role }
 
 func (c *conn) BufferedBytes() int { return len(c.frames) + c.backlog.Len() }
 
-func (c *conn) Send(message *wire.Message) {
+func (c *conn) Send(message *wire.Message) { c.SendWithin(message, 0) }
+
+func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 	if c.isClosed {
 		return
 	}
@@ -77,7 +84,11 @@ func (c *conn) Send(message *wire.Message) {
 		return
 	}
 	c.set.counts.sentMessages++
-	c.set.markDirty(c)
+	if delay > 0 && len(c.frames) < maxHeldBytes {
+		c.set.scheduleFlush(c, delay)
+	} else {
+		c.set.markDirty(c)
+	}
 }
 
 // Close sends as much of the pending output as the socket accepts at once.
@@ -180,6 +191,7 @@ func (c *conn) deliverMessages(data []byte) {
 
 // flush writes the socket at most once, and updates the events that the poller watches.
 func (c *conn) flush() {
+	c.flushAt = 0
 	if c.socket == noSocket {
 		return
 	}
@@ -240,7 +252,7 @@ func (c *conn) computeInterest() (mask uint32) {
 func (c *conn) setInterest(mask uint32) error {
 	oldMask := c.interest
 	c.interest = mask
-	return c.set.loop.poller.changeInterest(int(c.socket), oldMask, mask)
+	return c.set.loop.poller.getEpoll(c.isInbound).changeInterest(int(c.socket), oldMask, mask)
 }
 
 // recycleBuffer returns buffer emptied, or nil if it is too large to keep.

@@ -47,6 +47,40 @@ func TestIterationUsesOneWritePerConnection(t *testing.T) {
 	})
 }
 
+func TestHeldMessageLeavesWithTheNextOrAtItsDeadline(t *testing.T) {
+	server := newRecorder(nil)
+	_, address := startServer(t, LoopConfig{}, server)
+	loop := startLoop(t, LoopConfig{})
+	conn := dialAndSend(loop, address, newRecorder(nil), newMessage(1, 0))
+	require.EqualValues(t, 1, receiveValue(t, server.messages).CallId)
+
+	loop.Run(func() { conn.SendWithin(newMessage(2, 0), time.Hour) })
+	server.requireSilence(t)
+	loop.Run(func() { conn.Send(newMessage(3, 0)) })
+	loop.Run(func() {})
+	loop.Run(func() {
+		conn.SendWithin(newMessage(4, 0), time.Hour)
+		conn.SendWithin(newMessage(5, 0), time.Millisecond)
+	})
+	for callID := 2; callID <= 5; callID++ {
+		require.EqualValues(t, callID, receiveValue(t, server.messages).CallId)
+	}
+}
+
+func TestPacingDelaysOnlyInboundConnections(t *testing.T) {
+	requests, replies := newRecorder(nil), newRecorder(nil)
+	paced, pacedAddress := startServer(t, LoopConfig{}, requests)
+	other, otherAddress := startServer(t, LoopConfig{}, newRecorder(echoMessage))
+	paced.Run(func() { paced.pacer.lastReadAt = paced.Now() + time.Hour })
+
+	dialAndSend(other, pacedAddress, newRecorder(nil), newMessage(1, 0))
+	dialAndSend(paced, otherAddress, replies, newMessage(2, 0))
+	require.EqualValues(t, 2, receiveValue(t, replies.messages).CallId)
+	requests.requireSilence(t)
+	paced.Run(func() { paced.pacer.lastReadAt = 0 })
+	require.EqualValues(t, 1, receiveValue(t, requests.messages).CallId)
+}
+
 func TestRoleComesFromCertificate(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, node, client *certs.Credentials) {
 		_, address := startServer(t, LoopConfig{Credentials: node}, newRecorder(func(conn event.Conn, request *wire.Message) {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,6 +68,23 @@ func (s *connSet) markDirty(c *conn) {
 	}
 }
 
+// scheduleFlush flushes c after delay, unless something flushes it sooner.
+func (s *connSet) scheduleFlush(c *conn, delay time.Duration) {
+	flushAt := s.loop.now + delay
+	if c.isDirty || c.flushAt != 0 && c.flushAt <= flushAt {
+		return
+	}
+	if c.flushIfDue == nil {
+		c.flushIfDue = func() {
+			if c.flushAt != 0 && c.flushAt <= s.loop.now {
+				s.markDirty(c)
+			}
+		}
+	}
+	c.flushAt = flushAt
+	s.loop.After(delay, c.flushIfDue)
+}
+
 // handleEvent treats socketEvent only as a hint to read or write, because its descriptor may have
 // been closed and reused earlier in the iteration.
 func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
@@ -82,10 +100,16 @@ func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
 	}
 }
 
+// flushAll writes the outbound connections first. They carry requests, which the peers can then
+// work on while this loop writes its replies.
 func (s *connSet) flushAll() {
-	for _, c := range s.dirty {
-		c.isDirty = false
-		c.flush()
+	for _, isInbound := range [...]bool{false, true} {
+		for _, c := range s.dirty {
+			if c.isInbound == isInbound {
+				c.isDirty = false
+				c.flush()
+			}
+		}
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]

@@ -13,6 +13,8 @@ const (
 	frameHeaderBytes = 4
 	// MaxMessageBytes is the limit on the encoded size of one message.
 	MaxMessageBytes = 16 << 20
+	// growthFactor lets a full LIST page fit in the buffer that its first TLS record allocates.
+	growthFactor = 16
 )
 
 // appendFrame encodes message at the end of buffer. After an error, buffer is unchanged.
@@ -34,7 +36,7 @@ func appendFrame(buffer []byte, message *wire.Message) ([]byte, error) {
 type frameDecoder struct {
 	header       [frameHeaderBytes]byte
 	headerLength int
-	// payload is what has arrived of the current message. Its capacity is at most twice its
+	// payload is what has arrived of the current message. Its capacity is at most growthFactor times its
 	// length, so a peer cannot reserve memory by announcing a large frame.
 	payload []byte
 }
@@ -54,7 +56,7 @@ func (d *frameDecoder) decode(data []byte) (message *wire.Message, rest []byte, 
 	data = data[copied:]
 	length := min(int(size), len(d.payload)+len(data))
 	if length > cap(d.payload) {
-		d.payload = append(make([]byte, 0, min(2*length, int(size))), d.payload...)
+		d.payload = append(make([]byte, 0, min(growthFactor*length, int(size))), d.payload...)
 	}
 	consumed := length - len(d.payload)
 	d.payload = append(d.payload, data[:consumed]...)

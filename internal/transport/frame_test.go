@@ -50,7 +50,7 @@ func TestDecoderDoesNotAllocateAheadOfInput(t *testing.T) {
 	message, _, err := decoder.decode(append(binary.BigEndian.AppendUint32(nil, MaxMessageBytes), make([]byte, 100)...))
 	require.NoError(t, err)
 	require.Nil(t, message)
-	require.LessOrEqual(t, cap(decoder.payload), 200)
+	require.LessOrEqual(t, cap(decoder.payload), 100*growthFactor)
 }
 
 // FuzzFrameDecoder checks that no input panics, and that the result does not depend on chunking.

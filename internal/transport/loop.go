@@ -3,7 +3,7 @@
 //
 // System calls and thread wake-ups are most of the cost of a small message. A loop therefore
 // makes one read and one write per active connection and iteration, and a busy loop paces its
-// iterations so that each one finds a batch (see pacer). Connecting and handshaking happen on
+// intake so that each read finds a batch (see pacer). Connecting and handshaking happen on
 // ordinary goroutines, which then hand the socket to the loop.
 package transport
 
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -22,14 +23,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/event"
 )
 
-// DefaultPacingInterval is the default of LoopConfig.PacingInterval for nearby peers.
-const DefaultPacingInterval = 250 * time.Microsecond
-
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
 const yieldInterval = 8 * time.Millisecond
+
+// pinnedTimeSlice is the shortest that Linux accepts.
+const pinnedTimeSlice = 100 * time.Microsecond
 
 // minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
 const minParkTimeout = 4 * time.Millisecond
@@ -47,10 +49,13 @@ type LoopConfig struct {
 	// Address is the native address of this node, which it advertises when it dials.
 	// It is empty for a client.
 	Address string
-	// PacingInterval is the minimum time between the starts of two iterations while the loop is
-	// busy. 0 follows the round trip to the peers, from DefaultPacingInterval up to 1 ms.
-	// A negative value disables pacing.
-	PacingInterval time.Duration
+	// MaxPacingInterval is the longest that a busy loop leaves its inbound connections unread, if its
+	// peers are nearby. 0 disables pacing.
+	MaxPacingInterval time.Duration
+	// PollInterval, if positive, makes the loop sleep until its next timer, and for at most
+	// this long, where no message or Post wakes it. It is for a load generator. Over loopback
+	// the server would otherwise pay for waking it, which it does not for a remote client.
+	PollInterval time.Duration
 	// Faults injects network partitions. It may be nil.
 	Faults *Faults
 	Logger *slog.Logger
@@ -78,6 +83,7 @@ type Loop struct {
 	now       time.Duration
 	wallTime  time.Time
 	yieldedAt time.Duration
+	isPinned  bool
 	random    *rand.Rand
 	timers    timerHeap
 	deferred  []func()
@@ -110,7 +116,7 @@ func NewLoop(config LoopConfig) (*Loop, error) {
 		dialSlots: make(chan struct{}, maxConcurrentDials),
 		stopped:   make(chan struct{}),
 		random:    rand.New(rand.NewChaCha8(seed)),
-		pacer:     newPacer(config.PacingInterval),
+		pacer:     pacer{maxNearInterval: config.MaxPacingInterval},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers = workerPool{post: l.Post, goroutines: &l.goroutines}
@@ -135,6 +141,9 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 	}
 	return time.Duration(bootTime.Nano()), time.Now().Round(0)
 }
+
+// GetPacingInterval implements event.Loop.
+func (l *Loop) GetPacingInterval() time.Duration { return l.pacer.interval }
 
 // Rand implements event.Loop.
 func (l *Loop) Rand() *rand.Rand { return l.random }
@@ -164,6 +173,32 @@ func (l *Loop) Run(callback func()) {
 	}
 }
 
+// Pin gives the loop a thread of its own on cpu. It must not be called on the loop.
+//
+// On a busy machine the kernel often queues one loop behind another while some CPU is idle, for a
+// whole iteration. Loops on different CPUs can meet only short jobs, which the short time slice lets
+// them preempt. journal/scheduling.md has the measurements.
+func (l *Loop) Pin(cpu int) (err error) {
+	l.Run(func() {
+		runtime.LockOSThread() // never unlocked, so the thread ends with the loop
+		l.isPinned = true
+		if err = cpuset.PinThread(cpu); err == nil {
+			err = requestShortSlice()
+		}
+	})
+	return err
+}
+
+// requestShortSlice sets the calling thread's time slice. Kernels before Linux 6.12 ignore it.
+func requestShortSlice() error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	attributes.Runtime = uint64(pinnedTimeSlice)
+	return os.NewSyscallError("sched_setattr", unix.SchedSetAttr(0, attributes, 0))
+}
+
 // Close runs the callbacks that are already posted, closes all connections without notifying
 // their handlers, and waits for the work started with Go. It must not be called on the loop.
 func (l *Loop) Close() {
@@ -184,14 +219,17 @@ func (l *Loop) runIterations() {
 
 // runIteration reports whether the loop is still open.
 func (l *Loop) runIteration() bool {
-	ready := l.waitForEvents()
+	outboundEvents, inboundEvents := l.waitForEvents()
 	posted, isOpen := l.inbox.take()
 	l.updateClocks()
 
 	for _, callback := range posted {
 		callback()
 	}
-	for _, socketEvent := range ready {
+	for _, socketEvent := range outboundEvents {
+		l.conns.handleEvent(socketEvent)
+	}
+	for _, socketEvent := range inboundEvents {
 		l.conns.handleEvent(socketEvent)
 	}
 	l.timers.runExpired(l.now)
@@ -202,35 +240,47 @@ func (l *Loop) runIteration() bool {
 	l.deferred = l.deferred[:0]
 	l.conns.flushAll()
 
-	l.pacer.recordIteration(l.now, len(posted)+l.conns.counts.receivedMessages)
+	l.pacer.recordIteration(l.now, time.Since(clockOrigin), len(inboundEvents) > 0)
 	l.config.Metrics.recordIteration(l.conns.counts)
 	l.conns.counts = trafficCounts{}
 	clear(posted)
 	return isOpen
 }
 
-func (l *Loop) waitForEvents() []unix.EpollEvent {
-	if start, isPaced := l.pacer.getNextStart(); isPaced {
+func (l *Loop) waitForEvents() (outbound, inbound []unix.EpollEvent) {
+	nextReadAt := l.pacer.getNextReadAt()
+	poll := func() (hasEvents bool) {
+		if outbound = l.poller.outbound.poll(); time.Since(clockOrigin) >= nextReadAt {
+			inbound = l.poller.inbound.poll()
+		}
+		return len(outbound)+len(inbound) > 0
+	}
+	isQuiet := l.pacer.isQuiet()
+	if !isQuiet && !l.isPinned {
 		l.yieldPeriodically()
-		sleepThread(start - time.Since(clockOrigin))
 	}
-	timeout := time.Duration(0)
-	if l.inbox.trySleep() {
-		timeout = max(0, l.timers.getNextDeadline(l.now+time.Hour)-time.Since(clockOrigin))
-	}
+	now := time.Since(clockOrigin)
+	timeout := l.timers.getNextDeadline(l.now+time.Hour) - now
 	switch {
-	case timeout == 0:
-		return l.poller.poll()
-	case timeout >= minParkTimeout && l.pacer.isQuiet():
-		return l.poller.park(timeout)
+	case l.config.PollInterval > 0:
+		sleepThread(min(timeout, l.now+l.config.PollInterval-now))
+	case timeout <= 0 || !l.inbox.trySleep():
+	case now < nextReadAt:
+		l.poller.wait(min(timeout, nextReadAt-now), false)
+	case isQuiet && timeout >= minParkTimeout:
+		l.poller.parker.park(timeout, poll)
+		return outbound, inbound
+	default:
+		l.poller.wait(timeout, true)
 	}
-	return l.poller.wait(timeout)
+	poll()
+	return outbound, inbound
 }
 
 // yieldPeriodically keeps a busy loop from looking like a goroutine that never yields. The Go
 // runtime signals such a goroutine, takes its processor in every blocking system call, and polls
-// for that every 20 µs. The loop is not locked to a thread, because a yield would then cost two
-// thread switches. An idle loop does not yield, which would cost more than it saves.
+// for that every 20 µs. For an idle loop a yield costs more than it saves, and for a pinned one it
+// costs two thread switches.
 func (l *Loop) yieldPeriodically() {
 	if l.now-l.yieldedAt >= yieldInterval {
 		l.yieldedAt = l.now

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 )
 
@@ -31,16 +32,34 @@ func TestIterationOrder(t *testing.T) {
 }
 
 func TestTimerNeverFiresEarly(t *testing.T) {
-	for _, lacksPreciseWait := range []bool{false, true} {
-		loop := startLoop(t, LoopConfig{})
-		elapsed := make(chan time.Duration, 1)
-		loop.Run(func() {
-			loop.poller.lacksPreciseWait = lacksPreciseWait
-			start := loop.Now()
-			loop.After(2500*time.Microsecond, func() { elapsed <- loop.Now() - start })
-		})
-		require.GreaterOrEqual(t, receiveValue(t, elapsed), 2500*time.Microsecond)
+	loop := startLoop(t, LoopConfig{})
+	elapsed := make(chan time.Duration, 1)
+	loop.Run(func() {
+		start := loop.Now()
+		loop.After(2500*time.Microsecond, func() { elapsed <- loop.Now() - start })
+	})
+	require.GreaterOrEqual(t, receiveValue(t, elapsed), 2500*time.Microsecond)
+}
+
+func TestPinRestrictsOnlyTheLoop(t *testing.T) {
+	var allowed, pinned, other unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
 	}
+	loop := startLoop(t, LoopConfig{})
+	require.ErrorContains(t, loop.Pin(1023), "pin to CPUs [1023]")
+	require.NoError(t, loop.Pin(cpu))
+	errs := make(chan error, 2)
+	loop.Run(func() {
+		errs <- unix.SchedGetaffinity(0, &pinned)
+		loop.Go(func() { errs <- unix.SchedGetaffinity(0, &other) }, nil)
+	})
+	require.NoError(t, receiveValue(t, errs))
+	require.NoError(t, receiveValue(t, errs))
+	require.Equal(t, 1, pinned.Count())
+	require.Equal(t, allowed, other)
 }
 
 func TestTimersRunInStableDeadlineOrder(t *testing.T) {
@@ -87,14 +106,21 @@ func TestParkedPollerMissesNoEvent(t *testing.T) {
 	p, err := newPoller()
 	require.NoError(t, err)
 	defer p.close()
-	require.Empty(t, p.park(time.Millisecond))
+	park := func(timeout time.Duration) (events []unix.EpollEvent) {
+		p.parker.park(timeout, func() bool {
+			events = p.outbound.poll()
+			return len(events) > 0
+		})
+		return events
+	}
+	require.Empty(t, park(time.Millisecond))
 	for index := range 5000 {
 		if index%3 == 0 {
 			p.wake()
 		} else {
 			go p.wake()
 		}
-		require.Len(t, p.park(testTimeout), 1)
+		require.Len(t, park(testTimeout), 1)
 	}
 }
 
@@ -149,53 +175,4 @@ func TestCloseReleasesFileDescriptors(t *testing.T) {
 	expected := countDescriptors()
 	t.Run("measure", runSession)
 	require.LessOrEqual(t, countDescriptors(), expected)
-}
-
-// simulatePacer returns the share of iterations that were paced during one second.
-func simulatePacer(p *pacer, getEventCount func(isPaced bool) int) float64 {
-	pacedCount, iterationCount := 0, 0
-	for end := p.lastStart + time.Second; p.lastStart < end; iterationCount++ {
-		start, isPaced := p.getNextStart()
-		if isPaced {
-			pacedCount++
-		} else {
-			start = p.lastStart + 30*time.Microsecond
-		}
-		p.recordIteration(start, getEventCount(isPaced))
-	}
-	return float64(pacedCount) / float64(iterationCount)
-}
-
-func TestPacingIntervalFollowsTheRoundTrip(t *testing.T) {
-	const loopback, distant = 20 * time.Microsecond, 80 * time.Millisecond
-	getInterval := func(p *pacer, roundTrips ...time.Duration) time.Duration {
-		for index := range 20 * roundTripSmoothing {
-			p.recordWrite(roundTrips[index%len(roundTrips)])
-		}
-		return p.interval
-	}
-	p := newPacer(0)
-	require.Equal(t, maxPacingInterval, getInterval(&p, distant))
-	require.InEpsilon(t, 600*time.Microsecond, getInterval(&p, 600*time.Microsecond), 0.01)
-	require.Equal(t, DefaultPacingInterval, getInterval(&p, append(slices.Repeat([]time.Duration{loopback}, 20), distant)...))
-
-	for _, configured := range []time.Duration{-1, 100 * time.Microsecond} {
-		p = newPacer(configured)
-		require.Equal(t, configured, getInterval(&p, distant))
-	}
-}
-
-func TestPacingNeedsIndependentEvents(t *testing.T) {
-	sequential := func(bool) int { return 1 }
-	independent := func(isPaced bool) int {
-		if isPaced {
-			return 25
-		}
-		return 3
-	}
-	p := &pacer{interval: DefaultPacingInterval}
-	require.Zero(t, simulatePacer(p, sequential))
-	require.Greater(t, simulatePacer(p, independent), 0.9)
-	require.Less(t, simulatePacer(p, sequential), 0.001)
-	require.Zero(t, simulatePacer(&pacer{interval: -1}, independent))
 }

@@ -1,19 +1,19 @@
 package transport
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
-	// minPacedBatch is the mean number of events per interval from which pacing pays.
-	minPacedBatch = 3
-	// maxPacingCredit lets pacing outlast a few iterations with small batches.
-	maxPacingCredit = 8 * minPacedBatch
-	// pacingWindow is how often an unpaced loop considers pacing.
+	// targetUtilization leaves a loop idle most of the time, so that replies find it free.
+	targetUtilization = 0.33
+	// pacingWindow is how often the interval is adjusted.
 	pacingWindow = 10 * time.Millisecond
-	// maxPacingInterval bounds the default interval, however far away the peers are.
-	maxPacingInterval = time.Millisecond
+	// pacingGain is the step of one adjustment, as a fraction of the longest interval, if the
+	// utilization is off by 1.
+	pacingGain = 0.5
+	// Each distantRoundTrip to the peers adds LoopConfig.MaxPacingInterval to the longest interval
+	// once more, up to maxRoundTrip.
+	distantRoundTrip = time.Millisecond
+	maxRoundTrip     = 2 * distantRoundTrip
 	// roundTripSmoothing is the number of socket writes that the mean round trip averages over.
 	roundTripSmoothing = 64
 	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average.
@@ -21,75 +21,54 @@ const (
 	gapSmoothing = 8
 )
 
-// pacer decides when a loop waits for a fixed interval instead of for the next event.
+// pacer decides how often a loop reads its inbound connections, which bring new work.
 //
-// A loop that blocks in epoll is woken for nearly every message, and both the sender and the
-// receiver pay for each wake-up. Sleeping outside epoll collects a batch for one wake-up instead.
-// That helps only if the events are independent: a sequential caller also causes a high event
-// rate, but sends nothing more while it waits. So pacing starts as a probe, when the rate is high
-// and events have coincided, and lasts only while the paced iterations do find batches.
+// Most of a loop's cost is per message and per wake-up, not per request: the same few system calls
+// check, fetch and answer one request or a hundred. A loop that takes each request as it arrives is
+// therefore busy even under a light load. The pacer spaces the reads just far enough apart to keep
+// the loop at targetUtilization, so a request waits only when that saves CPU that is scarce. Replies
+// from peers, timers and posted callbacks are never delayed, so a request waits at most once.
 //
-// By default the interval follows the round trip to the peers that the loop writes to. Between
-// machines a packet costs more than on loopback, and a longer wait matters less.
-// journal/event-loop.md and journal/fleet-pacing.md have the measurements.
+// Between machines a packet costs more than on loopback and a wait matters less, so the longest
+// interval grows with the round trip. journal/event-loop.md has the measurements.
 type pacer struct {
-	// interval is negative if pacing is disabled.
+	// maxNearInterval is the longest interval for nearby peers. It is 0 if pacing is disabled.
+	maxNearInterval time.Duration
+	meanRoundTrip   time.Duration
+
 	interval time.Duration
-	// isFixed keeps interval from following meanRoundTrip.
-	isFixed       bool
-	meanRoundTrip time.Duration
+	// lastReadAt is the start of the last iteration that read an inbound connection.
+	lastReadAt time.Duration
 
-	lastStart time.Duration
-	meanGap   time.Duration
-	isPaced   bool
-	// credit is the sum of the events above minPacedBatch in paced iterations, capped.
-	credit int
-
-	// The window observes an unpaced loop.
-	windowStart      time.Duration
-	windowEventCount int
-	windowHasBatch   bool
-}
-
-// newPacer returns the pacer for a LoopConfig.PacingInterval.
-func newPacer(interval time.Duration) pacer {
-	return pacer{interval: cmp.Or(interval, DefaultPacingInterval), isFixed: interval != 0}
+	windowStart, windowBusyTime time.Duration
+	lastStart, meanGap          time.Duration
 }
 
 // recordWrite records a socket write to a peer that is roundTrip away.
 func (p *pacer) recordWrite(roundTrip time.Duration) {
-	if !p.isFixed {
-		// The cap keeps a rare write to a distant peer from raising the mean.
-		p.meanRoundTrip += (min(roundTrip, 2*maxPacingInterval) - p.meanRoundTrip) / roundTripSmoothing
-		p.interval = min(max(p.meanRoundTrip, DefaultPacingInterval), maxPacingInterval)
-	}
+	p.meanRoundTrip += (min(roundTrip, maxRoundTrip) - p.meanRoundTrip) / roundTripSmoothing
 }
 
-// getNextStart returns the earliest start of the next iteration, if there is one.
-func (p *pacer) getNextStart() (start time.Duration, isPaced bool) {
-	return p.lastStart + p.interval, p.isPaced
-}
+// getNextReadAt returns the earliest time at which to read the inbound connections again.
+func (p *pacer) getNextReadAt() time.Duration { return p.lastReadAt + p.interval }
 
-func (p *pacer) isQuiet() bool { return !p.isPaced && p.meanGap >= quietGap }
+func (p *pacer) isQuiet() bool { return p.interval == 0 && p.meanGap >= quietGap }
 
-// recordIteration records an iteration that handled eventCount messages and posted callbacks.
-func (p *pacer) recordIteration(start time.Duration, eventCount int) {
+// recordIteration records an iteration. Time that it spent waiting for a CPU counts as busy.
+func (p *pacer) recordIteration(start, end time.Duration, hasReadInbound bool) {
 	// The cap lets the mean fall quickly after a long idle period.
 	p.meanGap += (min(start-p.lastStart, 16*quietGap) - p.meanGap) / gapSmoothing
 	p.lastStart = start
-	if p.interval < 0 {
+	if hasReadInbound {
+		p.lastReadAt = start
+	}
+	p.windowBusyTime += end - start
+	elapsed := end - p.windowStart
+	if elapsed < pacingWindow {
 		return
 	}
-	if p.isPaced {
-		p.credit = min(p.credit+eventCount-minPacedBatch, maxPacingCredit)
-		p.isPaced = p.credit >= 0
-		p.windowStart = start
-		return
-	}
-	p.windowEventCount += eventCount
-	p.windowHasBatch = p.windowHasBatch || eventCount >= minPacedBatch
-	if elapsed := start - p.windowStart; elapsed >= pacingWindow {
-		p.isPaced = p.windowHasBatch && time.Duration(p.windowEventCount)*p.interval >= minPacedBatch*elapsed
-		p.credit, p.windowStart, p.windowEventCount, p.windowHasBatch = 0, start, 0, false
-	}
+	maxInterval := float64(p.maxNearInterval) * (1 + float64(p.meanRoundTrip)/float64(distantRoundTrip))
+	excessWindows := (float64(p.windowBusyTime) - targetUtilization*float64(elapsed)) / float64(pacingWindow)
+	p.interval = time.Duration(min(max(float64(p.interval)+pacingGain*excessWindows*maxInterval, 0), maxInterval))
+	p.windowStart, p.windowBusyTime = end, 0
 }

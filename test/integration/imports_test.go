@@ -23,7 +23,10 @@ var layers = [][]string{
 	{"internal/cache", "internal/controller", "internal/store", "internal/clientcore"},
 	{"internal/witness", "internal/state", "internal/transport", "internal/simloop"},
 	{"internal/member", "internal/raftlog", "internal/dedup", "internal/tableindex", "internal/memtable", "internal/splitpolicy", "internal/systemrange"},
-	{"internal/routing", "internal/rpc", "internal/admission", "internal/certs", "internal/cgroup", "internal/offheap"},
+	{
+		"internal/routing", "internal/rpc", "internal/admission",
+		"internal/certs", "internal/cgroup", "internal/cpuset", "internal/offheap",
+	},
 	{"internal/keys", "internal/event"},
 	{"gen"},
 }

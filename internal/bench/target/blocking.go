@@ -25,9 +25,9 @@ type BlockingClient interface {
 // The function returns a new client.
 type Blocking func(ctx context.Context) (BlockingClient, error)
 
-// NewLoop implements Target. The loop has no connections, so pacing would only delay the replies.
+// NewLoop implements Target.
 func (Blocking) NewLoop() (*transport.Loop, error) {
-	return transport.NewLoop(transport.LoopConfig{PacingInterval: -1, Logger: slog.New(slog.DiscardHandler)})
+	return transport.NewLoop(transport.LoopConfig{Logger: slog.New(slog.DiscardHandler)})
 }
 
 // NewClient implements Target.

@@ -3,6 +3,7 @@ package target
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -13,6 +14,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/transport"
 )
+
+// loopbackPollInterval is the longest that a reply waits for the generator. It counts as latency.
+const loopbackPollInterval = 150 * time.Microsecond
 
 type nativeTarget struct {
 	credentials *certs.Credentials
@@ -36,7 +40,11 @@ func NewNative(ctx context.Context, endpoints []string, certificateDirectory str
 
 // NewLoop implements Target.
 func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
-	return transport.NewLoop(transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger})
+	config := transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger}
+	if address, err := netip.ParseAddrPort(n.config.CacheAddresses[0]); err == nil && address.Addr().IsLoopback() {
+		config.PollInterval = loopbackPollInterval
+	}
+	return transport.NewLoop(config)
 }
 
 // NewClient implements Target.

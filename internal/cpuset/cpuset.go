@@ -1,0 +1,99 @@
+// Package cpuset parses lists of CPUs and restricts threads to them.
+package cpuset
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxCPUCount is the size of unix.CPUSet.
+const maxCPUCount = 1024
+
+// Parse parses a list such as "0-7,16,18".
+func Parse(text string) ([]int, error) {
+	var cpus []int
+	for part := range strings.SplitSeq(text, ",") {
+		firstText, lastText, isInterval := strings.Cut(part, "-")
+		if !isInterval {
+			lastText = firstText
+		}
+		first, firstErr := strconv.Atoi(firstText)
+		last, lastErr := strconv.Atoi(lastText)
+		if firstErr != nil || lastErr != nil || first > last || last >= maxCPUCount {
+			return nil, fmt.Errorf("%q is not a CPU number or an interval such as 0-11", part)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	slices.Sort(cpus)
+	return slices.Compact(cpus), nil
+}
+
+// Exclude restricts every thread of this process to the CPUs that it may use, except excluded.
+func Exclude(excluded []int) error {
+	var remaining unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &remaining); err != nil {
+		return err
+	}
+	for _, cpu := range excluded {
+		remaining.Clear(cpu)
+	}
+	if remaining.Count() == 0 {
+		return errors.New("no CPU remains for this process")
+	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
+	// A thread inherits the affinity of its creator, so repeat until a pass finds no new thread.
+	isPinned := map[string]bool{}
+	for previousCount := -1; len(isPinned) != previousCount; {
+		previousCount = len(isPinned)
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, err := strconv.Atoi(thread.Name())
+			if err == nil {
+				err = unix.SchedSetaffinity(id, &remaining)
+			}
+			if err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("pin thread %s: %w", thread.Name(), err)
+			}
+			isPinned[thread.Name()] = true
+		}
+	}
+	return nil
+}
+
+// Format is the inverse of Parse.
+func Format(cpus []int) string {
+	texts := make([]string, len(cpus))
+	for index, cpu := range cpus {
+		texts[index] = strconv.Itoa(cpu)
+	}
+	return strings.Join(texts, ",")
+}
+
+// PinThread restricts the calling thread to cpus. The goroutine must be locked to its thread.
+func PinThread(cpus ...int) error {
+	var requested, granted unix.CPUSet
+	for _, cpu := range cpus {
+		requested.Set(cpu)
+	}
+	if err := errors.Join(unix.SchedSetaffinity(0, &requested), unix.SchedGetaffinity(0, &granted)); err != nil {
+		return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
+	}
+	for _, cpu := range cpus {
+		if !granted.IsSet(cpu) {
+			return fmt.Errorf("pin to CPUs %v: CPU %d is not available", cpus, cpu)
+		}
+	}
+	return nil
+}
