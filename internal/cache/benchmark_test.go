@@ -65,7 +65,7 @@ func (c *instantConn) Send(request *wire.Message) {
 
 type discardingClient struct{}
 
-func (discardingClient) Send(*wire.Message) {}
+func (discardingClient) SendWithin(*wire.Message, time.Duration) {}
 
 // BenchmarkGet measures the cache's logic without the transport: uniformly random keys of 60 bytes
 // in 256 ranges, 32 requests per iteration. A miss includes the eviction and the stand-in store.

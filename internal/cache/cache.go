@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -105,13 +106,13 @@ func (c *Cache) IsReady() bool { return c.membership.isServing() }
 // of request, and calls done exactly once, on a loop, with a reply that done may keep.
 func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
 	w := c.workers[c.submitCount.Add(1)%uint64(len(c.workers))]
-	w.loop.Post(func() { w.handleRequest(replyFunc(done), request) })
+	w.loop.Post(func() { w.handleRequest(&callbackReplier{done}, request) })
 }
 
-// replyFunc copies the reply, because a worker reuses its messages.
-type replyFunc func(reply *wire.Message)
+// callbackReplier copies the reply, because a worker reuses its messages.
+type callbackReplier struct{ done func(reply *wire.Message) }
 
-func (f replyFunc) Send(reply *wire.Message) { f(reply.CloneVT()) }
+func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(reply.CloneVT()) }
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
 // done on the first loop once the requests in flight have been answered. It takes at most about 3 s.

@@ -48,6 +48,8 @@ type operationState struct {
 	cost                int // held in worker.requestLimiter
 	arrivedAt, deadline time.Duration
 	pollIndex           int
+	// group is nil unless the operation is a get.
+	group *replyGroup
 
 	// target is the range of the latest attempt, or nil.
 	target *rangeState
@@ -73,6 +75,7 @@ func (o *operation) initialize(w *worker, t task, r request, account uint32, cos
 		arrivedAt: now, deadline: now + rpc.GetTimeout(r.message),
 	}
 	w.poller.add(o)
+	w.groups.add(o)
 }
 
 func (o *operation) poll(now time.Duration) {
@@ -167,7 +170,7 @@ func (o *operation) fail(code wire.Code, text string) {
 // finish sends the reply and releases everything that the operation holds.
 func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
-	w.sendReply(o.request, reply)
+	w.sendReply(o.request, reply, w.groups.remove(o, w.loop.GetPacingInterval()))
 	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
 	w.requestLimiter.Release(o.account, o.cost)
 	if o.isStalled {

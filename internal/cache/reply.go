@@ -1,12 +1,19 @@
 package cache
 
-import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
 
 // retryAfterMilliseconds is the delay that a refusal suggests. Clients add jitter and backoff.
 const retryAfterMilliseconds = 20
 
-// replier is where a reply goes. Send must not keep the message.
-type replier interface{ Send(reply *wire.Message) }
+// replier is where a reply goes, as in event.Conn. It must be comparable, and must not keep the
+// message.
+type replier interface {
+	SendWithin(reply *wire.Message, delay time.Duration)
+}
 
 // request is a client's message and the way back to the client.
 type request struct {

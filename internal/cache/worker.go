@@ -44,6 +44,7 @@ type worker struct {
 	getPool   pool[get]
 	writePool pool[write]
 	replies   replyMessages
+	groups    replyGrouper
 }
 
 func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *worker {
@@ -95,7 +96,7 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	default:
 		reply := rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a cache does not handle %T", message.Body)
 		reply.CallId = message.CallId
-		client.Send(reply)
+		client.SendWithin(reply, 0)
 	}
 }
 
@@ -103,9 +104,9 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 func (w *worker) admitRequest(r request, account uint32, cost int) bool {
 	switch {
 	case w.isStopping:
-		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"))
+		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
 	case !w.requestLimiter.TryAcquire(account, cost):
-		w.sendReply(r, w.refuse(shedByCache))
+		w.sendReply(r, w.refuse(shedByCache), 0)
 	default:
 		return true
 	}
@@ -113,7 +114,7 @@ func (w *worker) admitRequest(r request, account uint32, cost int) bool {
 }
 
 func (w *worker) rejectInvalid(r request, err error) {
-	w.sendReply(r, w.replies.buildError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+	w.sendReply(r, w.replies.buildError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()), 0)
 }
 
 // refuse counts a shed request and returns its reply.
@@ -122,10 +123,10 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 	return w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
 }
 
-func (w *worker) sendReply(r request, reply *wire.Message) {
+func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(r.kind, reply.GetError().GetCode())
 	reply.CallId = r.message.CallId
-	r.client.Send(reply)
+	r.client.SendWithin(reply, delay)
 }
 
 // drain refuses new requests, and calls done once none is in flight.
