@@ -25,6 +25,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/transport"
 )
 
@@ -217,8 +218,12 @@ func (c *Cluster) buildCommand(node Node) []string {
 		"--machine", node.Name,
 		"--memory", fmt.Sprintf("%dMiB", c.resources.getMemoryMiB(node.Role)),
 	}
-	if node.Role == RoleCache {
+	if cpus := c.resources.loopCPUs[node.Name]; cpus != nil {
+		command = append(command, "--loop-cpus", cpuset.Format(cpus))
+	} else if node.Role == RoleCache {
 		command = append(command, "--threads", strconv.Itoa(c.resources.threadsPerCache))
+	}
+	if node.Role == RoleCache {
 		if c.resources.entriesPerCache != 0 {
 			command = append(command, "--max-entries", strconv.FormatInt(c.resources.entriesPerCache, 10))
 		}

@@ -11,6 +11,9 @@ const (
 	maxBytesPerWeight = 1 << 30
 	minNodeBytes      = 32 << 20
 	maxCacheThreads   = 8
+	witnessesPerCPU   = 3
+	// With fewer CPUs per cache, the caches need the idle time of the others' CPUs.
+	minPinnedCacheCPUs = 2
 )
 
 // memoryWeights are the relative memory sizes of the roles.
@@ -22,6 +25,8 @@ type resources struct {
 	bytesPerWeight  int64
 	threadsPerCache int
 	entriesPerCache int64
+	// loopCPUs has the CPUs of each node's event loops, by name. It is nil if they are not pinned.
+	loopCPUs map[string][]int
 	// isOversubscribed is set if there are many more nodes than CPUs.
 	isOversubscribed bool
 }
@@ -47,12 +52,38 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 		// The client edge is about half of the work.
 		threadsPerCache:  min(max(cpuCount/2/cacheCount, 1), maxCacheThreads),
 		entriesPerCache:  options.CacheEntries,
+		loopCPUs:         assignLoopCPUs(options.ServerCPUs, layout),
 		isOversubscribed: len(layout.Nodes) > 2*cpuCount,
 	}
 	if options.CacheEntries > 0 {
 		divided.entriesPerCache = max(options.CacheEntries/int64(cacheCount), 1)
 	}
 	return divided, nil
+}
+
+// assignLoopCPUs keeps the event loops apart, as they are on machines of their own. Each store gets
+// one CPU, witnesses share one, and the caches divide the rest. All other threads run anywhere.
+func assignLoopCPUs(cpus []int, layout *layout) map[string][]int {
+	storeCount, cacheCount := layout.countNodes(RoleStore), layout.countNodes(RoleCache)
+	witnessCPUCount := (layout.countNodes(RoleWitness) + witnessesPerCPU - 1) / witnessesPerCPU
+	cpusPerCache := min((len(cpus)-storeCount-witnessCPUCount)/cacheCount, maxCacheThreads)
+	if cpusPerCache < minPinnedCacheCPUs {
+		return nil
+	}
+	assigned, counts := map[string][]int{}, map[string]int{}
+	for _, node := range layout.Nodes {
+		index := counts[node.Role]
+		counts[node.Role]++
+		switch node.Role {
+		case RoleCache:
+			assigned[node.Name] = cpus[index*cpusPerCache:][:cpusPerCache]
+		case RoleStore:
+			assigned[node.Name] = cpus[cacheCount*cpusPerCache+index:][:1]
+		default:
+			assigned[node.Name] = cpus[cacheCount*cpusPerCache+storeCount+index/witnessesPerCPU:][:1]
+		}
+	}
+	return assigned
 }
 
 func (r resources) getMemoryMiB(role string) int64 {
