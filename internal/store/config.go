@@ -29,6 +29,9 @@ type Config struct {
 	MemoryBytes int64
 	// WorkerCount bounds the concurrent reads, and separately the concurrent apply batches.
 	WorkerCount int
+	// DisableLoopReads sends every read to a worker, as if it needed the disk. It is for tests of the
+	// races that this opens, and costs a thread switch per read (journal/main-job-speed.md).
+	DisableLoopReads bool
 	// MaxRangeBytes is the size on disk at which a range splits.
 	MaxRangeBytes     uint64
 	DisableLoadSplits bool

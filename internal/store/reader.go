@@ -153,7 +153,7 @@ func (r *reader) tryStart(item *read) bool {
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
 		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
-		if r.readOnLoop(item) {
+		if !r.store.config.DisableLoopReads && r.readOnLoop(item) {
 			r.reply(item)
 		} else {
 			r.admit(item)

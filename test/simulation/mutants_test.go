@@ -96,7 +96,7 @@ var mutants = []mutant{
 
 	{"replica-ignores-min-position", scenariosPackage, replace("store/reader.go", " || uint64(applied) < request.MinPosition", "")},
 	{"replica-serves-foreign-key", scenariosPackage, replace("store/reader.go", "return !routing.ContainsKey(d, key)", "return false")},
-	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\t\titem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse",
+	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\titem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse",
 		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(

@@ -31,6 +31,7 @@ type Result struct {
 // range is fully replicated with equal checksums.
 func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
+	options.Store.DisableLoopReads = seed%2 == 0
 	options.Log = log
 	c := NewCluster(seed, options)
 	defer func() {
