@@ -69,7 +69,7 @@ func Open(options Options) (*Engine, error) {
 }
 
 func (e *Engine) openStorage() (err error) {
-	if e.memTables, err = newMemTableQueue(e.lifetime, int(e.options.MemTableBytes)); err != nil {
+	if e.memTables, err = newMemTableQueue(e.lifetime, e.options.Logger, int(e.options.MemTableBytes)); err != nil {
 		return err
 	}
 	if e.db, err = pebble.Open(e.options.Directory, e.pebbleOptions); err == nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -75,7 +74,10 @@ func (e *Engine) flushTable(table *memTable) error {
 }
 
 func encodeTable(table *memTable) (*pebble.Batch, error) {
-	table.flushBuffer = slices.Grow(table.flushBuffer[:0], batchrepr.HeaderLen+table.GetSize())[:batchrepr.HeaderLen]
+	if size := batchrepr.HeaderLen + table.GetSize(); cap(table.flushBuffer) < size {
+		// Unlike append, make clears large memory in steps, between which the collector can stop it.
+		table.flushBuffer = make([]byte, batchrepr.HeaderLen, size+size/8)
+	}
 	clear(table.flushBuffer)
 	batch, iterator := &pebble.Batch{}, memtable.Iterator{View: table.GetView()}
 	err := batch.SetRepr(table.flushBuffer)

@@ -65,7 +65,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 			}
 		},
 		WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
-			h.logger.Warn("storage writes are stalled", "reason", info.Reason)
+			h.logger.Warn("storage flushes are stalled", "reason", info.Reason)
 		},
 	}
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,7 @@ func (t *memTable) tryPin() bool {
 type memTableQueue struct {
 	// lifetime ends every wait, with the reason as its cause.
 	lifetime context.Context
+	logger   *slog.Logger
 	capacity int
 	// tables is newest first, and replaced on every change. Only its first table takes writes; the
 	// others are frozen.
@@ -55,9 +57,9 @@ type memTableQueue struct {
 	unused chan *memTableMemory
 }
 
-func newMemTableQueue(lifetime context.Context, capacity int) (*memTableQueue, error) {
+func newMemTableQueue(lifetime context.Context, logger *slog.Logger, capacity int) (*memTableQueue, error) {
 	q := &memTableQueue{
-		lifetime: lifetime, capacity: capacity,
+		lifetime: lifetime, logger: logger, capacity: capacity,
 		frozen: make(chan *memTable, maxMemTableCount), unused: make(chan *memTableMemory, maxMemTableCount-1),
 	}
 	q.tables.Store(new([]*memTable))
@@ -130,6 +132,7 @@ func (q *memTableQueue) commitBatch(batch memtable.Batch) error {
 		if oldest == nil {
 			return err
 		}
+		q.logger.Warn("storage writes are stalled", "reason", "all memtables are full")
 		if err := q.waitForFlush(oldest); err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ var metricDefinitions = []metricDefinition{
 		func(m *pebble.Metrics) float64 { return float64(m.BlockCache.Misses) }),
 }
 
+var indexBytesDescription = prometheus.NewDesc("zephyr_store_table_index_bytes", "Memory of the indexes of the SSTs.", nil, nil)
+
 // collector exports the metrics of an engine, with one call of DB.Metrics per scrape.
 type collector struct{ engine *Engine }
 
@@ -37,6 +39,7 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, definition := range metricDefinitions {
 		descriptions <- definition.description
 	}
+	descriptions <- indexBytesDescription
 }
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
@@ -45,6 +48,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if c.engine.lifetime.Err() != nil {
 		return
 	}
+	metrics <- prometheus.MustNewConstMetric(indexBytesDescription, prometheus.GaugeValue, float64(c.engine.index.GetMemoryBytes()))
 	values := c.engine.db.Metrics()
 	for _, definition := range metricDefinitions {
 		metrics <- prometheus.MustNewConstMetric(definition.description, definition.valueType, definition.getValue(values))

@@ -26,10 +26,12 @@ import (
 )
 
 const (
-	// maxRefreshBytes bounds the files that one refresh reads, and so the age of the view.
-	maxRefreshBytes = 512 << 20
-	// pauseFactor times the duration of listing the files separates two refreshes, which bounds the
-	// CPU share of the listing in a large database.
+	// A flush waits for refreshes, so each reads a bounded amount. New files are in the page cache.
+	// The backlog, which starts with all files, may be on disk.
+	maxNewFileBytes = 512 << 20
+	maxBacklogBytes = 32 << 20
+	// pauseFactor times the duration of listing the files separates two refreshes without a backlog,
+	// which bounds the CPU share of the listing in a large database.
 	pauseFactor = 50
 )
 
@@ -49,14 +51,17 @@ type Options struct {
 type Index struct {
 	options Options
 	// view is nil while the index can answer nothing.
-	view    atomic.Pointer[view]
-	changes chan struct{}
+	view        atomic.Pointer[view]
+	changes     chan struct{}
+	memoryBytes atomic.Int64
 
 	// mutex orders the refreshes, and guards the fields below.
 	mutex   sync.Mutex
 	builder tableBuilder
 	// tables maps a file number to its index, or to nil if indexing has failed.
 	tables map[uint64]*table
+	// backlog has the files that the last refresh listed and left out. It is nil before the first.
+	backlog map[uint64]bool
 }
 
 // New returns an index that answers nothing until its first refresh.
@@ -105,7 +110,7 @@ func (x *Index) Run(db *pebble.DB, done <-chan struct{}) {
 		select {
 		case <-done:
 			return
-		case <-time.After(pauseFactor * x.refreshView(db)):
+		case <-time.After(x.refreshView(db)):
 		}
 	}
 }
@@ -113,7 +118,7 @@ func (x *Index) Run(db *pebble.DB, done <-chan struct{}) {
 // Refresh makes the index reflect the current files of db.
 func (x *Index) Refresh(db *pebble.DB) { x.refreshView(db) }
 
-// refreshView returns the duration of listing the files.
+// refreshView returns the pause before the next refresh in the background.
 func (x *Index) refreshView(db *pebble.DB) time.Duration {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
@@ -128,7 +133,7 @@ func (x *Index) refreshView(db *pebble.DB) time.Duration {
 	files := slices.Concat(levels...)
 	listDuration := time.Since(start)
 
-	tables := x.collectTables(files)
+	tables, isComplete := x.collectTables(files)
 	spans := make([]span, len(files))
 	for index, file := range files {
 		spans[index] = span{start: file.Smallest.UserKey, end: file.Largest.UserKey, table: tables[uint64(file.BackingSSTNum)]}
@@ -137,35 +142,51 @@ func (x *Index) refreshView(db *pebble.DB) time.Duration {
 		}
 	}
 	x.replaceView(newView(spans), tables)
-	return listDuration
+	if !isComplete {
+		x.ScheduleRefresh()
+		return 0
+	}
+	return pauseFactor * listDuration
 }
 
-// collectTables returns the indexes of files, in order, as far as the limits allow.
-func (x *Index) collectTables(files []pebble.SSTableInfo) map[uint64]*table {
-	tables := map[uint64]*table{}
-	var memoryBytes, readBytes int64
+// collectTables returns the indexes of files, in order, as far as the limits allow. If isComplete is
+// false, another refresh would index more.
+func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*table, isComplete bool) {
+	tables, isComplete = map[uint64]*table{}, true
+	backlog := map[uint64]bool{}
+	var memoryBytes, newFileBytes, backlogBytes int64
 	for _, file := range files {
-		if memoryBytes >= x.options.MaxMemoryBytes || len(tables) >= x.options.MaxFileCount {
-			break
-		}
 		number := uint64(file.BackingSSTNum)
 		if _, isCollected := tables[number]; isCollected {
 			continue
 		}
+		if memoryBytes >= x.options.MaxMemoryBytes || len(tables) >= x.options.MaxFileCount {
+			backlog[number] = true
+			continue
+		}
 		t, isKnown := x.tables[number]
-		if !isKnown {
-			if readBytes >= maxRefreshBytes {
-				x.ScheduleRefresh()
-				continue
-			}
-			t, readBytes = x.indexFile(number), readBytes+int64(file.Size)
+		isNew := x.backlog != nil && !x.backlog[number]
+		switch {
+		case isKnown:
+		case isNew && newFileBytes < maxNewFileBytes:
+			t, newFileBytes = x.indexFile(number), newFileBytes+int64(file.Size)
+		case backlogBytes < maxBacklogBytes:
+			t, backlogBytes = x.indexFile(number), backlogBytes+int64(file.Size)
+		default:
+			backlog[number], isComplete = true, false
+			continue
 		}
 		if tables[number] = t; t != nil {
 			memoryBytes += t.getMemoryBytes()
 		}
 	}
-	return tables
+	x.backlog = backlog
+	x.memoryBytes.Store(memoryBytes)
+	return tables, isComplete
 }
+
+// GetMemoryBytes returns the size of the index.
+func (x *Index) GetMemoryBytes() int64 { return x.memoryBytes.Load() }
 
 // indexFile returns nil if it fails. Damage is reported by Pebble, when it reads the file instead.
 func (x *Index) indexFile(number uint64) *table {
