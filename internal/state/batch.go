@@ -18,7 +18,7 @@ var errBatchEnded = errors.New("the batch has already ended")
 // batchBuffers is the reusable memory of a Batch.
 type batchBuffers struct {
 	writes writeBuffer
-	// changes has the deleted spans and the local records. Commit adds the rest.
+	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
 	changes memtable.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
 	states map[uint64]*wire.RangeState
@@ -86,6 +86,7 @@ func (b *Batch) Commit() error {
 		return b.err
 	}
 	defer b.Abort()
+	changesRanges := len(b.changes.Writes) > 0
 	for index := range b.writes.writes {
 		b.changes.Writes = append(b.changes.Writes, b.writes.writes[index].Write)
 	}
@@ -96,6 +97,9 @@ func (b *Batch) Commit() error {
 	b.blob = b.section.Finish(b.blob)
 	if err := b.engine.requests.commitBatch(&b.changes, b.blob); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
+	}
+	if changesRanges {
+		b.engine.rangeChangeCount.Add(1)
 	}
 	return nil
 }

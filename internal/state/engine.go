@@ -38,6 +38,12 @@ type Engine struct {
 	index         *tableindex.Index
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
+	// rangeChangeCount counts the committed batches that created, changed or destroyed a descriptor,
+	// and the write of the format version.
+	rangeChangeCount atomic.Int64
+	// flushedChangeCount and flushedHorizon are values of rangeChangeCount and of the deduplication
+	// horizon that are known to be durable.
+	flushedChangeCount, flushedHorizon atomic.Int64
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
@@ -117,6 +123,7 @@ func (e *Engine) checkFormat(reader *Reader) error {
 	if version != nil || reader.pebble.iterator.First() {
 		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
 	}
+	e.rangeChangeCount.Add(1)
 	return errors.Join(reader.pebble.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
 }
 

@@ -86,6 +86,13 @@ func (s *requestStore) importRecords(horizon int64, blob []byte) error {
 	return s.commitHorizon()
 }
 
+// getCommittedHorizon returns the horizon in the memtables or below.
+func (s *requestStore) getCommittedHorizon() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.GetHorizon()
+}
+
 // commitHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
 func (s *requestStore) commitHorizon(deletedSpans ...memtable.Span) error {
 	batch := newSingleWrite(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()))

@@ -1,9 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -67,22 +67,50 @@ func TestSnapshotIsConsistentAndDurable(t *testing.T) {
 	require.Empty(t, names)
 }
 
-// An ingestion that overlaps the memtable forces a second flush, which blocks all commits.
-func TestInstallDoesNotOverlapRecordsOfOtherRanges(t *testing.T) {
-	var target *testStore
-	writeRecord := func() error { return target.memTables.commitBatch(newSingleWrite(encodeLocalKey(kindApplied, 2), nil)) }
-	// Another range applies an entry during each flush.
-	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && !strings.Contains(op.Path, incomingDirectory) {
-			return writeRecord()
-		}
-		return nil
-	})
-	target = openStore(t, Options{FS: errorfs.Wrap(vfs.NewMem(), injector), Directory: testDirectory, IsDeterministic: true})
-	require.NoError(t, writeRecord())
-	target.installSnapshot(newStore(t).takeSnapshot(1))
-	require.EqualValues(t, 1, target.db.Metrics().Flush.Count)
-	require.NoError(t, target.Close())
+func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
+	source, target := openMemoryStore(t, vfs.NewMem()), openMemoryStore(t, vfs.NewCrashableMem())
+	target.createRange(newDescriptor(100, "y", "z"))
+	for rangeID, bucket := range []string{"a", "b", "c", "d", "e"} {
+		source.createRange(newDescriptor(uint64(rangeID), bucket, bucket+"\x01"))
+		source.applyWrites(uint64(rangeID), newPut(bucket+"\x00new", ""))
+	}
+	// requireInstall returns the target after a crash.
+	requireInstall := func(rangeID uint64, flushes bool, replaced ...*wire.Descriptor) *testStore {
+		t.Helper()
+		unrelated := newPut(fmt.Sprint("y\x00", target.states[100].AppliedPosition), "")
+		target.applyWrites(100, unrelated)
+		target.installSnapshot(source.takeSnapshot(rangeID), replaced...)
+		crashed := target.openAfterCrash(t)
+		require.True(t, source.states[rangeID].EqualVT(crashed.states[rangeID]))
+		require.Equal(t, flushes, crashed.getValue(unrelated.Key) != nil)
+		return crashed
+	}
+	requireInstall(0, true)
+	requireInstall(1, false)
+
+	target.states[1] = source.states[1]
+	target.applyWrites(1, newPut("b\x00replaced", ""))
+	requireInstall(1, true, target.states[1].Range)
+	require.Nil(t, target.getValue([]byte("b\x00replaced")))
+
+	target.createRange(newDescriptor(101, "c", "d"))
+	requireInstall(0, true, source.states[0].Range)
+	batch := target.NewBatch()
+	batch.DestroyRange(target.states[101].Range, 1, true)
+	require.NoError(t, batch.Commit())
+	require.Nil(t, requireInstall(2, true).states[101])
+	require.NotNil(t, target.getValue([]byte("c\x00new")))
+
+	request := newRequest("d\x00request", testTime)
+	source.applyWrites(3, request)
+	require.NotZero(t, requireInstall(3, true).LookupRequest(request, testTime).GetVersion())
+
+	// The target already has the horizon, but only in a memtable.
+	for _, s := range []*testStore{source, target} {
+		require.NoError(t, s.ExpireRequests(0, testTime))
+		require.NoError(t, s.ExpireRequests(time.Hour, testTime))
+	}
+	require.Equal(t, testTime.UnixMilli(), requireInstall(4, true).requests.table.GetHorizon())
 }
 
 func TestChecksumDependsOnValues(t *testing.T) {

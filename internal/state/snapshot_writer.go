@@ -33,10 +33,13 @@ type SnapshotWriter struct {
 	paths []string
 	table *sstable.Writer
 	// tableBytes is the size of the pairs in table.
-	tableBytes   int
-	lastKey      []byte
-	hasLastChunk bool
-	hasEnded     bool
+	tableBytes int
+	lastKey    []byte
+	// horizon and hasRequestRecords describe the deduplication state of the chunks.
+	horizon           int64
+	hasRequestRecords bool
+	hasLastChunk      bool
+	hasEnded          bool
 }
 
 // NewSnapshotWriter starts to receive the snapshot with the given state.
@@ -88,6 +91,7 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 	if horizonBytes < 0 {
 		return errors.New("the deduplication horizon is truncated")
 	}
+	w.horizon, w.hasRequestRecords = max(w.horizon, int64(horizon)), w.hasRequestRecords || len(chunk.RequestRecords) > horizonBytes
 	return w.engine.requests.importRecords(int64(horizon), chunk.RequestRecords[horizonBytes:])
 }
 
@@ -182,9 +186,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	if err := w.writeRecordTables(records.Writes); err != nil {
 		return err
 	}
-	// An ingestion is durable at once, so the batches before it must be too. They include the
-	// snapshot's deduplication records, and the split or removal that vacated its span.
-	if err := w.engine.Flush(); err != nil {
+	if err := w.flushDependencies(replaced); err != nil {
 		return err
 	}
 	_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
@@ -192,9 +194,26 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	return err
 }
 
+// flushDependencies flushes the memtables if the ingestion, which is durable at once and sorts below
+// them, depends on their content. That is the keys and records that it replaces, the split or removal
+// that vacated its span, its deduplication records and horizon, and the format version.
+func (w *SnapshotWriter) flushDependencies(replaced []*wire.Descriptor) error {
+	e := w.engine
+	changeCount, horizon := e.rangeChangeCount.Load(), e.requests.getCommittedHorizon()
+	if len(replaced) == 0 && !w.hasRequestRecords && changeCount == e.flushedChangeCount.Load() && w.horizon <= e.flushedHorizon.Load() {
+		return nil
+	}
+	if err := e.Flush(); err != nil {
+		return err
+	}
+	// If a concurrent call has stored higher values, these only cause another flush.
+	e.flushedChangeCount.Store(changeCount)
+	e.flushedHorizon.Store(horizon)
+	return nil
+}
+
 // writeRecordTables writes each set and deletion of records to an SST of its own. One SST for all
-// would span the records of other ranges in the memtable, and Pebble holds back every commit until
-// it has flushed a memtable that an ingestion overlaps.
+// would span the records of other ranges, and so add a sublevel to level 0 with every snapshot.
 func (w *SnapshotWriter) writeRecordTables(records []memtable.Write) error {
 	for _, record := range records {
 		err := w.startTable()
