@@ -29,6 +29,9 @@ which reads about one cache line, so the likely cause is a cache and TLB miss un
 Huge pages and prefetching for a whole batch are untried. The table costs about 0.4 µs per operation
 of `workloads/main.json` (16% writes, one lookup and three insertions each).
 
+In the harness of [state-engine.md](state-engine.md), whose caches are cold, a lookup takes 0.6 µs and
+an insertion 0.7 to 1.1 µs. That is 0.05 of a store's 0.7 cores, so the table was left as it is.
+
 ## Design notes
 - A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A
   blob therefore has one section per range.

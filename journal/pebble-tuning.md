@@ -1,11 +1,14 @@
 # Pebble tuning for the miss path
 
+[state-engine.md](state-engine.md) continues this entry. It replaces the bypass, the block size and the
+level 0 threshold that are chosen here.
+
 ## Problem
 About 37% of all operations are point reads that miss the cache, and every write is applied three
 times. Together they are most of the stores' CPU.
 
 ## Method
-`go test ./internal/state -run none -bench Engine -benchtime 1x -args -key-count N -block-cache-bytes B`.
+`go test ./internal/state -run none -bench Engine -benchtime 1x -args -key-count N -cache-bytes B`.
 It preloads 4,000 buckets with 120 random bytes per value, then alternates writes (5 puts to 3
 oldest-first deletes) with uniform reads, 16 per reader. About two thirds of the data exceeds the block
 cache, and all of it is in the page cache. Uniform reads are the worst case.
@@ -72,5 +75,4 @@ A larger block cache is the direct remedy.
 - The space of a destroyed range did not return on an idle store until delete-only compactions were
   allowed to excise parts of SSTs.
 - Pebble cannot stop an iterator after a number of tombstones. `scan.go` lowers the limit key from
-  the `SkipPoint` callback instead. A page visits at most 16,384 keys. Its time is not yet
-  measured (`-bench ScanTombstones`).
+  the `SkipPoint` callback instead. A page visits at most 16,384 keys.

@@ -66,7 +66,7 @@ type Index struct {
 
 // New returns an index that answers nothing until its first refresh.
 func New(options Options) *Index {
-	return &Index{options: options, changes: make(chan struct{}, 1), builder: tableBuilder{hashSeed: options.HashSeed}}
+	return &Index{options: options, changes: make(chan struct{}, 1), builder: tableBuilder{hashSeed: options.HashSeed, misses: &missLimiter{}}}
 }
 
 // Get returns a copy of the value of key, or nil if there is none. It reflects the files of the last

@@ -35,6 +35,8 @@ type table struct {
 	file             vfs.File
 	// descriptor is that of file, or vfs.InvalidFd if file is in memory.
 	descriptor uintptr
+	// misses is shared by all tables.
+	misses *missLimiter
 }
 
 func (t *table) getMemoryBytes() int64 {
@@ -114,9 +116,16 @@ func (t *table) readAt(data []byte, offset uint32, mayBlock bool) bool {
 		count, _ := t.file.ReadAt(data, int64(offset))
 		return count == len(data)
 	}
+	if !t.misses.admitRead() {
+		return false
+	}
 	vector := unix.Iovec{Base: &data[0]}
 	vector.SetLen(len(data))
 	// The call never sleeps, so the scheduler need not know about it.
 	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, t.descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-	return count == uintptr(len(data))
+	if count != uintptr(len(data)) {
+		t.misses.recordMiss()
+		return false
+	}
+	return true
 }

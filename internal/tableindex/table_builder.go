@@ -22,6 +22,7 @@ var errUnsupportedTable = errors.New("the table has range deletions or several v
 // tableBuilder indexes SST files, and keeps its buffers between them.
 type tableBuilder struct {
 	hashSeed uint64
+	misses   *missLimiter
 	// window holds the bytes of the file from windowOffset on.
 	window       []byte
 	windowOffset uint64
@@ -65,7 +66,7 @@ func (b *tableBuilder) buildTable(file vfs.File) (*table, error) {
 	t := &table{
 		slots: make([]uint32, len(b.hashes)*4/3+1), runMask: 1<<bits.Len(uint(len(b.runs))) - 1, runs: slices.Clone(b.runs),
 		separators: slices.Clone(b.separators), separatorOffsets: slices.Clone(b.separatorOffsets),
-		file: file, descriptor: file.Fd(),
+		file: file, descriptor: file.Fd(), misses: b.misses,
 	}
 	keyIndex := 0
 	for runIndex, end := range b.runEnds {
