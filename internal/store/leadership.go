@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -18,9 +19,9 @@ const (
 	quiesceTicks = 2
 	// blockedGateTicks is how long the gate may stay blocked while another store could open it.
 	blockedGateTicks = 20
-	// maxSuccessorBacklog is the number of unapplied entries above which a follower is not handed
-	// leadership for the sake of balance. Writes would wait until it had applied them all.
-	maxSuccessorBacklog = 128
+	// maxSuccessorBacklog is the number of unapplied entries above which a follower is handed
+	// leadership only as a last resort. Writes would wait until it had applied them all.
+	maxSuccessorBacklog = 48
 )
 
 // leadership is the state of one term in which a replica leads. It is never reused, so nothing
@@ -256,15 +257,15 @@ func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64)
 	}
 }
 
-// chooseSuccessor returns a follower that can take over at once, on preferredStoreID if possible.
+// chooseSuccessor returns a follower that has the log. It prefers one without a backlog, which
+// can take over at once, and then the one on preferredStoreID.
 func (l *leadership) chooseSuccessor(preferredStoreID uint32) *wire.Replica {
-	preferred := l.findBestFollower(func(member *wire.Replica) bool {
-		return member.Store.Id == preferredStoreID && l.canSucceed(member)
-	})
-	if preferred != nil {
-		return preferred
-	}
-	return l.findBestFollower(l.canSucceed)
+	isReady := func(member *wire.Replica) bool { return l.canSucceed(member) && !slices.Contains(l.backloggedIDs, member.Id) }
+	return cmp.Or(
+		l.findBestFollower(func(member *wire.Replica) bool { return member.Store.Id == preferredStoreID && isReady(member) }),
+		l.findBestFollower(isReady),
+		l.findBestFollower(l.canSucceed),
+	)
 }
 
 func (l *leadership) canSucceed(member *wire.Replica) bool {

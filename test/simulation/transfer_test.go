@@ -11,10 +11,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
-func TestScriptFollowerWithApplyBacklogIsNotHandedLeadership(t *testing.T) {
+// createApplyBacklog returns once the leader knows that follower has many unapplied entries.
+func (s *script) createApplyBacklog(t *testing.T, follower *Node) {
 	const entryCount = 200
-	s := newScript(t, Options{})
-	leader, follower := s.getLeader(), s.getFollowers()[0]
 	for range entryCount {
 		s.putValue(s.writer)
 	}
@@ -31,14 +30,20 @@ func TestScriptFollowerWithApplyBacklogIsNotHandedLeadership(t *testing.T) {
 		}
 		return true
 	}
+	for deadline := s.Now() + time.Second; !hasBacklog; s.RunFor(50 * time.Millisecond) {
+		require.Less(t, s.Now(), deadline)
+		s.putValue(s.writer)
+	}
+}
+
+func TestScriptFollowerWithApplyBacklogIsNotHandedLeadership(t *testing.T) {
+	s := newScript(t, Options{})
+	leader, follower := s.getLeader(), s.getFollowers()[0]
+	s.createApplyBacklog(t, follower)
 	requestTransfer := func() {
 		placement := &wire.Reconfigure{LeaderStoreId: follower.GetID()}
 		require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), placement, done) }).GetError())
 		s.RunFor(10 * time.Millisecond)
-	}
-	for deadline := s.Now() + time.Second; !hasBacklog; s.RunFor(50 * time.Millisecond) {
-		require.Less(t, s.Now(), deadline)
-		s.putValue(s.writer)
 	}
 	requestTransfer()
 	startedAt := s.Now()
@@ -50,6 +55,23 @@ func TestScriptFollowerWithApplyBacklogIsNotHandedLeadership(t *testing.T) {
 	s.RunFor(time.Second)
 	requestTransfer()
 	require.True(t, s.RunUntil(func() bool { return s.getLeader() == follower }, time.Minute))
+}
+
+func TestScriptOutgoingLeaderPrefersAFollowerWithoutApplyBacklog(t *testing.T) {
+	s := newScript(t, Options{StoreCount: 4})
+	leader, backlogged := s.getLeader(), s.getFollowers()[0]
+	s.createApplyBacklog(t, backlogged)
+	placement := &wire.Reconfigure{LeaderStoreId: backlogged.GetID()}
+	for _, store := range s.GetNodes(1, RoleStore) {
+		if store != leader {
+			placement.Stores = append(placement.Stores, store.GetMember())
+		}
+	}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), placement, done) }).GetError())
+	startedAt := s.Now()
+	s.putValue(s.writer)
+	require.Less(t, s.Now()-startedAt, 100*time.Millisecond)
+	require.NotEqual(t, backlogged.GetID(), s.getLeader().GetID())
 }
 
 func TestScriptTransferOnSlowStoresTakesOneTerm(t *testing.T) {
