@@ -60,6 +60,22 @@ func chooseHalvingKey(units []loadUnit) [][]byte {
 	return splitEvenly(units)
 }
 
+// getLoadShares returns the fraction of the load in each part that splitKeys delimit, or nil if
+// there are none. A stream counts where it continues.
+func getLoadShares(units []loadUnit, splitKeys [][]byte) []float64 {
+	if len(splitKeys) == 0 {
+		return nil
+	}
+	shares, totalLoad, part := make([]float64, len(splitKeys)+1), sumLoad(units), 0
+	for _, unit := range units {
+		for part < len(splitKeys) && bytes.Compare(splitKeys[part], unit.lastKey) <= 0 {
+			part++
+		}
+		shares[part] += unit.load / totalLoad
+	}
+	return shares
+}
+
 // findHotBucket returns the index range of the bucket that has most of the load. It is empty if
 // there is no such bucket.
 func findHotBucket(units []loadUnit, totalLoad float64) (start, end int) {

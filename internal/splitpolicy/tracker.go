@@ -82,6 +82,8 @@ type Decision struct {
 	ReadsPerSecond, WritesPerSecond float64
 	// SplitKeys are ascending and strictly inside the range. They are usually empty.
 	SplitKeys [][]byte
+	// LoadShares has the expected fraction of the load for each part that SplitKeys delimit.
+	LoadShares []float64
 	// EndsHalving is set once after StartHalving. SplitKeys is then empty if no key divides the load.
 	EndsHalving bool
 }
@@ -117,13 +119,15 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, config Con
 	if elapsed > 0 {
 		config = config.applyDefaults()
 		readLoad, writeLoad := config.getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed))
+		var units []loadUnit
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {
-			decision.SplitKeys, isFinished = t.evaluateHalving(elapsed, d, readLoad, writeLoad)
-			decision.EndsHalving = isFinished
-		} else {
-			decision.SplitKeys, isFinished = t.evaluateHeat(elapsed, d, config, readLoad, writeLoad)
+			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
+			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(units), isFinished
+		} else if units, isFinished = t.sampleHeat(elapsed, d, config, readLoad, writeLoad); sumLoad(units) > partLoad {
+			decision.SplitKeys = chooseSplitKeys(d, units)
 		}
+		decision.LoadShares = getLoadShares(units, decision.SplitKeys)
 		if isFinished {
 			t.hotDuration, t.remainingHalvingDuration, t.reads.sampler, t.writes.sampler = 0, 0, nil, nil
 		}
@@ -132,8 +136,11 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, config Con
 	return decision
 }
 
-// evaluateHeat returns isFinished unless the next evaluation needs the samples.
-func (t *Tracker) evaluateHeat(elapsed time.Duration, d *wire.Descriptor, config Config, readLoad, writeLoad float64) (splitKeys [][]byte, isFinished bool) {
+// sampleHeat returns the load of a range that has been hot for long enough, and isFinished unless
+// the next evaluation needs the samples.
+func (t *Tracker) sampleHeat(
+	elapsed time.Duration, d *wire.Descriptor, config Config, readLoad, writeLoad float64,
+) (units []loadUnit, isFinished bool) {
 	if readLoad+writeLoad < 1 || routing.IsSystem(d) || d.FrozenFor != nil {
 		return nil, true
 	}
@@ -142,22 +149,21 @@ func (t *Tracker) evaluateHeat(elapsed time.Duration, d *wire.Descriptor, config
 	if t.hotDuration < config.MinHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
 		return nil, false
 	}
-	units := slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
+	units = slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
 	if isSingleStream(units) && t.hotDuration < streamDurationFactor*config.MinHotDuration {
 		return nil, false
 	}
-	if sumLoad(units) <= partLoad {
-		return nil, true
-	}
-	return chooseSplitKeys(d, units), true
+	return units, true
 }
 
-// evaluateHalving returns isFinished unless the next evaluation needs the samples.
-func (t *Tracker) evaluateHalving(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (splitKeys [][]byte, isFinished bool) {
+// sampleForHalving is like sampleHeat, but needs only enough samples, and scales their load to 1.
+func (t *Tracker) sampleForHalving(
+	elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64,
+) (units []loadUnit, isFinished bool) {
 	t.remainingHalvingDuration -= elapsed
 	readKeys, writeKeys, totalLoad := t.reads.sampler.keys, t.writes.sampler.keys, readLoad+writeLoad
 	if len(readKeys)+len(writeKeys) < minHalvingSampleCount || totalLoad == 0 {
 		return nil, t.remainingHalvingDuration <= 0
 	}
-	return chooseHalvingKey(buildLoadUnits(d, readKeys, readLoad/totalLoad, writeKeys, writeLoad/totalLoad)), true
+	return buildLoadUnits(d, readKeys, readLoad/totalLoad, writeKeys, writeLoad/totalLoad), true
 }

@@ -246,6 +246,13 @@ func TestAscendingFloodSplitsOnceAtTheTail(t *testing.T) {
 	}
 }
 
+func TestLoadOfAStreamIsExpectedInItsTail(t *testing.T) {
+	s := newSimulation(t)
+	parent := s.ranges[0]
+	s.runFor(time.Second, s.newStream(100_000, "logs/", 0.02), s.newTenants(10_000, false))
+	require.InDeltaSlice(t, []float64{0.03, 0, 0.91, 0.06}, parent.decision.LoadShares, 0.03)
+}
+
 func TestBulkLoadAcrossBucketsDoesNotSplit(t *testing.T) {
 	for _, secondsPerBucket := range []float64{0.01, 0.3, 1} {
 		s := newSimulation(t)

@@ -30,6 +30,8 @@ type rangeLoad struct {
 	// halving is the request that waits for the tracker's median key, or nil. If the leadership
 	// ends first, the caller times out.
 	halving *call
+	// expectedShares is the LoadShares of the last decision to split.
+	expectedShares []float64
 }
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
@@ -62,16 +64,24 @@ func (m *loadMonitor) startTracking(l *leadership) {
 	m.markResized(l)
 }
 
-// divide assumes equal shares for the parts of a split until they have been measured.
+// divide estimates the figures of the parts of a split until they have been measured. The
+// controller moves parts at once, so equal shares would make it copy the cold ones.
 func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
-	load, partCount := &parent.load, len(children)+1
-	load.tracker, load.halving = splitpolicy.Tracker{}, nil
-	load.readsPerSecond /= float64(partCount)
-	load.writesPerSecond /= float64(partCount)
-	load.sizeBytes /= uint64(partCount)
+	whole, partCount := parent.load, len(children)+1
+	shares := whole.expectedShares
+	if len(shares) != partCount {
+		shares = slices.Repeat([]float64{1 / float64(partCount)}, partCount)
+	}
+	getPart := func(share float64) rangeLoad {
+		return rangeLoad{
+			readsPerSecond: whole.readsPerSecond * share, writesPerSecond: whole.writesPerSecond * share,
+			sizeBytes: whole.sizeBytes / uint64(partCount), isActive: whole.isActive, isSizeStale: whole.isSizeStale, hasSize: whole.hasSize,
+		}
+	}
+	parent.load = getPart(shares[0])
 	m.store.reporter.markLoadChanged(parent.replica.getRangeID())
-	for _, child := range children {
-		m.inherited[child.Range.RangeId] = *load
+	for index, child := range children {
+		m.inherited[child.Range.RangeId] = getPart(shares[index+1])
 	}
 }
 
@@ -129,6 +139,9 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	m.store.reporter.markLoadChanged(d.RangeId)
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
 		m.markActive(l)
+	}
+	if decision.LoadShares != nil {
+		l.load.expectedShares = decision.LoadShares
 	}
 	if decision.EndsHalving {
 		l.finishHalving(decision.SplitKeys)
