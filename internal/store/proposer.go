@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// writeCapacity bounds the cost of the writes that are queued or in flight on a store.
-	writeCapacity = 32 << 10
+	// writeCapacity bounds the cost of the writes that are queued or in flight on a store. One
+	// account's part lasts 260 ms at 200,000 writes per second, which covers a garbage collection.
+	writeCapacity = 64 << 10
 	// A round costs an fsync on three stores, a message per peer and witness, and a Raft entry per
 	// range, whatever its size. So a busy store leaves a pause between rounds: pausePerWriteRate for
 	// each write per second, up to maxPause. The pause ends early after maxArrivalGap without a new
