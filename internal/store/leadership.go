@@ -260,7 +260,9 @@ func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64)
 // chooseSuccessor returns a follower that has the log. It prefers one without a backlog, which
 // can take over at once, and then the one on preferredStoreID.
 func (l *leadership) chooseSuccessor(preferredStoreID uint32) *wire.Replica {
-	isReady := func(member *wire.Replica) bool { return l.canSucceed(member) && !slices.Contains(l.backloggedIDs, member.Id) }
+	isReady := func(member *wire.Replica) bool {
+		return l.canSucceed(member) && !slices.Contains(l.backloggedIDs, member.Id)
+	}
 	return cmp.Or(
 		l.findBestFollower(func(member *wire.Replica) bool { return member.Store.Id == preferredStoreID && isReady(member) }),
 		l.findBestFollower(isReady),
