@@ -1,4 +1,4 @@
-// Package cpuset parses lists of CPUs and restricts threads to them.
+// Package cpuset parses lists of CPUs, and sets the CPUs and the priority of threads.
 package cpuset
 
 import (
@@ -50,10 +50,29 @@ func Exclude(excluded []int) error {
 		return errors.New("no CPU remains for this process")
 	}
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), remaining.Count()))
-	// A thread inherits the affinity of its creator, so repeat until a pass finds no new thread.
-	isPinned := map[string]bool{}
-	for previousCount := -1; len(isPinned) != previousCount; {
-		previousCount = len(isPinned)
+	return forEachThread(func(threadID int) error { return unix.SchedSetaffinity(threadID, &remaining) })
+}
+
+// LowerPriority adds niceness to every thread of this process, except those in excludedIDs.
+func LowerPriority(niceness int, excludedIDs []int) error {
+	attributes, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	return forEachThread(func(threadID int) error {
+		if slices.Contains(excludedIDs, threadID) {
+			return nil
+		}
+		return unix.Setpriority(unix.PRIO_PROCESS, threadID, int(attributes.Nice)+niceness)
+	})
+}
+
+// forEachThread changes a setting that a thread inherits from its creator. So it repeats until a
+// pass finds no new thread.
+func forEachThread(change func(threadID int) error) error {
+	isChanged := map[string]bool{}
+	for previousCount := -1; len(isChanged) != previousCount; {
+		previousCount = len(isChanged)
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
@@ -61,12 +80,12 @@ func Exclude(excluded []int) error {
 		for _, thread := range threads {
 			id, err := strconv.Atoi(thread.Name())
 			if err == nil {
-				err = unix.SchedSetaffinity(id, &remaining)
+				err = change(id)
 			}
 			if err != nil && !errors.Is(err, unix.ESRCH) {
-				return fmt.Errorf("pin thread %s: %w", thread.Name(), err)
+				return fmt.Errorf("change thread %s: %w", thread.Name(), err)
 			}
-			isPinned[thread.Name()] = true
+			isChanged[thread.Name()] = true
 		}
 	}
 	return nil

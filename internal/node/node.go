@@ -194,16 +194,16 @@ func (n *Node) startLoops() error {
 		Credentials: n.credentials, Address: n.description.Address, Faults: n.faults,
 		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics), MaxPacingInterval: maxPacingInterval,
 	}
-	for index := range loopCount {
+	for range loopCount {
 		loop, err := transport.NewLoop(config)
 		if err != nil {
 			return err
 		}
 		n.loops = append(n.loops, loop)
-		if cpus := n.config.LoopCPUs; len(cpus) > 0 {
-			if err := loop.Pin(cpus[index%len(cpus)]); err != nil {
-				return fmt.Errorf("--loop-cpus: %w", err)
-			}
+	}
+	if len(n.config.LoopCPUs) > 0 {
+		if err := transport.PinLoops(n.loops, n.config.LoopCPUs); err != nil {
+			return fmt.Errorf("--loop-cpus: %w", err)
 		}
 	}
 	return nil

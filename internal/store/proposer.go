@@ -18,7 +18,7 @@ const (
 	// each write per second, up to maxPause. The pause ends early after maxArrivalGap without a new
 	// write, because then the callers are probably all waiting.
 	pausePerWriteRate = time.Microsecond
-	maxPause          = 5 * time.Millisecond
+	maxPause          = 4 * time.Millisecond
 	maxArrivalGap     = time.Millisecond
 )
 

@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"sync"
 	"time"
@@ -23,15 +22,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/certs"
-	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/event"
 )
 
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
 const yieldInterval = 8 * time.Millisecond
-
-// pinnedTimeSlice is the shortest that Linux accepts.
-const pinnedTimeSlice = 100 * time.Microsecond
 
 // minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
 const minParkTimeout = 4 * time.Millisecond
@@ -83,7 +78,6 @@ type Loop struct {
 	now       time.Duration
 	wallTime  time.Time
 	yieldedAt time.Duration
-	isPinned  bool
 	random    *rand.Rand
 	timers    timerHeap
 	deferred  []func()
@@ -173,32 +167,6 @@ func (l *Loop) Run(callback func()) {
 	}
 }
 
-// Pin gives the loop a thread of its own on cpu. It must not be called on the loop.
-//
-// On a busy machine the kernel often queues one loop behind another while some CPU is idle, for a
-// whole iteration. Loops on different CPUs can meet only short jobs, which the short time slice lets
-// them preempt. journal/scheduling.md has the measurements.
-func (l *Loop) Pin(cpu int) (err error) {
-	l.Run(func() {
-		runtime.LockOSThread() // never unlocked, so the thread ends with the loop
-		l.isPinned = true
-		if err = cpuset.PinThread(cpu); err == nil {
-			err = requestShortSlice()
-		}
-	})
-	return err
-}
-
-// requestShortSlice sets the calling thread's time slice. Kernels before Linux 6.12 ignore it.
-func requestShortSlice() error {
-	attributes, err := unix.SchedGetAttr(0, 0)
-	if err != nil {
-		return os.NewSyscallError("sched_getattr", err)
-	}
-	attributes.Runtime = uint64(pinnedTimeSlice)
-	return os.NewSyscallError("sched_setattr", unix.SchedSetAttr(0, attributes, 0))
-}
-
 // Close runs the callbacks that are already posted, closes all connections without notifying
 // their handlers, and waits for the work started with Go. It must not be called on the loop.
 func (l *Loop) Close() {
@@ -256,7 +224,7 @@ func (l *Loop) waitForEvents() (outbound, inbound []unix.EpollEvent) {
 		return len(outbound)+len(inbound) > 0
 	}
 	isQuiet := l.pacer.isQuiet()
-	if !isQuiet && !l.isPinned {
+	if !isQuiet && !l.poller.isPinned {
 		l.yieldPeriodically()
 	}
 	now := time.Since(clockOrigin)
@@ -271,7 +239,7 @@ func (l *Loop) waitForEvents() (outbound, inbound []unix.EpollEvent) {
 		l.poller.parker.park(timeout, poll)
 		return outbound, inbound
 	default:
-		l.poller.wait(timeout, true)
+		l.poller.wait(min(timeout, minParkTimeout), true)
 	}
 	poll()
 	return outbound, inbound

@@ -41,27 +41,6 @@ func TestTimerNeverFiresEarly(t *testing.T) {
 	require.GreaterOrEqual(t, receiveValue(t, elapsed), 2500*time.Microsecond)
 }
 
-func TestPinRestrictsOnlyTheLoop(t *testing.T) {
-	var allowed, pinned, other unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
-	cpu := 0
-	for !allowed.IsSet(cpu) {
-		cpu++
-	}
-	loop := startLoop(t, LoopConfig{})
-	require.ErrorContains(t, loop.Pin(1023), "pin to CPUs [1023]")
-	require.NoError(t, loop.Pin(cpu))
-	errs := make(chan error, 2)
-	loop.Run(func() {
-		errs <- unix.SchedGetaffinity(0, &pinned)
-		loop.Go(func() { errs <- unix.SchedGetaffinity(0, &other) }, nil)
-	})
-	require.NoError(t, receiveValue(t, errs))
-	require.NoError(t, receiveValue(t, errs))
-	require.Equal(t, 1, pinned.Count())
-	require.Equal(t, allowed, other)
-}
-
 func TestTimersRunInStableDeadlineOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		deadlines := rapid.SliceOf(rapid.IntRange(0, 20)).Draw(t, "deadlines")

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -17,6 +16,8 @@ type poller struct {
 	// outbound also holds wakeFD.
 	outbound, inbound *epoll
 	parker            *parker
+	// isPinned is set if the loop has a thread and a processor of its own.
+	isPinned bool
 
 	// wakeMutex keeps wake from writing to a file descriptor that has been closed and reused.
 	wakeMutex sync.RWMutex
@@ -53,15 +54,26 @@ func (p *poller) getEpoll(isInbound bool) *epoll {
 	return p.outbound
 }
 
-// wait blocks the thread for up to timeout, until a socket has an event. It may return early.
+// wait blocks the thread for up to timeout, which must be short, until a socket has an event. It may
+// return early.
 func (p *poller) wait(timeout time.Duration, includesInbound bool) {
 	instances := []unix.PollFd{{Fd: int32(p.outbound.fd), Events: unix.POLLIN}, {Fd: int32(p.inbound.fd), Events: unix.POLLIN}}
 	if !includesInbound {
 		instances = instances[:1]
 	}
 	timespec := unix.NsecToTimespec(int64(timeout))
-	if _, err := unix.Ppoll(instances, &timespec, nil); err != nil && !errors.Is(err, unix.EINTR) {
-		panic(fmt.Sprintf("wait on epoll file descriptor %d: %v", p.outbound.fd, err))
+	var errno unix.Errno
+	if p.isPinned {
+		// The runtime would take the processor away in each short wait, and its monitor thread would
+		// never back off. It can still preempt the loop, because its signal ends the wait.
+		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&instances[0])), uintptr(len(instances)), uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	} else {
+		_, _, errno = unix.Syscall6(unix.SYS_PPOLL,
+			uintptr(unsafe.Pointer(&instances[0])), uintptr(len(instances)), uintptr(unsafe.Pointer(&timespec)), 0, 0, 0)
+	}
+	if errno != 0 && errno != unix.EINTR {
+		panic(fmt.Sprintf("wait on epoll file descriptor %d: %v", p.outbound.fd, errno))
 	}
 }
 
