@@ -34,7 +34,8 @@ Differences of 20% in a column that a change does not concern are noise. Alterna
 
 Runs this short flatter both versions' compactions, and the old one's block cache was still filling: in a
 running cluster its get took 19 µs. Over 140 s of writes, the new version flushed 872 MB, compacted 1,881 MB and
-used 0.16 background cores, with 4.6 sorted runs on average. The base level had not yet overflowed.
+used 0.16 background cores, with 4.6 sorted runs on average. The base level had not yet overflowed. One mixed run of 40 s, with
+deduplication records expiring, used 0.86 cores: 6.8 µs per get, 124 per page and 0.19 background cores.
 
 ## Point reads: `internal/tableindex`
 Random reads of the SSTs, in µs:
