@@ -74,6 +74,9 @@ a node holds the first differing bit of adjacent keys and is searched with one k
 Pebble as one sorted batch, which Pebble flushes without a skiplist. Flushing, retries on a full disk and the level 0
 stall stay Pebble's. Tables and flush buffers are reused, because the first touch of memory is expensive here.
 
+The first version allocated a flush buffer with `slices.Grow`, which clears fresh memory in one step that the runtime cannot
+preempt. In a test program, 128 MiB delayed a stop-the-world pause, and so every goroutine, by 730 to 950 ms, and `make` by at most 2 ms.
+
 Loading all lines of a node before its search gained nothing (5.3 and 3.8 µs, against 5.2 and 3.9).
 
 ## Scans
