@@ -124,6 +124,10 @@ func (l *list) appendItems(items []byte) {
 
 func (l *list) finishPage(nextPageToken string) {
 	l.finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{Items: l.items, NextPageToken: nextPageToken}}})
+	// A page of several ranges is not recycled: a hedged fetch may still use an earlier resume key.
+	if l.rangeCount == 1 && l.candidate.page != nil {
+		l.worker.loop.RecycleBuffer(l.candidate.page.Items)
+	}
 }
 
 // recycle implements task. A list is rare enough to be left to the garbage collector.

@@ -43,6 +43,10 @@ type Loop interface {
 	// work is in flight. A simulation runs work atomically, so work must not wait for other work.
 	Go(work, done func())
 
+	// RecycleBuffer hands back a field of a received message, up to its capacity, for a later message
+	// to use. Nothing may use any part of the old message afterwards.
+	RecycleBuffer(buffer []byte)
+
 	// Dial returns a connection to address at once, and buffers messages until it is
 	// established. A failure to connect is reported to handler.HandleClose.
 	Dial(address string, handler Handler) Conn

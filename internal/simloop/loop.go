@@ -48,6 +48,9 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 // GetPacingInterval implements [event.Loop]. A simulated loop is never short of CPU.
 func (l *Loop) GetPacingInterval() time.Duration { return 0 }
 
+// RecycleBuffer implements [event.Loop]. It clears buffer, so that a later use gives a wrong answer.
+func (l *Loop) RecycleBuffer(buffer []byte) { clear(buffer[:cap(buffer)]) }
+
 // Rand implements [event.Loop].
 func (l *Loop) Rand() *rand.Rand { return l.random }
 

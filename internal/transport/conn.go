@@ -75,7 +75,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		return
 	}
 	var err error
-	if c.frames, err = appendFrame(c.frames, message); err == nil && c.BufferedBytes() > maxBufferedBytes {
+	if c.frames, err = appendFrame(c.frames, message, &c.set.pool); err == nil && c.BufferedBytes() > maxBufferedBytes {
 		err = fmt.Errorf("%d unsent bytes exceed the limit of %d bytes", c.BufferedBytes(), maxBufferedBytes)
 	}
 	if err != nil {
@@ -173,7 +173,7 @@ func (c *conn) decryptInput(ciphertext []byte) {
 
 func (c *conn) deliverMessages(data []byte) {
 	for len(data) > 0 && !c.isClosed {
-		message, rest, err := c.decoder.decode(data)
+		message, rest, err := c.decoder.decode(data, &c.set.pool)
 		if err != nil {
 			c.set.loop.config.Metrics.invalidFrames.Inc()
 			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
@@ -209,7 +209,12 @@ func (c *conn) flush() {
 
 func (c *conn) writeOutput() (err error) {
 	data := c.frames
-	c.frames = recycleBuffer(c.frames)
+	c.frames = c.frames[:0]
+	if cap(data) >= minPooledBytes {
+		// Thousands of connections that each kept a large buffer would hold gigabytes.
+		c.frames = nil
+		defer c.set.pool.put(data)
+	}
 	if c.tls != nil {
 		if data, err = c.tls.encrypt(c.set.ciphertextBuffer, data); err != nil {
 			return err

@@ -22,6 +22,7 @@ type connSet struct {
 	readBuffer       []byte
 	plaintextBuffer  []byte
 	ciphertextBuffer []byte
+	pool             bufferPool
 
 	partition Partition
 	// lingering holds the sockets of closed connections whose FIN partition would have dropped.

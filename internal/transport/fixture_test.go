@@ -135,7 +135,7 @@ func dialRaw(t *testing.T, address string) net.Conn {
 }
 
 func encodeFrame(t testing.TB, message *wire.Message) []byte {
-	frame, err := appendFrame(nil, message)
+	frame, err := appendFrame(nil, message, &bufferPool{})
 	require.NoError(t, err)
 	return frame
 }
@@ -145,7 +145,7 @@ func readMessage(t *testing.T, reader io.Reader) *wire.Message {
 	for buffer := make([]byte, 1); ; {
 		_, err := io.ReadFull(reader, buffer)
 		require.NoError(t, err)
-		message, _, err := decoder.decode(buffer)
+		message, _, err := decoder.decode(buffer, &bufferPool{})
 		require.NoError(t, err)
 		if message != nil {
 			return message

@@ -3,7 +3,6 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -17,17 +16,17 @@ const (
 	growthFactor = 16
 )
 
-// appendFrame encodes message at the end of buffer. After an error, buffer is unchanged.
-func appendFrame(buffer []byte, message *wire.Message) ([]byte, error) {
+// appendFrame encodes message at the end of buffer. After an error, the contents are unchanged.
+func appendFrame(buffer []byte, message *wire.Message, pool *bufferPool) ([]byte, error) {
 	size := message.SizeVT()
 	if size > MaxMessageBytes {
 		return buffer, fmt.Errorf("%T of %d bytes exceeds the limit of %d bytes", message.Body, size, MaxMessageBytes)
 	}
 	start, frameSize := len(buffer), frameHeaderBytes+size
-	extended := slices.Grow(buffer, frameSize)[:start+frameSize]
+	extended := pool.grow(buffer, frameSize)[:start+frameSize]
 	binary.BigEndian.PutUint32(extended[start:], uint32(size))
 	if _, err := message.MarshalToSizedBufferVT(extended[start+frameHeaderBytes:]); err != nil {
-		return buffer, fmt.Errorf("encode %T: %w", message.Body, err)
+		return extended[:start], fmt.Errorf("encode %T: %w", message.Body, err)
 	}
 	return extended, nil
 }
@@ -36,14 +35,14 @@ func appendFrame(buffer []byte, message *wire.Message) ([]byte, error) {
 type frameDecoder struct {
 	header       [frameHeaderBytes]byte
 	headerLength int
-	// payload is what has arrived of the current message. Its capacity is at most growthFactor times its
-	// length, so a peer cannot reserve memory by announcing a large frame.
+	// payload is what has arrived of the current message. Unless it is from the pool, its capacity is
+	// at most growthFactor times its length, so a peer cannot reserve memory by announcing a large frame.
 	payload []byte
 }
 
 // decode consumes data up to the end of the next frame, and returns its message and the rest of
 // data. If the frame is incomplete, it consumes all of data and returns no message.
-func (d *frameDecoder) decode(data []byte) (message *wire.Message, rest []byte, err error) {
+func (d *frameDecoder) decode(data []byte, pool *bufferPool) (message *wire.Message, rest []byte, err error) {
 	copied := copy(d.header[d.headerLength:], data)
 	d.headerLength += copied
 	if d.headerLength < frameHeaderBytes {
@@ -55,6 +54,9 @@ func (d *frameDecoder) decode(data []byte) (message *wire.Message, rest []byte, 
 	}
 	data = data[copied:]
 	length := min(int(size), len(d.payload)+len(data))
+	if d.payload == nil {
+		d.payload = pool.take(int(size))
+	}
 	if length > cap(d.payload) {
 		d.payload = append(make([]byte, 0, min(growthFactor*length, int(size))), d.payload...)
 	}

@@ -18,7 +18,7 @@ func decodeStream(stream []byte, chunkBytes int) (messages []*wire.Message, err 
 		buffer := slices.Clone(chunk)
 		for data := buffer; len(data) > 0; {
 			var message *wire.Message
-			if message, data, err = decoder.decode(data); err != nil {
+			if message, data, err = decoder.decode(data, &bufferPool{}); err != nil {
 				return messages, err
 			} else if message != nil {
 				messages = append(messages, message)
@@ -47,7 +47,7 @@ func TestFramesSurviveAnyChunking(t *testing.T) {
 
 func TestDecoderDoesNotAllocateAheadOfInput(t *testing.T) {
 	var decoder frameDecoder
-	message, _, err := decoder.decode(append(binary.BigEndian.AppendUint32(nil, MaxMessageBytes), make([]byte, 100)...))
+	message, _, err := decoder.decode(append(binary.BigEndian.AppendUint32(nil, MaxMessageBytes), make([]byte, 100)...), &bufferPool{})
 	require.NoError(t, err)
 	require.Nil(t, message)
 	require.LessOrEqual(t, cap(decoder.payload), 100*growthFactor)

@@ -84,6 +84,8 @@ type Loop struct {
 	workers   workerPool
 	pacer     pacer
 	conns     *connSet
+	// The socket events of the current iteration.
+	outboundEvents, inboundEvents []unix.EpollEvent
 }
 
 var _ event.Loop = (*Loop)(nil)
@@ -156,6 +158,9 @@ func (l *Loop) After(delay time.Duration, callback func()) {
 // Go implements event.Loop.
 func (l *Loop) Go(work, done func()) { l.workers.submit(work, done) }
 
+// RecycleBuffer implements event.Loop.
+func (l *Loop) RecycleBuffer(buffer []byte) { l.conns.pool.put(buffer) }
+
 // Run runs callback on the loop and waits for it. Once Close has been called, it only waits for
 // the last iteration to end. It must not be called on the loop.
 func (l *Loop) Run(callback func()) {
@@ -187,17 +192,17 @@ func (l *Loop) runIterations() {
 
 // runIteration reports whether the loop is still open.
 func (l *Loop) runIteration() bool {
-	outboundEvents, inboundEvents := l.waitForEvents()
+	l.waitForEvents()
 	posted, isOpen := l.inbox.take()
 	l.updateClocks()
 
 	for _, callback := range posted {
 		callback()
 	}
-	for _, socketEvent := range outboundEvents {
+	for _, socketEvent := range l.outboundEvents {
 		l.conns.handleEvent(socketEvent)
 	}
-	for _, socketEvent := range inboundEvents {
+	for _, socketEvent := range l.inboundEvents {
 		l.conns.handleEvent(socketEvent)
 	}
 	l.timers.runExpired(l.now)
@@ -208,22 +213,24 @@ func (l *Loop) runIteration() bool {
 	l.deferred = l.deferred[:0]
 	l.conns.flushAll()
 
-	l.pacer.recordIteration(l.now, time.Since(clockOrigin), len(inboundEvents) > 0)
+	l.pacer.recordIteration(l.now, time.Since(clockOrigin), len(l.inboundEvents) > 0)
 	l.config.Metrics.recordIteration(l.conns.counts)
 	l.conns.counts = trafficCounts{}
 	clear(posted)
 	return isOpen
 }
 
-func (l *Loop) waitForEvents() (outbound, inbound []unix.EpollEvent) {
-	nextReadAt := l.pacer.getNextReadAt()
-	poll := func() (hasEvents bool) {
-		if outbound = l.poller.outbound.poll(); time.Since(clockOrigin) >= nextReadAt {
-			inbound = l.poller.inbound.poll()
-		}
-		return len(outbound)+len(inbound) > 0
+// pollSockets sets the events of the next iteration, and reports whether there are any.
+func (l *Loop) pollSockets() bool {
+	l.outboundEvents, l.inboundEvents = l.poller.outbound.poll(), nil
+	if time.Since(clockOrigin) >= l.pacer.getNextReadAt() {
+		l.inboundEvents = l.poller.inbound.poll()
 	}
-	isQuiet := l.pacer.isQuiet()
+	return len(l.outboundEvents)+len(l.inboundEvents) > 0
+}
+
+func (l *Loop) waitForEvents() {
+	nextReadAt, isQuiet := l.pacer.getNextReadAt(), l.pacer.isQuiet()
 	if !isQuiet && !l.poller.isPinned {
 		l.yieldPeriodically()
 	}
@@ -236,13 +243,12 @@ func (l *Loop) waitForEvents() (outbound, inbound []unix.EpollEvent) {
 	case now < nextReadAt:
 		l.poller.wait(min(timeout, nextReadAt-now), false)
 	case isQuiet && timeout >= minParkTimeout:
-		l.poller.parker.park(timeout, poll)
-		return outbound, inbound
+		l.poller.parker.park(timeout, l.pollSockets)
+		return
 	default:
 		l.poller.wait(min(timeout, minParkTimeout), true)
 	}
-	poll()
-	return outbound, inbound
+	l.pollSockets()
 }
 
 // yieldPeriodically keeps a busy loop from looking like a goroutine that never yields. The Go

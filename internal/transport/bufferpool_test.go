@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBufferPoolKeepsTheLargestAndReturnsTheSmallestFit(t *testing.T) {
+	var pool bufferPool
+	pool.put(make([]byte, maxRetainedBytes+1))
+	for factor := 2 * maxPooledCount; factor >= 0; factor-- {
+		pool.put(make([]byte, factor*minPooledBytes))
+	}
+	require.Nil(t, pool.take(minPooledBytes-1))
+	require.Nil(t, pool.take(2*maxPooledCount*minPooledBytes+1))
+	require.Equal(t, (maxPooledCount+1)*minPooledBytes, cap(pool.take(minPooledBytes)))
+
+	grown := pool.grow([]byte("kept"), minPooledBytes)
+	require.Equal(t, "kept", string(grown))
+	require.Equal(t, (maxPooledCount+2)*minPooledBytes, cap(grown))
+}
