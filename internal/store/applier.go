@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// maxApplyJobs is low because applying is bound by the CPU.
+	maxApplyJobs = 4
 	// maxSharedJobBytes keeps a flooded range from delaying others: a larger task is a job of its own.
 	maxSharedJobBytes = 64 << 10
 	// maxApplyTaskBytes is large because a range applies nothing between two tasks, while it waits
@@ -134,7 +136,7 @@ func (a *applier) unblock() {
 }
 
 func (a *applier) startJobs() {
-	for len(a.queue) > 0 && a.jobCount < a.store.config.WorkerCount {
+	for len(a.queue) > 0 && a.jobCount < min(a.store.config.WorkerCount, maxApplyJobs) {
 		var tasks []*applyTask
 		for byteCount := 0; len(a.queue) > 0 && byteCount < maxSharedJobBytes; {
 			r := a.queue[0]

@@ -27,7 +27,8 @@ type Config struct {
 
 	// MemoryBytes is divided among the block cache, the memtables and the Raft logs.
 	MemoryBytes int64
-	// WorkerCount bounds the concurrent reads, and separately the concurrent apply batches.
+	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
+	// concurrent apply batches.
 	WorkerCount int
 	// DisableLoopReads sends every read to a worker, as if it needed the disk. It is for tests of the
 	// races that this opens, and costs a thread switch per read (journal/main-job-speed.md).
@@ -51,7 +52,7 @@ type Config struct {
 
 func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
-	c.WorkerCount = cmp.Or(c.WorkerCount, 4)
+	c.WorkerCount = cmp.Or(c.WorkerCount, 32)
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 4*int(c.getMemTableBytes()))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))

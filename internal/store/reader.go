@@ -16,10 +16,12 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
-	// A job is the share of one worker. A worker gets at most
+	// A job is the share of one worker, which waits for the disk once per lookup. A worker gets at most
 	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
 	// would cap the read rate while CPUs are idle.
-	minReadJobCost = 48
+	minReadJobCost = 4
+	// maxPageBuffers bounds the memory that is kept for scans.
+	maxPageBuffers = 8
 	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
 	maxLoopReads = 128
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
@@ -54,7 +56,7 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
-	// pageBuffers holds the buffers of answered scans, at most one per worker.
+	// pageBuffers holds the buffers of answered scans.
 	pageBuffers [][]byte
 	// loopReadCount counts the keys that the iteration at iterationAt has been asked for.
 	loopReadCount int
@@ -305,7 +307,7 @@ func (r *reader) finish(item *read, jobErr error) {
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
 	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
-	if page := item.response.Page; page != nil && len(r.pageBuffers) < r.store.config.WorkerCount {
+	if page := item.response.Page; page != nil && len(r.pageBuffers) < maxPageBuffers {
 		r.pageBuffers = append(r.pageBuffers, page.Items)
 	}
 }
