@@ -23,6 +23,9 @@ const (
 	// MaxRetention bounds the table when the wall clock is too far behind for that to happen.
 	MaxRetention = 2 * time.Minute
 
+	// RecordBytes is about the memory of one record without a previous value, with its index slots.
+	RecordBytes = 72
+
 	// shardCount keeps the rebuild of one index, which blocks lookups in its shard, short.
 	shardCount = 256
 )
@@ -42,7 +45,8 @@ type Table struct {
 	// horizon is in Unix milliseconds. It rises before the records that it covers are evicted.
 	horizon atomic.Int64
 	// openMaxFirstSent is the maxFirstSent of the open bucket, and 0 while that bucket is empty.
-	openMaxFirstSent atomic.Int64
+	openMaxFirstSent              atomic.Int64
+	insertionCount, evictionCount atomic.Uint32
 	// closedBuckets is in insertion order, and its first element has the number firstBucket.
 	closedBuckets []*bucket
 	firstBucket   uint64
@@ -78,7 +82,12 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult 
 func (t *Table) Insert(blob []byte) error {
 	return visitSections(blob, func(s section) error {
 		raiseTo(&t.openMaxFirstSent, max(s.maxFirstSent, 1))
-		return s.visitRecords(func(r record, previous []byte) { t.getShard(r.hash).insertRecord(r, previous) })
+		var count uint32
+		defer func() { t.insertionCount.Add(count) }()
+		return s.visitRecords(func(r record, previous []byte) {
+			t.getShard(r.hash).insertRecord(r, previous)
+			count++
+		})
 	})
 }
 
@@ -100,6 +109,12 @@ func (t *Table) SelectUnknown(blob []byte) ([]byte, error) {
 		return err
 	})
 	return selected, err
+}
+
+// GetCounts returns the number of records, and of all insertions so far modulo 2^32.
+func (t *Table) GetCounts() (recordCount int, insertionCount uint32) {
+	insertionCount = t.insertionCount.Load()
+	return int(int32(insertionCount - t.evictionCount.Load())), insertionCount
 }
 
 // GetHorizon returns the highest first-sent time, in Unix milliseconds, whose record may be missing.
@@ -131,9 +146,12 @@ func (t *Table) Expire(now time.Duration, wallTime time.Time) {
 			return
 		}
 		t.RaiseHorizon(oldest.maxFirstSent)
-		for index := range t.shards {
-			t.shards[index].evictBefore(oldest.endSequences[index])
+		var evictionCount uint32 // A shard numbers its records from 0.
+		for index, endSequence := range oldest.endSequences {
+			t.shards[index].evictBefore(endSequence)
+			evictionCount += endSequence
 		}
+		t.evictionCount.Store(evictionCount)
 		t.closedBuckets = t.closedBuckets[1:]
 		t.firstBucket++
 	}

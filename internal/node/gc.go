@@ -11,6 +11,9 @@ const (
 	// The garbage allowed between two collections is this fraction of the node's memory.
 	headroomDivisor  = 8
 	maxHeadroomBytes = 1 << 30
+	// minGCPercent is low because a large heap is mostly tables without pointers, which are cheap to
+	// mark and would otherwise count twice against the node's memory.
+	minGCPercent = 25
 	// baseHeapBytes is the runtime's smallest heap goal, which it scales by GOGC/100.
 	baseHeapBytes = 4 << 20
 )
@@ -36,5 +39,5 @@ func adjustGCPercent(headroomBytes uint64) {
 }
 
 func computeGCPercent(liveBytes, headroomBytes uint64) int {
-	return int(max(100, 100*headroomBytes/max(liveBytes, baseHeapBytes)))
+	return int(max(minGCPercent, 100*headroomBytes/max(liveBytes, baseHeapBytes)))
 }

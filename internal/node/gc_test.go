@@ -22,8 +22,8 @@ func TestHeadroomFollowsTheLiveHeap(t *testing.T) {
 	}
 	adjustGCPercent(headroomBytes)
 	waitForGCPercent(800, 1600)
-	live := make([]byte, 2*headroomBytes)
-	waitForGCPercent(100, 100)
+	live := make([]byte, 8*headroomBytes)
+	waitForGCPercent(minGCPercent, minGCPercent)
 	runtime.KeepAlive(live)
 	waitForGCPercent(800, 1600)
 }

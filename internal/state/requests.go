@@ -119,6 +119,11 @@ func (e *Engine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.Writ
 	return e.requests.table.Lookup(write, wallTime)
 }
 
+// CountRequests returns the counts of deduplication records, as dedup.Table.GetCounts does.
+func (e *Engine) CountRequests() (recordCount int, insertionCount uint32) {
+	return e.requests.table.GetCounts()
+}
+
 // ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
 // monotonic now. It blocks during a write stall.
 func (e *Engine) ExpireRequests(now time.Duration, wallTime time.Time) error {

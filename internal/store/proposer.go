@@ -24,10 +24,11 @@ const (
 
 // proposer admits writes and starts the rounds in which every led range proposes its queue.
 type proposer struct {
-	store   *Store
-	limiter *admission.FairLimiter
-	trigger *event.Trigger
-	queue   []*leadership
+	store    *Store
+	limiter  *admission.FairLimiter
+	throttle *writeThrottle
+	trigger  *event.Trigger
+	queue    []*leadership
 
 	lastRoundAt, lastArrivalAt time.Duration
 	pause                      time.Duration
@@ -36,7 +37,7 @@ type proposer struct {
 }
 
 func newProposer(s *Store) *proposer {
-	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity)}
+	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity), throttle: newWriteThrottle(s.config.MemoryBytes)}
 	p.trigger = event.NewTrigger(s.loop, p.runRound)
 	return p
 }
@@ -44,6 +45,8 @@ func newProposer(s *Store) *proposer {
 func (p *proposer) tick() {
 	rate := p.writeCount * int(time.Second/tickInterval)
 	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
+	recordCount, insertionCount := p.store.engine.CountRequests()
+	p.limiter.SetCapacity(p.throttle.tick(p.store.loop.Now(), recordCount, insertionCount))
 }
 
 func getWriteCost(write *wire.Write) int {

@@ -1,0 +1,36 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/dedup"
+)
+
+// simulateThrottle offers writes that take 10 ms each for three retention periods. It returns the
+// most records at one time, and the number of refused writes.
+func simulateThrottle(memoryBytes int64, writesPerSecond int) (peakCount, refusedCount int) {
+	const retentionTicks = int(dedup.MinRetention / tickInterval)
+	throttle, offeredCount := newWriteThrottle(memoryBytes), writesPerSecond/int(time.Second/tickInterval)
+	totals, capacity := []int{0}, writeCapacity
+	for tick := 1; tick < 3*retentionTicks; tick++ {
+		admittedCount := min(offeredCount, capacity*int(tickInterval/(10*time.Millisecond)))
+		totals = append(totals, totals[tick-1]+admittedCount)
+		recordCount := totals[tick] - totals[max(0, tick-retentionTicks)]
+		capacity = throttle.tick(time.Duration(tick)*tickInterval, recordCount, uint32(totals[tick]))
+		peakCount, refusedCount = max(peakCount, recordCount), refusedCount+offeredCount-admittedCount
+	}
+	return peakCount, refusedCount
+}
+
+func TestWriteThrottleKeepsRecordsWithinTheirShareOfMemory(t *testing.T) {
+	const memoryBytes = 1 << 30
+	peakCount, refusedCount := simulateThrottle(memoryBytes, 400_000)
+	require.Positive(t, refusedCount)
+	require.InEpsilon(t, memoryBytes/recordMemoryDivisor, peakCount*dedup.RecordBytes, 0.2)
+
+	_, refusedCount = simulateThrottle(memoryBytes, 70_000)
+	require.Zero(t, refusedCount)
+}
