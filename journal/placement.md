@@ -57,9 +57,12 @@ The table adds one change per row, to a version that already cut at the median o
 
 On real processes that version was even after 51 s with 29 copies instead of 104, and then did nothing for 30 s. But the reads drifted as the caches warmed, and at 14% a whole new round began, with 5 splits and 3 moves in 3 s. So the exchange became any pair of transfers through one store, pairs come before moves, and transfers do not end the settled state. In the model with drifting reads, that cut the mean over 120 s from 2.4 splits and 0.9 moves to 1.3 and 0.2.
 
+The next real run was even after 35 s, made its last move after 45 s, and then only 4 transfers in 40 s.
+
 Failures:
 - Pairs with a hysteresis of a tenth of the range's load passed the seventh of 7 equal hot ranges around 6 stores, 234 transfers in 500 plans. A pair must now leave its stores within 25% of the mean.
 - Beside an ascending flood, the other tenants' ranges were split 8 times in 15 s, which held their hit rate near 40%. The rule that a small replica corrects nothing was skipped for a fraction of a range, so a split looked useful and no move followed. In the model that is 11 splits against 0.
+- At a prefix rollover, the ranges that the flood had just left were moved for load that they no longer had, and took the copy budget: one new part moved in 6 s. With no move while a range is about to split, 7 moves of new parts took 3 s.
 
 Reading from followers would even out reads with no placement at all. It was not built: every block would be cached three times.
 

@@ -84,9 +84,9 @@ One Raft group carries the whole stream, so the question was whether it needs st
 | The same, in another run | 158,000 of 3.0 million, all within 3 s | CPU use fell, and lists and writes stalled while gets did not. A replica arrived on a store at the end of it. |
 | With the two fixes below | 190,000 of 3.6 million | The same kind of stall, for 2 s, with no move at the time. So the moves were not its cause, or not the only one. |
 
-The leader used 1.4 cores for about 190,000 writes per second, so striping was not built. The stalls are open. They look
-like slow fsyncs, because a LIST also waits for announced writes, and all six stores shared one disk.
-Striping would not help with that. Neither the disk nor Pebble's write stalls were recorded.
+The leader used 1.4 cores for about 190,000 writes per second, and 1.4 to 1.8 cores for 200,000 in later runs.
+One group therefore carries the flood on fewer than 4 cores, and a striped span, which would make every LIST
+a merge, was not built. The stalls looked like slow fsyncs, which was a wrong guess; see the next section.
 
 Looking for the stall found two defects in the install of a snapshot. Their gains were not measured
 separately, and the shared disk also caused stalls of 270 ms without any flood.
@@ -95,3 +95,22 @@ separately, and the shared disk also caused stalls of 270 ms without any flood.
   under load. Pebble then flushes and holds back every commit meanwhile. Each record now has its own SST.
 - That fix exposed the next: an install cancels overlapping compactions, which Pebble reports as a
   background error. The store took it for a failing disk and delayed each new file by 250 ms.
+
+## The stalls
+A throwaway build logged slow fsyncs, slow apply tasks, late ticks and the state of a full write queue, and dumped the
+loop's stack when a tick was 150 ms late. The ascending and the rollover flood ran alternately, one run per step, so
+each count includes the earlier fixes and other changes to the store. In the stalls that were examined, no fsync took more than 150 ms.
+
+| cause | evidence | fix | writes that failed from 5 s on |
+| --- | --- | --- | --- |
+| After a move, the leader sent a learner 16 MiB of log in one iteration, and encrypted it into a buffer that grew record by record. | All 5 stacks of two stalls of 430 and 490 ms were in `tlsSession.encrypt`. | 4 MiB in flight, and one allocation. | Rollover: 104,000, then 8,100, and 0 once [stale moves](placement.md#doubling-that-stops) were gone. |
+| At the end of a move, the outgoing leader chose the new replica, which had the log but had not applied it. | Nothing was proposed for the 1.2 s of a transfer's timeout. | Prefer a follower with at most 48 unapplied entries. | Ascending: 321,000, then 5,500 with this and the next. |
+| The parts of a split were reported with equal loads, so the tail looked like a quarter of itself and was moved. | The tail and two cold parts moved for `write load` right after the split. | Shares from the samples. | |
+| The queue held 130 ms of the flood, and a single apply worker drains it slowly. | A garbage collection and one apply task of 79 ms filled it. | Twice the capacity. | Ascending: 0. |
+
+Still open:
+- A new range has no leader until a follower has applied the split. With the followers behind, one tail split shed 67,000 writes
+  in the flood's fourth second.
+- One store's loop stood still for 429 ms, and no stack was taken in time. The queue absorbed it. Threads were seen waiting
+  for the process's lock on its memory mappings in other runs, which is the suspect.
+- The generator itself ran up to 380 ms late about 19 s into a flood, in three runs.
