@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
-
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/cpuset"
@@ -100,6 +98,11 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 			return fmt.Errorf("copy %s: %w", options.TemplateDirectory, err)
 		}
 	}
+	if local.ServerMemoryBytes > 0 {
+		if err := evictFromPageCache(local.Directory); err != nil {
+			return fmt.Errorf("evict %s from the page cache: %w", local.Directory, err)
+		}
+	}
 	local.TLS, local.EnableFaults = true, len(options.Workload.Faults) > 0
 	if local.CacheEntries == 0 {
 		local.CacheEntries = options.Workload.CountPreloadedKeys() / 2
@@ -119,22 +122,6 @@ func (c *cluster) startLocal(ctx context.Context, options *Options) (err error) 
 		return fmt.Errorf("move the load generator off the server CPUs: %w", err)
 	}
 	return nil
-}
-
-// copyDirectory copies the files of source into destination and keeps private keys private.
-func copyDirectory(destination, source string) error {
-	if err := os.MkdirAll(destination, 0o700); err != nil {
-		return err
-	}
-	if err := errors.Join(os.Chmod(destination, 0o700), os.CopyFS(destination, os.DirFS(source))); err != nil {
-		return err
-	}
-	// Writing the copy back during the run would delay the stores' fsyncs.
-	directory, err := os.Open(destination)
-	if err != nil {
-		return err
-	}
-	return errors.Join(unix.Syncfs(int(directory.Fd())), directory.Close())
 }
 
 // emptyCaches restarts the caches of the local cluster.
