@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/cpuset"
 	"github.com/zephyrline/zephyr/internal/localcluster"
+	"golang.org/x/sync/errgroup"
 )
 
 const restartTimeout = time.Minute

@@ -28,6 +28,9 @@ import (
 // yieldInterval is below the 10 ms after which the Go runtime preempts a goroutine.
 const yieldInterval = 8 * time.Millisecond
 
+// pollCount is how many times LoopConfig.PollInterval a loop keeps polling after a socket event.
+const pollCount = 8
+
 // minParkTimeout keeps short timers precise: a parked loop can wake 1 ms late.
 const minParkTimeout = 4 * time.Millisecond
 
@@ -47,7 +50,7 @@ type LoopConfig struct {
 	// MaxPacingInterval is the longest that a busy loop leaves its inbound connections unread, if its
 	// peers are nearby. 0 disables pacing.
 	MaxPacingInterval time.Duration
-	// PollInterval, if positive, makes the loop sleep until its next timer, and for at most
+	// PollInterval, if positive, makes a busy loop sleep until its next timer, and for at most
 	// this long, where no message or Post wakes it. It is for a load generator. Over loopback
 	// the server would otherwise pay for waking it, which it does not for a remote client.
 	PollInterval time.Duration
@@ -86,6 +89,7 @@ type Loop struct {
 	conns     *connSet
 	// The socket events of the current iteration.
 	outboundEvents, inboundEvents []unix.EpollEvent
+	lastEventAt                   time.Duration
 }
 
 var _ event.Loop = (*Loop)(nil)
@@ -226,7 +230,11 @@ func (l *Loop) pollSockets() bool {
 	if time.Since(clockOrigin) >= l.pacer.getNextReadAt() {
 		l.inboundEvents = l.poller.inbound.poll()
 	}
-	return len(l.outboundEvents)+len(l.inboundEvents) > 0
+	hasEvents := len(l.outboundEvents)+len(l.inboundEvents) > 0
+	if hasEvents {
+		l.lastEventAt = time.Since(clockOrigin)
+	}
+	return hasEvents
 }
 
 func (l *Loop) waitForEvents() {
@@ -237,7 +245,7 @@ func (l *Loop) waitForEvents() {
 	now := time.Since(clockOrigin)
 	timeout := l.timers.getNextDeadline(l.now+time.Hour) - now
 	switch {
-	case l.config.PollInterval > 0:
+	case l.config.PollInterval > 0 && now-l.lastEventAt < pollCount*l.config.PollInterval:
 		sleepThread(min(timeout, l.now+l.config.PollInterval-now))
 	case timeout <= 0 || !l.inbox.trySleep():
 	case now < nextReadAt:
