@@ -14,10 +14,14 @@ const (
 	// ReadIndex round and may wake an idle range.
 	initBurst  = 512
 	initWindow = 25 * time.Millisecond
-	// A request is repeated after initRetryDelay, unless the tag has not been checked for
-	// initAbandonDelay. The next check starts over.
-	initRetryDelay   = 100 * time.Millisecond
-	initAbandonDelay = time.Second
+	// A request is repeated with exponential backoff, unless the tag has not been checked for
+	// initAbandonDelay. The next check starts over. The first delay is short because after a split the
+	// first request usually finds the new range still electing, and its reads wait meanwhile.
+	minInitRetryDelay = 5 * time.Millisecond
+	maxInitRetryDelay = 100 * time.Millisecond
+	initAbandonDelay  = time.Second
+	// A larger batch follows a restart. Early retries would only add to the leaders' work.
+	maxEarlyRetryTags = 64
 	// maxBufferedInitBytes is the backlog at which a store that does not read is skipped.
 	maxBufferedInitBytes = 1 << 20
 )
@@ -91,7 +95,14 @@ func (i *initializer) sendRequests() {
 	if len(batch) > 0 {
 		i.allowance -= len(batch)
 		i.broadcastBatch(batch)
-		i.loop.After(initRetryDelay, func() { i.retryBatch(batch) })
+		delay := maxInitRetryDelay
+		for _, state := range batch {
+			state.initRetryDelay = min(max(2*state.initRetryDelay, minInitRetryDelay), maxInitRetryDelay)
+			if len(batch) <= maxEarlyRetryTags {
+				delay = min(delay, state.initRetryDelay)
+			}
+		}
+		i.loop.After(delay, func() { i.retryBatch(batch) })
 	}
 }
 

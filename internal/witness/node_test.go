@@ -54,12 +54,21 @@ func TestInitializationIsRateLimitedRetriedAndAbandoned(t *testing.T) {
 	require.Len(t, f.initReplies, initBurst)
 	f.RunFor(initWindow)
 	require.Len(t, f.initReplies, 2*initBurst)
-	f.RunFor(initRetryDelay)
+	f.RunFor(maxInitRetryDelay)
 	require.Len(t, f.initReplies, 4*initBurst)
 	f.RunFor(2 * initAbandonDelay)
 	f.initReplies = nil
 	f.RunFor(time.Minute)
 	require.Empty(t, f.initReplies)
+}
+
+func TestUnansweredInitializationBacksOff(t *testing.T) {
+	f := newFixture(t)
+	f.sendCheck(newCheck(1, 1, 100))
+	f.RunFor(2 * minInitRetryDelay)
+	require.Greater(t, len(f.initReplies), 1)
+	f.RunFor(initAbandonDelay)
+	require.Less(t, len(f.initReplies), 2*int(initAbandonDelay/maxInitRetryDelay))
 }
 
 func TestWitnessForgetsIdleAndSupersededTags(t *testing.T) {

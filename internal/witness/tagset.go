@@ -31,6 +31,7 @@ type tagState struct {
 	isInitialized bool
 	// isInitRequested is set while the initializer holds the tag.
 	isInitRequested bool
+	initRetryDelay  time.Duration // of the last request
 	isForgotten     bool
 	lastCheckedAt   time.Duration
 	// recentWrites is a decaying count of announced keys.
