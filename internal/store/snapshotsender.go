@@ -92,6 +92,10 @@ func (s *snapshotSender) startTransfers() {
 			transfer.snapshot, err = s.store.engine.NewSnapshot(rangeID)
 			return err
 		}, func(err error) {
+			if err == nil && transfer.replica.isStopped {
+				// A view that overlaps the install of another snapshot may lack all keys.
+				err = errors.New("the replica stopped while its view was created")
+			}
 			if err != nil {
 				s.finish(transfer, err)
 				return

@@ -207,3 +207,37 @@ func TestRecoverWaitsForSurvivingLeaderToStepDown(t *testing.T) {
 	s.requireSuccess(call)
 	require.Equal(t, latest, s.getValue(leftKey))
 }
+
+// A view that is created while another snapshot replaces the sender's replica may lack all keys. The
+// simulation has no such interleaving, so this test stops the replica by a removal.
+func TestReplicaThatStopsBeforeItsViewExistsOffersNoSnapshot(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, first, second := s.getReplicas(leftKey)
+	spare := s.getSpareStores(leftKey)[0]
+	notices := s.holdRaftMessages(func(m raftMessage) bool { return m.IsMissing && m.isTo(leader) })
+	offers := s.observeMessages(func(p *simloop.Packet) bool {
+		return p.From == leader.Address && p.Message.GetStoreRequest().GetOfferSnapshot() != nil
+	})
+	s.startMove(leftKey, first, second, spare)
+	s.waitUntil("the learner is reported missing", notices.hasMatched)
+	s.RunFor(200 * time.Millisecond)
+
+	leader.Process.SetWorkDelay(simloop.Interval{Min: 500 * time.Millisecond, Max: 500 * time.Millisecond})
+	notices.stop()
+	missing := s.observeRaftMessages(func(m raftMessage) bool { return m.IsMissing && m.isTo(leader) })
+	s.waitUntil("the leader starts a snapshot", missing.hasMatched)
+	s.RunFor(10 * time.Millisecond)
+	leader.Process.SetWorkDelay(simloop.Interval{Min: 20 * time.Second, Max: 20 * time.Second})
+	evidence := s.getRoute(leftKey).Range.CloneVT()
+	evidence.Generation += 10
+	evidence.Replicas = slices.DeleteFunc(evidence.Replicas, func(r *wire.Replica) bool { return r.Store.Id == leader.GetID() })
+	s.requireSuccess(s.startLeaderRequest(leftKey, &wire.StoreRequest{
+		Operation: &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: evidence}},
+	}))
+	leader.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	s.RunFor(time.Second)
+	require.False(t, offers.hasMatched())
+
+	leader.Destroy()
+	s.waitForNewLeader(leftKey, leader)
+}
