@@ -54,12 +54,13 @@ func (m *degradationMonitor) tick() {
 }
 
 // holdsForMajority reports whether the peers that satisfy isDistant are a majority of this store
-// and the peers that it exchanges heartbeats with.
+// and the peers that it exchanges heartbeats with. A peer of a release whose heartbeats have no
+// clock is never distant.
 func (m *degradationMonitor) holdsForMajority(isDistant func(p *peer) bool) bool {
 	storeCount, distantCount := 1, 0
 	for _, p := range m.store.peers.ordered {
 		if p.heartbeat.GetHearsReceiver() {
-			if storeCount++; isDistant(p) {
+			if storeCount++; p.heartbeat.UnixNanoseconds != 0 && isDistant(p) {
 				distantCount++
 			}
 		}

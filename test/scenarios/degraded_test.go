@@ -105,6 +105,20 @@ func TestLeadersStayWithoutBetterStore(t *testing.T) {
 	}
 }
 
+// During a rolling upgrade, the heartbeats of the earlier release have no clock.
+func TestLeaderAmongStoresWithoutHeartbeatClockStays(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	before, leader := s.getRoute(leftKey), s.getLeader(leftKey)
+	s.observeMessages(func(packet *simloop.Packet) bool {
+		if heartbeat := packet.Message.GetStoreBatch().GetHeartbeat(); heartbeat != nil && packet.To == leader.Address {
+			heartbeat.UnixNanoseconds, heartbeat.ReceiverLagNanoseconds = 0, 0
+		}
+		return false
+	})
+	s.RunFor(rehabilitationDelay)
+	require.Equal(t, before.Term, s.getRoute(leftKey).Term)
+}
+
 func TestClientLeavesCacheThatIsCutOffAndReturns(t *testing.T) {
 	const keyCount = 20
 	s := newScenario(t, simulation.Options{})
