@@ -20,3 +20,15 @@ func TestBufferPoolKeepsTheLargestAndReturnsTheSmallestFit(t *testing.T) {
 	require.Equal(t, "kept", string(grown))
 	require.Equal(t, (maxPooledCount+2)*minPooledBytes, cap(grown))
 }
+
+// A store keeps log entries that alias their message, and counts only the entries' bytes.
+func TestRequestDoesNotRetainPooledBuffer(t *testing.T) {
+	requests := newRecorder(nil)
+	server, address := startServer(t, LoopConfig{}, requests)
+	server.Run(func() { server.RecycleBuffer(make([]byte, maxRetainedBytes)) })
+	dialAndSend(startLoop(t, LoopConfig{}), address, newRecorder(nil), newMessage(1, minPooledBytes))
+	receiveValue(t, requests.messages)
+	var pooled []byte
+	server.Run(func() { pooled = server.conns.pool.take(maxRetainedBytes) })
+	require.NotNil(t, pooled)
+}

@@ -172,8 +172,13 @@ func (c *conn) decryptInput(ciphertext []byte) {
 }
 
 func (c *conn) deliverMessages(data []byte) {
+	// Only replies are recycled. A request, such as a log entry, may keep its whole buffer for long.
+	pool := &c.set.pool
+	if c.isInbound {
+		pool = &bufferPool{}
+	}
 	for len(data) > 0 && !c.isClosed {
-		message, rest, err := c.decoder.decode(data, &c.set.pool)
+		message, rest, err := c.decoder.decode(data, pool)
 		if err != nil {
 			c.set.loop.config.Metrics.invalidFrames.Inc()
 			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
