@@ -146,3 +146,20 @@ func TestConcurrentViewsSeeWholeBatches(t *testing.T) {
 	}
 	require.NoError(t, writer.Wait())
 }
+
+func TestIteratorDoesNotPassHiddenKeysAfterItsEnd(t *testing.T) {
+	table, batch := newTable(t, 1<<20), Batch{}
+	batch.Set([]byte("a"), nil)
+	for index := range 1000 {
+		batch.Set(fmt.Append(nil, "b", index), nil)
+	}
+	require.True(t, table.TryApply(batch))
+	require.True(t, table.TryApply(Batch{DeletedSpans: []Span{{Start: []byte("b"), End: []byte("c")}}}))
+
+	iterator := Iterator{View: table.GetView(), End: []byte("b")}
+	iterator.Seek(nil)
+	require.Equal(t, "a", string(iterator.Key))
+	iterator.Next()
+	require.Nil(t, iterator.Key)
+	require.Equal(t, "b0", string(table.tree.getData(iterator.records[iterator.index])))
+}

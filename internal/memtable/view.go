@@ -69,6 +69,9 @@ func (v View) GetDeletedSpans() (spans []Span) {
 // Iterator visits the sets and deletions of a view in key order, except those that a span deleted.
 type Iterator struct {
 	View
+	// End, unless it is nil, is the first key that the iterator does not examine. Without it, a move
+	// would pass every hidden key of a large deleted span that follows the caller's keys.
+	End []byte
 	// Key is nil at the end, and Value is nil for a deletion.
 	Key, Value []byte
 	// records[index:count] follow the current one. They are copied from a leaf, which may change.
@@ -97,7 +100,9 @@ func (i *Iterator) Next() {
 			}
 		}
 		record := i.records[i.index]
-		i.Key = tree.getData(record)
+		if i.Key = tree.getData(record); i.End != nil && bytes.Compare(i.Key, i.End) >= 0 {
+			break
+		}
 		if i.index++; i.index == i.count {
 			i.loadRecords(i.Key, false)
 		}

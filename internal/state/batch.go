@@ -99,7 +99,7 @@ func (b *Batch) Commit() error {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
 	if changesRanges {
-		b.engine.rangeChangeCount.Add(1)
+		b.engine.dependencies.changeCount.Add(1)
 	}
 	return nil
 }

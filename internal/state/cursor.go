@@ -20,11 +20,10 @@ type flushedSource interface {
 type cursor struct {
 	queue  *memTableQueue
 	pinned []*memTable
-	// memTables iterates over pinned. The key of each is nil at the end of the span.
+	// memTables iterates over pinned.
 	memTables                []memtable.Iterator
 	flushed                  flushedSource
 	flushedKey, flushedValue []byte
-	end                      []byte
 	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative.
 	remainingSkips int
 
@@ -63,19 +62,12 @@ func (c *cursor) Close() {
 
 // startSpan moves to the first key of [start, end).
 func (c *cursor) startSpan(start, end []byte) {
-	c.end = end
 	c.flushedKey, c.flushedValue = c.flushed.Start(start, end)
 	for index := range c.memTables {
+		c.memTables[index].End = end
 		c.memTables[index].Seek(start)
-		c.checkEnd(&c.memTables[index])
 	}
 	c.findExistingKey()
-}
-
-func (c *cursor) checkEnd(table *memtable.Iterator) {
-	if bytes.Compare(table.Key, c.end) >= 0 {
-		table.Key = nil
-	}
 }
 
 // seekForward moves to the first key at or after target, which is above the current key.
@@ -86,7 +78,6 @@ func (c *cursor) seekForward(target []byte) {
 	for index := range c.memTables {
 		if table := &c.memTables[index]; table.Key != nil && bytes.Compare(table.Key, target) < 0 {
 			table.Seek(target)
-			c.checkEnd(table)
 		}
 	}
 	c.findExistingKey()
@@ -101,7 +92,6 @@ func (c *cursor) advanceSources() {
 	for index := range c.memTables {
 		if c.sourcesAtKey&(1<<index) != 0 {
 			c.memTables[index].Next()
-			c.checkEnd(&c.memTables[index])
 		}
 	}
 	if c.isFlushedAtKey() {

@@ -38,12 +38,7 @@ type Engine struct {
 	index         *tableindex.Index
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
-	// rangeChangeCount counts the committed batches that created, changed or destroyed a descriptor,
-	// and the write of the format version.
-	rangeChangeCount atomic.Int64
-	// flushedChangeCount and flushedHorizon are values of rangeChangeCount and of the deduplication
-	// horizon that are known to be durable.
-	flushedChangeCount, flushedHorizon atomic.Int64
+	dependencies     installDependencies
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
@@ -61,6 +56,8 @@ func Open(options Options) (*Engine, error) {
 	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
 	e.pebbleOptions = newPebbleOptions(options, e.health)
 	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
+	// That refresh can precede the new list of files, and the index would then keep the old ones open.
+	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }
 	if err := e.openStorage(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
 	}
@@ -123,7 +120,7 @@ func (e *Engine) checkFormat(reader *Reader) error {
 	if version != nil || reader.pebble.iterator.First() {
 		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
 	}
-	e.rangeChangeCount.Add(1)
+	e.dependencies.changeCount.Add(1)
 	return errors.Join(reader.pebble.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
 }
 

@@ -2,6 +2,9 @@ package state
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -233,6 +236,47 @@ func TestFindSplitKey(t *testing.T) {
 		require.GreaterOrEqual(t, string(key), string(formatKey(max(1, keyCount*45/100))))
 		require.LessOrEqual(t, string(key), string(formatKey(keyCount*55/100)))
 	}
+}
+
+func TestFindSplitKeyDividesUnflushedKeys(t *testing.T) {
+	s := newStore(t)
+	s.writeSequence(2*maxCountedKeys, false)
+	key, err := s.FindSplitKey([]byte(keys.UserStart), []byte(keys.UserEnd))
+	require.NoError(t, err)
+	require.Greater(t, string(key), string(formatKey(0)))
+	require.NotNil(t, s.getValue(key))
+}
+
+// The table index keeps files open, and an open file keeps its disk space.
+func TestIndexClosesFilesThatPebbleDeletes(t *testing.T) {
+	directory := t.TempDir()
+	s := openStore(t, Options{Directory: directory})
+	defer func() { require.NoError(t, s.Close()) }()
+	// Pebble reports the end of a compaction before it lists the new files. Let a refresh fall between.
+	listener := s.pebbleOptions.EventListener
+	onCompactionEnd := listener.CompactionEnd
+	listener.CompactionEnd = func(info pebble.CompactionInfo) {
+		onCompactionEnd(info)
+		time.Sleep(100 * time.Millisecond)
+	}
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	for range 2 {
+		s.writeSequence(10, false)
+		require.NoError(t, s.Flush())
+	}
+	require.NoError(t, s.CompactSpan([]byte(keys.UserStart), []byte(keys.UserEnd)))
+	require.Eventually(t, func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+		return len(paths) == int(s.db.Metrics().Total().TablesCount) && !hasOpenDeletedFile(directory)
+	}, waitTimeout, pollInterval)
+}
+
+func hasOpenDeletedFile(directory string) bool {
+	links, _ := filepath.Glob("/proc/self/fd/*")
+	return slices.ContainsFunc(links, func(link string) bool {
+		path, _ := os.Readlink(link)
+		return strings.HasPrefix(path, directory) && strings.HasSuffix(path, "(deleted)")
+	})
 }
 
 func TestMetricsSurviveReopening(t *testing.T) {

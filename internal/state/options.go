@@ -34,8 +34,8 @@ type Options struct {
 	Directory string
 	// CacheBytes limits the table index to three quarters, and Pebble's block cache to the rest.
 	CacheBytes int64
-	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three,
-	// each with a flush buffer of up to the same size.
+	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three
+	// besides those that a Reader pins. Each has a flush buffer of about the same size.
 	MemTableBytes int64
 	// IsDeterministic disables background flushes and compactions, for simulations.
 	IsDeterministic bool

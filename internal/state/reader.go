@@ -13,14 +13,13 @@ import (
 // It holds a Pebble iterator, which unlike a Pebble snapshot is unaffected by a later excision.
 type Reader struct {
 	cursor
-	engine *Engine
 	pebble pebbleSource
 }
 
 // NewReader returns a view that includes every batch whose Commit has returned, and all or nothing
 // of any other.
 func (e *Engine) NewReader() (*Reader, error) {
-	r := &Reader{engine: e}
+	r := &Reader{}
 	var err error
 	r.open(e.memTables, func() flushedSource {
 		if err = r.pebble.open(e.db); err != nil {

@@ -15,7 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/keys"
 )
 
-// scanPages pages through ranges that end at the ascending rangeEnds, with one reader.
+// scanPages pages through ranges that end at the ascending rangeEnds.
 func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wire.ScanPage, listing *zephyrv1.ListResponse) {
 	listing = &zephyrv1.ListResponse{}
 	for scan = scan.CloneVT(); len(scan.StartKey) > 0; {

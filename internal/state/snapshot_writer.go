@@ -140,11 +140,14 @@ func (w *SnapshotWriter) finishTable() error {
 	return table.Close()
 }
 
-// Install atomically and durably replaces the range's keys and state. replaced lists the local
+// Install replaces the range's keys and state, durably and in one step. replaced lists the local
 // replicas that the snapshot supersedes, each of which must overlap it: an older descriptor of the
 // same range, and ranges that were merged into it, which get a permanent tombstone. All their keys
 // are deleted, also those outside the new span. After ENOSPC nothing is installed, the writer has
 // not ended, and Install may be repeated.
+//
+// The caller must discard a read or a Snapshot of the replaced ranges that began during the call. It
+// may see their old state without any keys, because Pebble excises before it publishes.
 func (w *SnapshotWriter) Install(replaced []*wire.Descriptor) error {
 	receivedCount := len(w.paths)
 	err := w.ingestTables(replaced)
@@ -192,24 +195,6 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
 	w.engine.index.Refresh(w.engine.db)
 	return err
-}
-
-// flushDependencies flushes the memtables if the ingestion, which is durable at once and sorts below
-// them, depends on their content. That is the keys and records that it replaces, the split or removal
-// that vacated its span, its deduplication records and horizon, and the format version.
-func (w *SnapshotWriter) flushDependencies(replaced []*wire.Descriptor) error {
-	e := w.engine
-	changeCount, horizon := e.rangeChangeCount.Load(), e.requests.getCommittedHorizon()
-	if len(replaced) == 0 && !w.hasRequestRecords && changeCount == e.flushedChangeCount.Load() && w.horizon <= e.flushedHorizon.Load() {
-		return nil
-	}
-	if err := e.Flush(); err != nil {
-		return err
-	}
-	// If a concurrent call has stored higher values, these only cause another flush.
-	e.flushedChangeCount.Store(changeCount)
-	e.flushedHorizon.Store(horizon)
-	return nil
 }
 
 // writeRecordTables writes each set and deletion of records to an SST of its own. One SST for all

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/zephyrline/zephyr/internal/keys"
 )
 
@@ -71,31 +73,31 @@ func (e *Engine) FindSplitKey(start, end []byte) ([]byte, error) {
 	if len(firstKeys) <= maxCountedKeys {
 		return median, nil
 	}
-	return reader.bisectSpan(start, end, median)
+	return e.bisectSpan(reader.pebble.iterator, start, end, median)
 }
 
 // bisectSpan searches the keys in [low, end) for the one that halves the estimated size of
 // [start, end). Both bounds move to existing keys, so gaps in the key space cost no steps. The
 // iterator must be restricted to the span. Like the estimate, the search ignores the memtables.
-func (r *Reader) bisectSpan(start, end, low []byte) ([]byte, error) {
-	totalBytes, err := r.engine.EstimateSize(start, end)
-	if err != nil || !r.pebble.iterator.Last() {
-		return nil, errors.Join(err, r.pebble.iterator.Error())
+func (e *Engine) bisectSpan(iterator *pebble.Iterator, start, end, low []byte) ([]byte, error) {
+	totalBytes, err := e.EstimateSize(start, end)
+	if err != nil || !iterator.Last() {
+		return low, errors.Join(err, iterator.Error())
 	}
-	high := bytes.Clone(r.pebble.iterator.Key())
+	high := bytes.Clone(iterator.Key())
 	for step := 0; step < maxBisectionSteps && bytes.Compare(low, high) < 0; step++ {
 		middle := computeMiddleKey(low, high)
-		leftBytes, err := r.engine.EstimateSize(start, middle)
+		leftBytes, err := e.EstimateSize(start, middle)
 		if err != nil {
 			return nil, err
 		}
 		switch {
-		case leftBytes < totalBytes/2 && r.pebble.iterator.SeekGE(middle):
-			low = bytes.Clone(r.pebble.iterator.Key())
-		case leftBytes >= totalBytes/2 && r.pebble.iterator.SeekLT(middle):
-			high = bytes.Clone(r.pebble.iterator.Key())
+		case leftBytes < totalBytes/2 && iterator.SeekGE(middle):
+			low = bytes.Clone(iterator.Key())
+		case leftBytes >= totalBytes/2 && iterator.SeekLT(middle):
+			high = bytes.Clone(iterator.Key())
 		default:
-			return low, r.pebble.iterator.Error()
+			return low, iterator.Error()
 		}
 	}
 	return low, nil
