@@ -111,7 +111,8 @@ each count includes the earlier fixes and other changes to the store. In the sta
 Still open:
 - One more run of each flood was worse: 41,000 and 15,000 writes failed from 5 s on, each within one second, and the median write
   took 57 and 64 ms instead of 12 and 15. In between, loops had been given priority over workers, and the store's memory use and the
-  generator's polling had changed. These runs had no instrumentation, so the cause is not known.
+  generator's polling had changed. These runs had no instrumentation, so the cause is not known. The later binary without
+  `--server-cpus`, on 24 shared CPUs, had no failure in one ascending run of 25 s, and a median of 20 ms.
 - A new range has no leader until a follower has applied the split. With the followers behind, one tail split shed 67,000 writes
   in the flood's fourth second.
 - One store's loop stood still for 429 ms, and no stack was taken in time. The queue absorbed it. Threads were seen waiting
