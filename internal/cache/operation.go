@@ -118,8 +118,10 @@ func (o *operation) shedAfterStall() {
 
 // recordUncertainAttempt records that the current attempt is given up without a definite answer.
 func (o *operation) recordUncertainAttempt() {
-	o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind
+	o.hasUncertainAttempt = o.isWrite()
 }
+
+func (o *operation) isWrite() bool { return o.kind == putKind || o.kind == deleteKind }
 
 // retryLater abandons the current attempt. The next poll starts another.
 func (o *operation) retryLater(cause string) {
@@ -127,6 +129,7 @@ func (o *operation) retryLater(cause string) {
 	o.retryCount++
 	o.lastFailure, o.forwardPeer, o.isRetryDue = cause, nil, true
 	o.worker.stats.retries.Add(1)
+	o.worker.poller.expedite(o)
 }
 
 // retryNow is like retryLater, but skips the backoff the first few times.

@@ -40,8 +40,22 @@ func newPoller(loop event.Loop, onTick func(scheduledAt, now time.Duration)) *po
 
 func (p *poller) add(o *operation) {
 	o.pollIndex = len(p.entries)
-	p.entries = append(p.entries, pollEntry{o.arrivedAt + tickInterval, o})
+	firstPollDelay := tickInterval
+	if o.isWrite() {
+		firstPollDelay = maxPollInterval // It is never hedged, and usually takes several ticks.
+	}
+	p.entries = append(p.entries, pollEntry{min(o.arrivedAt+firstPollDelay, o.deadline), o})
 	p.scheduleTick()
+}
+
+// expedite makes sure that the next poll of o is no later than its backoff.
+func (p *poller) expedite(o *operation) {
+	entry := &p.entries[o.pollIndex]
+	entry.dueAt = min(entry.dueAt, getNextPollAt(o, p.loop.Now()))
+}
+
+func getNextPollAt(o *operation, now time.Duration) time.Duration {
+	return min(o.deadline, now+min((now-o.arrivedAt)/4, maxPollInterval))
 }
 
 func (p *poller) scheduleTick() {
@@ -66,7 +80,7 @@ func (p *poller) pollOperations() {
 	for i := range p.entries {
 		if entry := &p.entries[i]; entry.dueAt <= now {
 			o := entry.operation
-			entry.dueAt = min(o.deadline, now+min((now-o.arrivedAt)/4, maxPollInterval))
+			entry.dueAt = getNextPollAt(o, now)
 			p.due = append(p.due, o)
 		}
 	}

@@ -11,7 +11,10 @@ const (
 	maxBytesPerWeight = 1 << 30
 	minNodeBytes      = 32 << 20
 	maxCacheThreads   = 8
-	witnessesPerCPU   = 3
+	// The witnesses get one in cpusPerWitnessCPU of the CPUs.
+	cpusPerWitnessCPU = 8
+	// With more stores than one per minCPUsPerStore, their workers would have no CPU to themselves.
+	minCPUsPerStore = 4
 	// With fewer CPUs per cache, the caches need the idle time of the others' CPUs.
 	minPinnedCacheCPUs = 2
 )
@@ -62,12 +65,12 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 }
 
 // assignLoopCPUs keeps the event loops apart, as they are on machines of their own. Each store gets
-// one CPU, witnesses share one, and the caches divide the rest. All other threads run anywhere.
+// one CPU, witnesses share a few, and the caches divide the rest. All other threads run anywhere.
 func assignLoopCPUs(cpus []int, layout *layout) map[string][]int {
 	storeCount, cacheCount := layout.countNodes(RoleStore), layout.countNodes(RoleCache)
-	witnessCPUCount := (layout.countNodes(RoleWitness) + witnessesPerCPU - 1) / witnessesPerCPU
+	witnessCPUCount := min(layout.countNodes(RoleWitness), max(len(cpus)/cpusPerWitnessCPU, 1))
 	cpusPerCache := min((len(cpus)-storeCount-witnessCPUCount)/cacheCount, maxCacheThreads)
-	if cpusPerCache < minPinnedCacheCPUs {
+	if cpusPerCache < minPinnedCacheCPUs || len(cpus) < storeCount*minCPUsPerStore {
 		return nil
 	}
 	assigned, counts := map[string][]int{}, map[string]int{}
@@ -80,7 +83,7 @@ func assignLoopCPUs(cpus []int, layout *layout) map[string][]int {
 		case RoleStore:
 			assigned[node.Name] = cpus[cacheCount*cpusPerCache+index:][:1]
 		default:
-			assigned[node.Name] = cpus[cacheCount*cpusPerCache+storeCount+index/witnessesPerCPU:][:1]
+			assigned[node.Name] = cpus[cacheCount*cpusPerCache+storeCount+index%witnessCPUCount:][:1]
 		}
 	}
 	return assigned
