@@ -14,8 +14,9 @@ import (
 const (
 	// pinnedTimeSlice is the shortest that Linux accepts. Kernels before 6.12 ignore it.
 	pinnedTimeSlice = 100 * time.Microsecond
-	// backgroundNiceness leaves another thread about a fifth of a CPU that a loop would use fully.
-	backgroundNiceness = 6
+	// backgroundNiceness leaves another thread 30% of a CPU that a loop would use fully. With less,
+	// a flood of writes starves the workers that apply them.
+	backgroundNiceness = 4
 )
 
 // PinLoops gives each loop a thread of its own on one of cpus, in turn, and lowers the priority of
