@@ -63,7 +63,6 @@ func newScenario(t *testing.T, options simulation.Options) *scenario {
 }
 
 func newScenarioWithoutBootstrap(t *testing.T, options simulation.Options) *scenario {
-	options.Store.DisableLoopReads = true // so that a script can delay a read
 	if *printsLog || *printsMessages {
 		options.Log = simulation.LogOptions{Writer: os.Stdout, IncludesMessages: *printsMessages}
 	} else {

@@ -11,6 +11,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -36,7 +37,7 @@ func TestReplicaRefusesKeyOfAnotherRange(t *testing.T) {
 }
 
 func TestReadNeverReportsPositionNewerThanItsValue(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
+	s := newScenario(t, simulation.Options{Store: store.Config{DisableLoopReads: true}})
 	leader, d := s.getLeader(leftKey), s.getRoute(leftKey).Range
 	s.putValue(leftKey)
 	leader.Process.SetWorkDelay(simloop.Interval{Max: 20 * time.Millisecond}) // so that jobs overtake each other
