@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -48,12 +50,16 @@ func callList(target endpoint, timeout time.Duration, request listRequest, pageT
 }
 
 // buildPayload derives every field of an object from its key and write ID, so that a reader can
-// verify it without a record of the write.
+// verify it without a record of the write. A quarter of the objects are nearly as large as possible,
+// so that memtables fill, SSTs have many blocks, and LIST pages use the transport's pooled buffers.
 func buildPayload(bucket, key string, writeID uint64) client.Object {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%s/%d", bucket, key, writeID))
+	metadata := map[string]string{"write": strconv.FormatUint(writeID, 10)}
+	if digest[1]%4 == 0 {
+		metadata["padding"] = strings.Repeat(hex.EncodeToString(digest[:]), 125)
+	}
 	return client.Object{
-		Key: key, Size: writeID, Checksum: digest[:], Location: bytes.Repeat(digest[:], 1+int(digest[0]%8)),
-		UserMetadata: map[string]string{"write": strconv.FormatUint(writeID, 10)},
+		Key: key, Size: writeID, Checksum: digest[:], Location: bytes.Repeat(digest[:], 1+int(digest[0]%8)), UserMetadata: metadata,
 	}
 }
 

@@ -24,11 +24,11 @@ const (
 	nativeCount     = 2
 )
 
-// nodeArguments shorten the controllers' delays, let ranges merge while they are in use, and
-// make caches evict and shed.
+// nodeArguments shorten the controllers' delays, let ranges merge while they are in use, give
+// stores the smallest memtables, and make caches evict and shed.
 var nodeArguments = map[string][]string{
 	localcluster.RoleStore: {
-		"--memory=128MiB", "--dead-timeout=4s", "--witness-lease=1500ms",
+		"--memory=64MiB", "--dead-timeout=4s", "--witness-lease=1500ms",
 		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s",
 	},
 	localcluster.RoleWitness: {"--memory=32MiB"},

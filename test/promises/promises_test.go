@@ -66,5 +66,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
+	for _, name := range storageMetrics {
+		assert.Positive(t, runReport.getCount(groupProbes, "scrapes with "+name), "scrapes in which %s is positive", name)
+	}
 	assert.Positive(t, runReport.getCount(groupProbes, "refused without a majority"))
 }
