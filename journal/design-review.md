@@ -30,3 +30,27 @@ Commit fe5242c stopped sending empty appends after a commit, and made `TestNewLe
 The hold now lasts no longer than the longest merge delay, which is also 5 minutes by default. With the test unchanged, 20 of 20 repetitions passed. With default settings such a range still merges after 5 minutes instead of 30 s.
 
 `TestRecoverRebuildsRangeOnlyAfterConfirmation` failed once with "still has a majority". The survivor was the range's leader, and Raft's quorum check takes up to 2.4 s, longer than the test's dead timeout of 2 s. The store now waits for that leader to step down before it evaluates the same conditions.
+
+## The storage engine and the speed changes since `c8acf4f`
+A model that wrote none of them read `state`, `memtable`, `tableindex` and `dedup` whole, and the changes to the store, the cache, the client and most of the transport. It did not read the changes to placement and the split policy.
+
+The simulation has no threads, background flushes or compactions. `TestConcurrentUseMatchesModel` has all three, with snapshots, removals and crashes. It fails within a second if a memtable is dropped before the index has its files, if level 0 is searched oldest first, if an install skips a needed flush, or if the horizon is not stored. On the product it passed 60 s with 178 crashes, 7,124 installs, 8,989 compactions and 1.4 million reads, and 60 s with the race detector, which does not see the memtables' off-heap memory.
+
+| Finding | Change |
+| --- | --- |
+| The stress test's first run read no keys during an install: Pebble excises before it publishes the ingestion. Reads were already discarded by then, but an outgoing snapshot with such a view would have created an empty replica. The sender's worker would have had to stall for a whole incoming transfer. | The sender discards the view of a replica that has stopped. |
+| Pebble reports the end of a compaction before it lists the new files. A refresh in between kept the deleted files open, and so their space, until the next flush. | A deleted file also schedules a refresh. |
+| A received log entry of 8 KiB could keep a pooled buffer of 1 MiB, which the log's memory limit did not count. | Only replies use the pool. |
+| A store among stores of `c8acf4f` computed a round trip of decades from their missing clocks, and kept handing off its ranges. | Such peers are never distant. |
+| `FindSplitKey` found no key among more than 2,048 unflushed ones. | It returns the median of the first ones. |
+| A scan passed every hidden key of a deleted span that followed its end. | The memtable's iterator has the end, and the cursor lost its own checks. |
+| The rule that skips a flush was three fields of `Engine` and a method elsewhere. `Reader` held the engine for one method. | `installDependencies` has the rule and its reasons. The method moved. |
+
+One flipped bit at each byte of an SST gave no wrong answer. The first long stress run hung, in the test: `MemFS.Link` takes a read lock twice, and deadlocks with `CrashClone`.
+
+The promise check wrote objects of about 200 bytes, too few to fill a memtable or a pooled buffer. A quarter now have 8 KB. It passed 2 minutes with 164,541 operations and 25 faults. With each process start choosing `c8acf4f` or this version at random, it passed 1 minute with 81,509 operations and 13 faults.
+
+Left as it is:
+- **An outgoing snapshot pins its memtables with their flush buffers**, for up to four snapshots, and `--memory` does not count that. One buffer for all flushes would halve it, but needs a second count for the readers that use Pebble.
+- **The cursor asks whether its source is Pebble**, because a nil value means a deletion from the index and a stop from Pebble.
+- **`tableindex` decodes Pebble's row blocks itself.** It refuses any other format, so a Pebble upgrade can cost speed but no answer.

@@ -140,3 +140,24 @@ Three mutants survived, and each now has a test:
   race 20 times with random delays, and compares the applied index with the commit index on the disk.
 
 "Use `AsyncStorageWrites`" has no mutant of its own: its purpose is that clamp.
+
+## An independent check of the test changes since `c8acf4f`
+
+Made by a model that had written none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `losses.go` | As strict. The condition is the same, and applied state is never older than a report, so it permits each loss no later. 200 new seeds passed and lost 113 stores. |
+| 250 ms between the shedding scenario's bursts | Stricter than 500 ms, and the original value. No assertion changed. |
+| `TestWipedWitnessIsRevokedOnlyAfterItsLease` requires 1.2 leases | Stricter. `no-drift-margin` fails it. |
+| `admin-entry-before-commit-sync` has a new scenario | Stricter. The mutant fails it, and no script was removed. |
+| `TestInstallFlushesOnlyItsDependencies` | As strict. Its predecessor guarded against a flush inside Pebble that blocked commits, which no longer pass through Pebble. Removing any one of the rule's four conditions fails it. |
+| `TestTryGetAnswersBeforeAndAfterFlush` | It dropped the check that a reader's `Get` is unaffected by a later flush. **Restored** in `TestConcurrentUseMatchesModel`. |
+| The scan helper | It dropped a `Get` after a scan on one reader, which snapshots still do. **Restored** in the same test. The scan tests now run with and without the index, which is stricter. |
+| `DisableLoopReads` in all scenarios | Weaker: no scenario ran the default read path. **Restored**: only the two that delay a read set it. All pass, and the three mutants of `store/reader.go` that scenarios cover still fail. |
+| `DisableLoopReads` for even seeds | Kept. Both paths are in use, and each gets half of the seeds. |
+| `TestDecoderDoesNotAllocateAheadOfInput` allows 16 times the input, not 2 | Weaker, as the product is: 1 MiB of input now reserves a frame's 16 MiB. Kept, since it is still bounded by the input. |
+| `TestScaleDoubleDrainAndDestroyStores` waits 85 s, not 65 | A measurement that asserts nothing about that wait. The load was extended equally, so the faults still fall under load. |
+| The tests of the pacer, the batch delay and the split rates | They follow changed behaviour, and none is a fault test. |
+
+Three rapid failure files that mutants had written were committed, and are removed.
