@@ -33,7 +33,7 @@ var mutants = []struct {
 		File: "internal/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
-		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.kind == putKind || o.kind == deleteKind", Replacement: "",
+		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",
 	}},
 }
 
