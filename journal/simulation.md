@@ -158,6 +158,10 @@ Made by a model that had written none of them.
 | `DisableLoopReads` for even seeds | Kept. Both paths are in use, and each gets half of the seeds. |
 | `TestDecoderDoesNotAllocateAheadOfInput` allows 16 times the input, not 2 | Weaker, as the product is: 1 MiB of input now reserves a frame's 16 MiB. Kept, since it is still bounded by the input. |
 | `TestScaleDoubleDrainAndDestroyStores` waits 85 s, not 65 | A measurement that asserts nothing about that wait. The load was extended equally, so the faults still fall under load. |
-| The tests of the pacer, the batch delay and the split rates | They follow changed behaviour, and none is a fault test. |
+| The placement model sets `IsSettled` | Faithful: the controller computes it the same way. `TestNoisyLoadRarelyCausesActions` keeps its limits and seed, but has no slack: 5 moves of 5 allowed, and 10 without `IsSettled`. |
+| `TestRatesConvergeAndDecayToZero` | Stricter: it requires zero after one interval instead of 8 s, and still checks a decay. |
+| `transfer_test.go` | The same steps and assertions, with a helper extracted and one test added. |
+| `TestHeadroomFollowsTheLiveHeap`, the witness's retry test, and the tests of the pacer and the batch delay | They follow changed constants or behaviour, and none is a fault test. |
+| `TestWriteThrottleKeepsRecordsWithinTheirShareOfMemory` | New, and sound for records without a previous value. The throttle counts 72 bytes for each, so writes with `return_previous` can exceed the share. |
 
 Three rapid failure files that mutants had written were committed, and are removed.
