@@ -8,13 +8,18 @@ import (
 )
 
 const (
+	// A request is held for the cache's mean read latency over latencyPerDelay, and at least for
+	// minBatchDelay. So a saturated cache gets large batches, which are cheaper to serve and to refuse,
+	// and whose delay is small beside its latency.
+	latencyPerDelay = 8
+	minBatchDelay   = 250 * time.Microsecond
 	// maxBatchSize is the number of requests from which waiting for more saves little.
 	maxBatchSize = 16
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
 	// the delay, so that a held request has a fair chance of being joined by another.
 	busyGapFactor = 2
-	// gapSmoothing is the number of gaps that the mean averages over.
-	gapSmoothing = 16
+	// smoothing is the number of gaps or latencies that a mean averages over.
+	smoothing = 16
 	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
 	concurrencyWindow = 50 * time.Millisecond
 )
@@ -42,6 +47,7 @@ type batcher struct {
 type batch struct {
 	operations   []*Operation
 	timer        *event.Trigger
+	meanLatency  time.Duration
 	lastSubmitAt time.Duration
 	meanGap      time.Duration
 }
@@ -52,12 +58,13 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		cache.sendAttempt(o)
 		return
 	}
-	isBusy := b.recordArrival(&cache.batch)
+	delay := min(max(cache.batch.meanLatency/latencyPerDelay, minBatchDelay), b.maxDelay)
+	isBusy := b.recordArrival(&cache.batch, delay)
 	switch {
 	case b.recordConcurrency(outstandingCount):
 		b.flushAll()
-	case isBusy && len(cache.batch.operations)+1 < maxBatchSize && o.deadline > b.loop.Now()+2*b.maxDelay:
-		b.hold(cache, o)
+	case isBusy && len(cache.batch.operations)+1 < maxBatchSize && o.deadline > b.loop.Now()+2*delay:
+		b.hold(cache, o, delay)
 		return
 	default:
 		b.flush(cache)
@@ -65,13 +72,21 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 	cache.sendAttempt(o)
 }
 
-func (b *batcher) recordArrival(state *batch) (isBusy bool) {
-	now, busyGap := b.loop.Now(), busyGapFactor*b.maxDelay
+// recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
+func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
+	if state := &cache.batch; o.message.GetGet() != nil {
+		latency := min(b.loop.Now()-o.sentAt, latencyPerDelay*b.maxDelay)
+		state.meanLatency += (latency - state.meanLatency) / smoothing
+	}
+}
+
+func (b *batcher) recordArrival(state *batch, delay time.Duration) (isBusy bool) {
+	now, busyGap := b.loop.Now(), busyGapFactor*delay
 	if state.lastSubmitAt == 0 {
 		state.meanGap = 2 * busyGap
 	}
 	// The cap lets the mean recover quickly from an idle period.
-	state.meanGap += (min(now-state.lastSubmitAt, 4*busyGap) - state.meanGap) / gapSmoothing
+	state.meanGap += (min(now-state.lastSubmitAt, 4*busyGap) - state.meanGap) / smoothing
 	state.lastSubmitAt = now
 	return state.meanGap < busyGap
 }
@@ -88,14 +103,14 @@ func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {
 	return outstandingCount >= max(b.peak, b.previousPeak)
 }
 
-func (b *batcher) hold(cache *cacheConn, o *Operation) {
+func (b *batcher) hold(cache *cacheConn, o *Operation, delay time.Duration) {
 	state := &cache.batch
 	if state.timer == nil {
 		state.timer = event.NewTrigger(b.loop, func() { b.flush(cache) })
 	}
 	if len(state.operations) == 0 {
 		b.holding = append(b.holding, cache)
-		state.timer.ScheduleAfter(b.maxDelay)
+		state.timer.ScheduleAfter(delay)
 	}
 	state.operations = append(state.operations, o)
 }

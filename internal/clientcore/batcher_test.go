@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/simloop"
 )
 
 // schedulingTolerance covers the random delay with which a simulated loop starts an iteration,
@@ -40,9 +41,23 @@ func measureBatching(t *testing.T, config Config, meanGap time.Duration) (batchS
 }
 
 func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
-	batchSize, maxDelay := measureBatching(t, Config{}, DefaultMaxBatchDelay*2/5)
+	batchSize, maxDelay := measureBatching(t, Config{}, minBatchDelay*2/5)
 	require.Greater(t, batchSize, 3.0)
-	require.LessOrEqual(t, maxDelay, DefaultMaxBatchDelay+schedulingTolerance)
+	require.LessOrEqual(t, maxDelay, minBatchDelay+schedulingTolerance)
+}
+
+func TestBatchDelayFollowsTheReadLatency(t *testing.T) {
+	f := newFixture(t, Config{})
+	const slowLatency = 12 * time.Millisecond
+	f.world.SetLatency(simloop.Interval{Min: slowLatency, Max: slowLatency})
+	const requestCount = 2000
+	f.runLoad(requestCount, time.Millisecond, func(index int) { f.startGet("videos", index) })
+	f.waitForResults(requestCount)
+	writeTimes := map[time.Duration]bool{}
+	for _, request := range f.received {
+		writeTimes[request.arrivedAt] = true
+	}
+	require.Less(t, len(writeTimes), requestCount/2)
 }
 
 func TestIdleConnectionHasNoDelay(t *testing.T) {
@@ -51,7 +66,7 @@ func TestIdleConnectionHasNoDelay(t *testing.T) {
 }
 
 func TestNegativeDelayDisablesBatching(t *testing.T) {
-	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, DefaultMaxBatchDelay*2/5)
+	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, minBatchDelay*2/5)
 	require.Less(t, maxDelay, schedulingTolerance)
 }
 

@@ -16,7 +16,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxBatchDelay  = 250 * time.Microsecond
+	DefaultMaxBatchDelay  = 8 * time.Millisecond
 	DefaultMaxOutstanding = 1 << 16
 )
 
@@ -145,6 +145,7 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
 	failure := reply.GetError()
 	if failure.GetIsCutOff() {
