@@ -30,7 +30,29 @@ The gain of 1 ms looks smaller than it is, because without it the four server lo
 3.2 µs comes from such queueing too. The p99 with 1 ms was 4.0 to 11.4 ms at 300,000 requests/s;
 it needs measuring again on a quiet machine.
 
-## Choice
-1 ms. A delay of 2 ms saves about 3 µs more at 300,000 requests/s, but takes 40% of the 5 ms limit
+## First choice: 1 ms
+A delay of 2 ms saves about 3 µs more at 300,000 requests/s, but takes 40% of the 5 ms limit
 on reads. The batch size is 1 + delay × rate per connection, so each additional cache in a cell
 makes batches smaller: few caches with several loops each are cheaper than many small ones.
+
+## The delay moved into the cache
+On a whole cluster a millisecond of latency buys more when the cache spends it. There it batches the edge almost as well,
+and the messages to stores and witnesses too ([event-loop.md](event-loop.md)). So the client's delay fell to 250 µs, which
+leaves 256 clients unbatched at any rate within the limits.
+
+A batch of requests still caused a write per reply, because hits, misses and writes finish at different times. A paced cache now
+holds the reply to a get until the other gets of its batch are done, for at most 35% of the pacing interval. Other replies
+wait up to 1.5 intervals for one of those writes. The first version had the client send a window with each request.
+The cache's own interval needs no protocol field, and is 0 whenever CPU is plentiful.
+
+## The delay follows the latency
+With a fixed 250 µs, an overloaded cache spent a third of its time receiving and decrypting single requests, most of which it
+then refused. The delay is now an eighth of the cache's read latency, from 250 µs to 8 ms. `main.json` with 4 million keys
+on 4 server cores, at 270,000 arrivals/s, one run each:
+
+| Delay | Goodput | Cache µs per served op |
+| --- | --- | --- |
+| 250 µs | 61,000 | 30.5 |
+| Follows the latency | 107,000 | 16.3 |
+
+This does the job of the client-side throttle that [overload.md](overload.md) lists as not built, with no state per account.

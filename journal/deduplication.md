@@ -32,6 +32,15 @@ of `workloads/main.json` (16% writes, one lookup and three insertions each).
 In the harness of [state-engine.md](state-engine.md), whose caches are cold, a lookup takes 0.6 µs and
 an insertion 0.7 to 1.1 µs. That is 0.05 of a store's 0.7 cores, so the table was left as it is.
 
+## Memory
+The table was bounded only by time. A preload at 200,000 keys/s into stores with 495 MiB each was killed for lack of memory after 2.8
+million keys. Evicting early would break the promise about retries, and refusing when the table is full would stop all tenants for 35 s.
+So a store throttles the rate: past a quarter of its budget of records, it lowers the capacity for writes in flight while records arrive
+faster than a third of its memory could hold them. The collector's minimum headroom also fell from 100% to 25% of the live heap. With both,
+the same preload ran at 29,000 keys/s in under 400 MB per store. That run had a budget of a quarter.
+
+The budget counts 72 bytes per record, so writes with `return_previous` on large objects can still exceed it.
+
 ## Design notes
 - A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A
   blob therefore has one section per range.

@@ -53,6 +53,30 @@ decided the batch sizes. It needs repeating on a quiet machine, with `LoopConfig
 A rate threshold alone would pace a sequential caller, whose rate is high. So pacing needs an
 iteration with 3 events to start, and ends when paced iterations average fewer than 3.
 
+## Pacing only the intake
+The pacing above delayed every event, so a get that missed waited for a cache's interval two or three
+times, and the interval could not grow. On a whole cluster at 100,000 arrivals/s each of six cache loops ran
+2,400 iterations per second, with up to five messages to stores and witnesses in each. That was more than
+half of all socket writes.
+
+Now inbound connections have an epoll instance of their own, and only that one is paced. A request waits
+once, so the interval can be 1.5 ms. It also batches the client edge for nothing: requests that arrive on
+one connection within an interval share a read and a reply. An integral controller keeps the loop a third
+busy. That replaced the probe for independent events, because a sequential caller never makes a loop that busy.
+Requests to peers are written before replies to clients, so that both proceed at once.
+
+The gain is in [main-job-speed.md](main-job-speed.md). It was smaller than I expected: messages between nodes
+fell to a quarter, and a cache's CPU only from 45 to 42 µs per operation, because the edge is most of it.
+
+**A polling generator.** Over loopback, a send that wakes its receiver pays for an interrupt to a halted virtual CPU.
+A remote client would not cost the server that. The generator's loops were never paced, and ran 9,500 iterations per
+second each. While busy they now sleep until their next timer, for 150 µs at most, which counts as latency.
+
+**UDP for the edge** was measured with a C program and not built. With 85 connections that are each visited every
+1.6 ms, receiving and sending cost 6.4 and 12.7 µs over TCP, and 1.5 and 8.1 µs with `recvmmsg` and `sendmmsg`. With
+a record layer of its own that could save about 14 of the 26 µs per pair, or a fifth of all CPU. It needs encryption,
+replay protection and loss recovery outside TLS.
+
 ## The Go runtime
 A goroutine that never yields is treated as overdue after 10 ms. From then on sysmon takes its
 processor in every blocking system call, which also resets sysmon's own sleep to 20 µs.
