@@ -39,6 +39,21 @@ even on a thread that never sleeps. Something outside the guest evicts the L2 ca
 A worker that lands behind a busy loop is not moved to an idle CPU soon enough, so low priority starves the writes. The choice is 4. A
 local cluster pins only with at least 4 CPUs per store, which leaves that flood unpinned.
 
+## Flushes and compactions
+In a run of 100 s at 120,000 arrivals/s the get p99 of a second followed the cores in use: 3 ms at 7.5 cores, 6 ms at 8.8 and 11 ms at 10. The
+difference was flushes and compactions. Every CPU has a loop, and a loop that has used its share waits for the other thread's whole slice. Busy
+processes at niceness 4 stood in for them, for 3 s each, where the p99 was otherwise about 4.3 ms:
+
+| Background threads | Get p99 of each second, ms |
+| --- | --- |
+| 2, plain | 6.3, 6.5, 9.2 |
+| 2, with 300 µs slices | 5.8, 5.4, 5.2 |
+| **2, `sched_yield` every 200 µs** | 4.3, 4.3, 5.1 |
+| 3, sleeping 150 µs in every 350 | 6.0, 5.7, 5.3 |
+| 2, `SCHED_IDLE` | 6.0, 13.7, 5.8 |
+
+So flushes, compactions and index builds yield between blocks, unless they are behind. That costs nothing on an idle CPU.
+
 ## The Go runtime
 A pinned loop waits in a raw system call and so keeps its processor. Before, the runtime took it away in each wait, and its monitor
 thread used 1.7% of the 12 CPUs; after, 0.7%. The process gets one more processor per pinned loop.

@@ -39,6 +39,8 @@ type Engine struct {
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 	dependencies     installDependencies
+	// isCompactionBehind is as of the last flush.
+	isCompactionBehind atomic.Bool
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
@@ -52,9 +54,10 @@ type Engine struct {
 // Open creates or opens the engine in options.Directory. It blocks while the disk is full.
 func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
-	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}, index: tableindex.New(newIndexOptions(options))}
+	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
+	e.index = tableindex.New(newIndexOptions(options, e.yieldCPU))
 	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
-	e.pebbleOptions = newPebbleOptions(options, e.health)
+	e.pebbleOptions = newPebbleOptions(options, e.health, e.yieldCPU)
 	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
 	// That refresh can precede the new list of files, and the index would then keep the old ones open.
 	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }

@@ -9,18 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const tableBufferBytes = 256 << 10
+// tableBufferBytes is small because the kernel does not preempt a write.
+const tableBufferBytes = 64 << 10
 
-// tableFS adapts how Pebble creates SSTs and the files that describe them.
+// tableFS adapts how Pebble creates SSTs and the files that describe them. Pebble compares its file
+// system with ==, so it is used as a pointer.
 type tableFS struct {
 	vfs.FS
-	health *healthMonitor
+	health   *healthMonitor
+	yieldCPU func()
 }
 
 // Create delays the retries of failed flushes and compactions, which Pebble would otherwise repeat
 // without a pause on a full disk. The delay cannot be in the BackgroundError callback, because
 // Pebble calls that with its mutex held.
-func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if !strings.HasSuffix(name, ".sst") {
 		return fs.createMetadataFile(name, category)
 	}
@@ -31,12 +34,12 @@ func (fs tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), yieldCPU: fs.yieldCPU}, nil
 }
 
 // createMetadataFile creates a manifest, marker or options file. Pebble ends the process if it
 // cannot write its manifest, even inside Open, so these files wait for disk space instead.
-func (fs tableFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *tableFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file := &metadataFile{health: fs.health}
 	err := fs.health.retryWhileDiskIsFull(func() (err error) {
 		file.File, err = fs.FS.Create(name, category)
@@ -62,16 +65,20 @@ func (f *metadataFile) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
-func (fs tableFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 
 // bufferedFile is a write-only file that turns Pebble's system call per block into few large ones.
 // SyncTo, which promises no durability, leaves the buffer alone so that writes stay aligned.
 type bufferedFile struct {
 	vfs.File
-	buffer *bufio.Writer
+	buffer   *bufio.Writer
+	yieldCPU func()
 }
 
-func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Write(data []byte) (int, error) {
+	f.yieldCPU()
+	return f.buffer.Write(data)
+}
 
 func (f *bufferedFile) SyncTo(length int64) (isFullSync bool, err error) {
 	// A full sync of the file would not include the buffer.

@@ -17,6 +17,8 @@ import (
 // that has become idle, which lets compactions free their space.
 const spanFlushDelay = 30 * time.Second
 
+const keysPerYield = 256
+
 // Flush makes every committed batch durable. While the disk is full or failing, it blocks until
 // the disk recovers or the engine is closed.
 func (e *Engine) Flush() error {
@@ -52,7 +54,7 @@ func (e *Engine) runFlusher() {
 // flushTable passes table to Pebble as one sorted batch, which is atomic. Pebble writes a batch that
 // is too large for its own memtable directly to SSTs, and retries if that fails.
 func (e *Engine) flushTable(table *memTable) error {
-	batch, err := encodeTable(table)
+	batch, err := e.encodeTable(table)
 	if err == nil {
 		err = e.db.Apply(batch, pebble.NoSync)
 	}
@@ -68,12 +70,13 @@ func (e *Engine) flushTable(table *memTable) error {
 	case <-e.lifetime.Done():
 		return context.Cause(e.lifetime)
 	}
+	e.updateCompactionBacklog()
 	e.index.Refresh(e.db)
 	e.memTables.removeOldest(table)
 	return nil
 }
 
-func encodeTable(table *memTable) (*pebble.Batch, error) {
+func (e *Engine) encodeTable(table *memTable) (*pebble.Batch, error) {
 	if size := batchrepr.HeaderLen + table.GetSize(); cap(table.flushBuffer) < size {
 		// Unlike append, make clears large memory in steps, between which the collector can stop it.
 		table.flushBuffer = make([]byte, batchrepr.HeaderLen, size+size/8)
@@ -85,6 +88,9 @@ func encodeTable(table *memTable) (*pebble.Batch, error) {
 		err = errors.Join(err, batch.DeleteRange(span.Start, span.End, nil))
 	}
 	for iterator.Seek(nil); iterator.Key != nil && err == nil; iterator.Next() {
+		if batch.Count()%keysPerYield == 0 {
+			e.yieldCPU()
+		}
 		if iterator.Value == nil {
 			err = batch.Delete(iterator.Key, nil)
 		} else {

@@ -56,10 +56,10 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-func newIndexOptions(options Options) tableindex.Options {
+func newIndexOptions(options Options, yieldCPU func()) tableindex.Options {
 	o := tableindex.Options{
 		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 4 * 3, MaxFileCount: maxOpenFileCount,
-		Logger: options.Logger,
+		YieldCPU: yieldCPU, Logger: options.Logger,
 	}
 	if !options.IsDeterministic {
 		o.HashSeed = rand.Uint64()
@@ -68,9 +68,9 @@ func newIndexOptions(options Options) tableindex.Options {
 }
 
 // newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
-func newPebbleOptions(options Options, health *healthMonitor) *pebble.Options {
+func newPebbleOptions(options Options, health *healthMonitor, yieldCPU func()) *pebble.Options {
 	o := &pebble.Options{
-		FS:            tableFS{FS: options.FS, health: health},
+		FS:            &tableFS{FS: options.FS, health: health, yieldCPU: yieldCPU},
 		Logger:        pebbleLogger{options.Logger},
 		EventListener: health.newEventListener(),
 		// The newest version with row blocks, which are cheaper to write than columnar ones.

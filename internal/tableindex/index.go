@@ -44,6 +44,9 @@ type Options struct {
 	MaxFileCount   int
 	// HashSeed should be random, so that clients cannot choose keys that collide.
 	HashSeed uint64
+	// YieldCPU, unless nil, is called between the blocks of a new file. The files from before a boot
+	// are indexed at full speed, because reads are slow until then.
+	YieldCPU func()
 	Logger   *slog.Logger
 }
 
@@ -169,9 +172,9 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 		switch {
 		case isKnown:
 		case isNew && newFileBytes < maxNewFileBytes:
-			t, newFileBytes = x.indexFile(number), newFileBytes+int64(file.Size)
+			t, newFileBytes = x.indexFile(number, x.options.YieldCPU), newFileBytes+int64(file.Size)
 		case backlogBytes < maxBacklogBytes:
-			t, backlogBytes = x.indexFile(number), backlogBytes+int64(file.Size)
+			t, backlogBytes = x.indexFile(number, nil), backlogBytes+int64(file.Size)
 		default:
 			backlog[number], isComplete = true, false
 			continue
@@ -189,12 +192,12 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 func (x *Index) GetMemoryBytes() int64 { return x.memoryBytes.Load() }
 
 // indexFile returns nil if it fails. Damage is reported by Pebble, when it reads the file instead.
-func (x *Index) indexFile(number uint64) *table {
+func (x *Index) indexFile(number uint64, yieldCPU func()) *table {
 	path := x.options.FS.PathJoin(x.options.Directory, fmt.Sprintf("%06d.sst", number))
 	file, err := x.options.FS.Open(path, vfs.RandomReadsOption)
 	if err == nil {
 		var t *table
-		if t, err = x.builder.buildTable(file); err == nil {
+		if t, err = x.builder.buildTable(file, yieldCPU); err == nil {
 			return t
 		}
 		err = errors.Join(err, file.Close())

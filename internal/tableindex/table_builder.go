@@ -36,8 +36,8 @@ type tableBuilder struct {
 	separatorOffsets []uint32
 }
 
-// buildTable reads all data blocks of file.
-func (b *tableBuilder) buildTable(file vfs.File) (*table, error) {
+// buildTable reads all data blocks of file. yieldCPU may be nil.
+func (b *tableBuilder) buildTable(file vfs.File, yieldCPU func()) (*table, error) {
 	layout, err := readLayout(file)
 	if err != nil {
 		return nil, err
@@ -51,6 +51,9 @@ func (b *tableBuilder) buildTable(file vfs.File) (*table, error) {
 	b.hashes, b.runs, b.runEnds = b.hashes[:0], b.runs[:0], b.runEnds[:0]
 	b.separators, b.separatorOffsets = b.separators[:0], append(b.separatorOffsets[:0], 0)
 	for _, handle := range layout.Data {
+		if yieldCPU != nil {
+			yieldCPU()
+		}
 		data, err := b.readBlock(file, handle.Handle)
 		if err == nil {
 			err = visitRuns(data, func(start, end int) error { return b.addRun(data[start:end], uint32(handle.Offset)+uint32(start)) })
