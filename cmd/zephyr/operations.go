@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/adminclient"
 	"github.com/zephyrline/zephyr/internal/certs"
 )
 
@@ -22,9 +23,10 @@ const drainPollInterval = 500 * time.Millisecond
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "split BUCKET/KEY", Short: "Start a new range at a key", Args: cobra.ExactArgs(1)}
 	endpoint := addEndpointFlags(command, 30*time.Second, certs.RoleAdmin)
+	request := &zephyrv1.SplitRequest{}
+	command.Flags().Uint32Var(&request.Cell, "cell", 0, "also move the range that starts at the key to this cell")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		request := &zephyrv1.SplitRequest{}
 		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
 			return err
 		}
@@ -96,15 +98,11 @@ func waitUntilDrained(
 		switch response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Drain, request); {
 		case err == nil:
 			latest = response
-		case !isRetryable(err):
+		case !adminclient.IsRetryable(err):
 			return nil, err
 		}
 	}
 	return latest, nil
-}
-
-func isRetryable(err error) bool {
-	return connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded
 }
 
 func newRecoverCommand() *cobra.Command {

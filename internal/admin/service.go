@@ -116,6 +116,9 @@ func (s service) Split(
 		if err != nil {
 			return nil, err
 		}
+		if split.Cell != 0 && !slices.Contains(directory.Cells, split.Cell) {
+			return nil, newUnknownCellError(split.Cell)
+		}
 		response, err := s.call(ctx, &wire.Control{Cell: directory.CellOfKey, Body: &wire.Control_Split{Split: split}}, operationTimeout)
 		if err == nil {
 			return connect.NewResponse(response.GetSplit()), nil
@@ -209,7 +212,7 @@ func (s service) callRangeCell(
 	if index := slices.Index(cells, cell); index >= 0 {
 		cells[0], cells[index] = cells[index], cells[0]
 	} else if cell != 0 {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("the cluster has no cell %d", cell))
+		return nil, newUnknownCellError(cell)
 	}
 	var firstError error
 	for _, candidate := range cells {
@@ -220,6 +223,10 @@ func (s service) callRangeCell(
 		firstError = cmp.Or(firstError, err)
 	}
 	return nil, firstError
+}
+
+func newUnknownCellError(cell uint32) error {
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("the cluster has no cell %d", cell))
 }
 
 // mapCells returns the results of query for every cell, in the order of the cells' numbers.

@@ -144,6 +144,12 @@ func (b *benchmark) preload(ctx context.Context) error {
 	if err := b.connect(ctx, b.cluster.preloadTarget); err != nil {
 		return err
 	}
+	// Generator 0 has the admin client, and the others wait until it has begun its preload.
+	if admin := b.cluster.admin; admin != nil {
+		if err := admin.ScatterDataset(ctx, b.dataset, b.Progress); err != nil {
+			return fmt.Errorf("scatter the key space: %w", err)
+		}
+	}
 	startedAt := time.Now()
 	if err := b.driver.Preload(ctx); err != nil {
 		return err

@@ -72,7 +72,7 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 	case placement.Merge:
 		o.startMerge(record)
 	case placement.Export:
-		o.startExport(record, action, total)
+		o.startExport(record, action.Cell, &wire.ImportRange{Source: action.Source, Total: total}, action.Imbalance)
 	case placement.Import:
 	}
 }
@@ -200,29 +200,35 @@ func (o *operator) formatDifference(members, others []*wire.Member) string {
 	return strings.Join(names, ", ")
 }
 
-// startExport obtains a placement from the target cell and then moves the range there.
-func (o *operator) startExport(record *rangeRecord, action placement.Action, total *wire.CellUsage) {
-	c, load := o.cell, action.Range.Load
-	offer := &wire.ImportRange{
-		Load:   &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes},
-		Source: action.Source, Total: total,
+// startManualExport moves the range to cell, unless the range is busy or cell refuses.
+func (o *operator) startManualExport(record *rangeRecord, cell uint32) {
+	c := o.cell
+	if !c.ranges.getSummary(record).IsBusy && o.runningCount < maxOperations {
+		o.startExport(record, cell, &wire.ImportRange{IsManual: true}, "manual")
 	}
+}
+
+// startExport adds the range's load to offer, obtains a placement from cell and moves the range there.
+func (o *operator) startExport(record *rangeRecord, cell uint32, offer *wire.ImportRange, reason string) {
+	c, generation := o.cell, record.route.Range.Generation
+	load := c.ranges.getSummary(record).Load
+	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
 	o.beginOperation(record, placement.Placement{}, true)
 	c.uplink.caller.Call(&wire.Control{
-		Cell: action.Cell, Body: &wire.Control_ImportRange{ImportRange: offer},
+		Cell: cell, Body: &wire.Control_ImportRange{ImportRange: offer},
 	}, offerTimeout, func(reply *wire.Message) {
 		change := reply.GetControlResponse().GetImportRange()
 		if change == nil {
 			// A refusal says nothing about the range, so the target waits and the range does not.
-			c.uplink.dropExportTarget(action.Cell)
+			c.uplink.dropExportTarget(cell)
 			o.runningCount--
 			o.setOperation(record, nil)
 			return
 		}
-		change.Generation = action.Range.Generation
+		change.Generation = generation
 		c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 			if reply.GetError() == nil {
-				c.events.add("export", record.id, "to cell %d (%s)", action.Cell, action.Imbalance)
+				c.events.add("export", record.id, "to cell %d (%s)", cell, reason)
 			}
 			o.endOperation(record, "export", reply.GetError(), balanceCooldown)
 		})

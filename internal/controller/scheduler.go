@@ -91,8 +91,8 @@ func (s *scheduler) handleImport(r request, offer *wire.ImportRange) {
 	ranges := s.cell.ranges
 	record := ranges.records[offer.GetLoad().GetRangeId()]
 	switch {
-	case offer.GetLoad() == nil || offer.Source == nil || offer.Total == nil:
-		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an ImportRange needs load, source and total")
+	case offer.GetLoad() == nil || !offer.IsManual && (offer.Source == nil || offer.Total == nil):
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an ImportRange needs load, and either is_manual or source and total")
 	case record != nil && record.route != nil:
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in cell %d already", record.id, s.cell.term.Cell)
 	case len(s.imports) == maxPendingImports:

@@ -14,6 +14,7 @@ import (
 const (
 	pinCheckInterval = time.Second
 	splitRetryDelay  = 10 * time.Millisecond
+	exportRetryDelay = 100 * time.Millisecond
 )
 
 // pinSet holds the boundaries that an operator has asked for, by key. It is persistent.
@@ -58,7 +59,9 @@ func (p *pinSet) refreshRange(key []byte) {
 	}
 }
 
-// handleSplit replies once the table has a range that starts at the requested key.
+// handleSplit replies once the table has a range that starts at the requested key. If the request
+// names another cell, it exports that range and answers RANGE_MISMATCH once the range has left, so
+// that the caller repeats the request at the new cell, which pins the boundary.
 func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 	key := keys.Encode(split.GetBucket(), split.GetKey())
 	if string(key) <= keys.UserStart || string(key) >= keys.UserEnd {
@@ -76,9 +79,7 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 			isPinned = true
 			c.pins.add(key)
 			c.storage.runAfterCommits(attempt)
-		case bytes.Equal(d.StartKey, key) && d.FrozenFor == nil:
-			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Split{Split: &zephyrv1.SplitResponse{RangeId: d.RangeId}}})
-		default:
+		case !bytes.Equal(d.StartKey, key) || d.FrozenFor != nil:
 			request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Split{Split: &wire.Split{Keys: [][]byte{key}}}}
 			c.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
 				if failure := reply.GetError(); failure != nil && r.deadline-c.loop.Now() < tickInterval {
@@ -87,6 +88,13 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 					c.loop.After(splitRetryDelay, attempt)
 				}
 			})
+		case split.Cell == 0 || split.Cell == c.term.Cell:
+			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Split{Split: &zephyrv1.SplitResponse{RangeId: d.RangeId}}})
+		case r.deadline-c.loop.Now() < tickInterval:
+			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", d.RangeId, split.Cell)
+		default:
+			c.operator.startManualExport(c.ranges.find(d.RangeId), split.Cell)
+			c.loop.After(exportRetryDelay, attempt)
 		}
 	}
 	attempt()

@@ -694,9 +694,11 @@ func (x *RangeStatus) GetIsSystem() bool {
 }
 
 type SplitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// If not 0, the range that starts at the key also moves to this cell.
+	Cell          uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,6 +745,13 @@ func (x *SplitRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *SplitRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
 }
 
 type SplitResponse struct {
@@ -1246,10 +1255,11 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tsizeBytes\x12(\n" +
 	"\x10reads_per_second\x18\v \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\f \x01(\x01R\x0fwritesPerSecond\x12\x1b\n" +
-	"\tis_system\x18\r \x01(\bR\bisSystem\"8\n" +
+	"\tis_system\x18\r \x01(\bR\bisSystem\"L\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\"*\n" +
 	"\rSplitResponse\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\":\n" +
 	"\fDrainRequest\x12\x12\n" +

@@ -21,9 +21,12 @@ import (
 
 const (
 	bulkBatchSize = 256
-	// preloadWindow and readBackWindow are the requests in flight, of all streams together.
+	// preloadWindow and readBackWindow bound the requests in flight, of all streams together.
 	preloadWindow  = 32768
 	readBackWindow = 8192
+	// A stream shrinks its window if a batch takes longer than maxBatchLatency, which leaves a
+	// margin to the client's timeout for one attempt.
+	maxBatchLatency = 400 * time.Millisecond
 	// bulkRetryLimit ends retries within the service's deduplication window.
 	bulkRetryLimit = 25 * time.Second
 	bulkRetryDelay = 20 * time.Millisecond
@@ -48,7 +51,7 @@ type bulkJob struct {
 func (d *Driver) Preload(ctx context.Context) error {
 	// Retries are deduplicated. Otherwise a late first attempt could undo a write of the run.
 	requestID := rand.Text()
-	if err := d.beginPreload(); err != nil {
+	if err := d.beginPreload(ctx); err != nil {
 		return err
 	}
 	err := d.runBulkJob(ctx, &bulkJob{
@@ -140,14 +143,38 @@ func (d *Driver) runBulkJob(ctx context.Context, job *bulkJob) error {
 	}
 }
 
+// batchWindow is the number of batches that a stream may have in flight. It adapts to their latency,
+// so that any number of generators can share a cluster without overloading it.
+type batchWindow struct {
+	// size is between 1 and maxSize.
+	size, maxSize float64
+}
+
+// recordLatency changes the size by one batch, or by half, for each full window of batches.
+func (w *batchWindow) recordLatency(latency time.Duration) {
+	if latency > maxBatchLatency {
+		w.size = max(1, w.size-0.5)
+	} else {
+		w.size = min(w.maxSize, w.size+1/w.size)
+	}
+}
+
+type batchResult struct {
+	latency time.Duration
+	err     error
+}
+
 // runStream sends keys in batches, each through a random worker.
 func (job *bulkJob) runStream(ctx context.Context, workers []*worker, keys iter.Seq[keyspace.Key]) error {
 	maxBatchCount := max(2, job.window/bulkBatchSize/job.streamCount)
-	results, batchCount := make(chan error, maxBatchCount), 0
+	window := batchWindow{size: 1, maxSize: float64(maxBatchCount)}
+	results, batchCount := make(chan batchResult, maxBatchCount), 0
 	waitUntilBelow := func(limit int) (err error) {
 		for ; batchCount >= limit && err == nil; batchCount-- {
 			select {
-			case err = <-results:
+			case result := <-results:
+				window.recordLatency(result.latency)
+				err = result.err
 			case <-ctx.Done():
 				err = context.Cause(ctx)
 			}
@@ -164,7 +191,7 @@ func (job *bulkJob) runStream(ctx context.Context, workers []*worker, keys iter.
 	for key := range keys {
 		if batch = append(batch, key); len(batch) == bulkBatchSize {
 			postBatch()
-			if err := waitUntilBelow(maxBatchCount); err != nil {
+			if err := waitUntilBelow(int(window.size)); err != nil {
 				return err
 			}
 		}
@@ -177,15 +204,15 @@ func (job *bulkJob) runStream(ctx context.Context, workers []*worker, keys iter.
 
 // sendBatch runs on the worker's loop, and sends one result when every key has succeeded or has
 // failed for good. The whole batch uses one client, so that it travels in few socket writes.
-func (job *bulkJob) sendBatch(w *worker, keys []keyspace.Key, results chan<- error) {
+func (job *bulkJob) sendBatch(w *worker, keys []keyspace.Key, results chan<- batchResult) {
 	client := w.clients[0]
-	firstSentAt, deadline := timestamppb.Now(), w.loop.Now()+bulkRetryLimit
+	firstSentAt, startedAt := timestamppb.Now(), w.loop.Now()
 	remainingCount := len(keys)
 	var batchError error
 	var attempt func(key keyspace.Key)
 	attempt = func(key keyspace.Key) {
 		job.send(client, key, firstSentAt, func(failure *wire.Error) {
-			if failure != nil && isRetryable(failure.Code) && w.loop.Now() < deadline {
+			if failure != nil && isRetryable(failure.Code) && w.loop.Now()-startedAt < bulkRetryLimit {
 				w.loop.After(bulkRetryDelay+time.Duration(w.loop.Rand().Int64N(int64(bulkRetryDelay))), func() { attempt(key) })
 				return
 			}
@@ -196,7 +223,7 @@ func (job *bulkJob) sendBatch(w *worker, keys []keyspace.Key, results chan<- err
 				if batchError == nil {
 					job.completedCount.Add(uint64(len(keys)))
 				}
-				results <- batchError
+				results <- batchResult{latency: w.loop.Now() - startedAt, err: batchError}
 			}
 		})
 	}

@@ -2,8 +2,10 @@ package driver
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strconv"
+	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -21,6 +23,8 @@ const (
 	// preloadMarker, followed by a generator's index, says that its part of the preload is
 	// complete. The checksum is the dataset's digest, and the size is the number of parts.
 	preloadMarker = "preload/"
+
+	markerPollInterval = 500 * time.Millisecond
 )
 
 // IsDirty reports whether an earlier run or another dataset has written to the cluster.
@@ -32,9 +36,13 @@ func (d *Driver) IsDirty() (bool, error) {
 // MarkDirty must precede the first write of a run.
 func (d *Driver) MarkDirty() error { return d.writeMarker(&zephyrv1.PutRequest{Key: dirtyMarker}) }
 
-// beginPreload marks the cluster as dirty if it has seen the preload of another dataset.
-func (d *Driver) beginPreload() error {
+// beginPreload marks the cluster as dirty if it has seen the preload of another dataset. Other
+// generators than the first wait until the first has done so.
+func (d *Driver) beginPreload(ctx context.Context) error {
 	digest := d.config.Workload.GetDatasetDigest()
+	if d.config.Share.Index > 0 {
+		return d.waitForDatasetMarker(ctx, digest)
+	}
 	marker, err := d.readMarker(datasetMarker)
 	if err == nil && marker != nil && !bytes.Equal(marker.Checksum, digest) {
 		err = d.MarkDirty()
@@ -43,6 +51,21 @@ func (d *Driver) beginPreload() error {
 		return err
 	}
 	return d.writeMarker(&zephyrv1.PutRequest{Key: datasetMarker, Checksum: digest})
+}
+
+func (d *Driver) waitForDatasetMarker(ctx context.Context, digest []byte) error {
+	for attempt := 0; ; attempt++ {
+		marker, err := d.readMarker(datasetMarker)
+		if err != nil || bytes.Equal(marker.GetChecksum(), digest) {
+			return err
+		}
+		if attempt == 0 {
+			fmt.Fprintln(d.config.Progress, "waiting until generator 0 has begun its preload")
+		}
+		if err := SleepUntil(ctx, time.Now().Add(markerPollInterval)); err != nil {
+			return fmt.Errorf("wait for generator 0: %w", err)
+		}
+	}
 }
 
 // endPreload records that this generator's part of the preload is complete.

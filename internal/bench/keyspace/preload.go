@@ -35,6 +35,15 @@ func (d Dataset) GetPreloadedKeys(generator, stream Share) iter.Seq[Key] {
 	}
 }
 
+// FindFirstPreloadedKey returns the key at which share's part of the space starts, unless that part
+// is empty.
+func (s *Space) FindFirstPreloadedKey(share Share) (Key, bool) {
+	for key := range (Dataset{s}).GetPreloadedKeys(share, Share{Count: 1}) {
+		return key, true
+	}
+	return Key{}, false
+}
+
 // yieldPreloaded divides the account's preloaded keys into chunks, and yields those chunks whose
 // nominal position among the keys is in [start, end).
 func (a Account) yieldPreloaded(start, end uint64, yield func(Key) bool) bool {

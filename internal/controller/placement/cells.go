@@ -205,9 +205,7 @@ func (p *planner) findExport(g *gradient, fraction float64, isEligible func(*Ran
 func (p *planner) planImports() {
 	for _, request := range p.Imports {
 		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
-		f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
-		source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(r.Load, 1)
-		if gain, _ := f.getGradient(&source, &target, &f.tolerance).getGain(&delta); gain <= 0 || p.reserved[r.ID] {
+		if p.reserved[r.ID] || !request.IsManual && !p.isImportUseful(request, r.Load) {
 			continue
 		}
 		if placement, ok := p.placeNewRange(r); ok {
@@ -215,6 +213,13 @@ func (p *planner) planImports() {
 			p.usage.addRange(r.Load, 1)
 		}
 	}
+}
+
+func (p *planner) isImportUseful(request *wire.ImportRange, load Load) bool {
+	f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
+	source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(load, 1)
+	gain, _ := f.getGradient(&source, &target, &f.tolerance).getGain(&delta)
+	return gain > 0
 }
 
 func (p *planner) placeNewRange(r *Range) (placement Placement, ok bool) {

@@ -1738,10 +1738,12 @@ func (x *CellUsage) GetSizeBytes() uint64 {
 // ImportRange asks a cell for stores and witnesses. The cell refuses with RESOURCE_EXHAUSTED if
 // it is busy, or if by its current figures the move would not improve the balance.
 type ImportRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Load          *RangeLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	Source        *CellUsage             `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	Total         *CellUsage             `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Load   *RangeLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	Source *CellUsage             `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Total  *CellUsage             `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
+	// An operator has chosen the cell, so the balance does not matter.
+	IsManual      bool `protobuf:"varint,4,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1797,13 @@ func (x *ImportRange) GetTotal() *CellUsage {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *ImportRange) GetIsManual() bool {
+	if x != nil {
+		return x.IsManual
+	}
+	return false
 }
 
 // MembershipRecord is the persistent membership of a cell.
@@ -2146,11 +2155,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x05 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\a \x01(\x04R\tsizeBytes\"\xa0\x01\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\"\xbd\x01\n" +
 	"\vImportRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
-	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\xc4\x01\n" +
+	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xc4\x01\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +

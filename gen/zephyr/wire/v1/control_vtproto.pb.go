@@ -723,6 +723,7 @@ func (m *ImportRange) CloneVT() *ImportRange {
 	r.Load = m.Load.CloneVT()
 	r.Source = m.Source.CloneVT()
 	r.Total = m.Total.CloneVT()
+	r.IsManual = m.IsManual
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2048,6 +2049,9 @@ func (this *ImportRange) EqualVT(that *ImportRange) bool {
 		return false
 	}
 	if !this.Total.EqualVT(that.Total) {
+		return false
+	}
+	if this.IsManual != that.IsManual {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3908,6 +3912,16 @@ func (m *ImportRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsManual {
+		i--
+		if m.IsManual {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Total != nil {
 		size, err := m.Total.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4933,6 +4947,9 @@ func (m *ImportRange) SizeVT() (n int) {
 	if m.Total != nil {
 		l = m.Total.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsManual {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8972,6 +8989,26 @@ func (m *ImportRange) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsManual", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsManual = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13386,6 +13423,26 @@ func (m *ImportRange) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsManual", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsManual = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zephyrline/zephyr/internal/adminclient"
+	"github.com/zephyrline/zephyr/internal/certs"
+)
+
+func newScatterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scatter < BOUNDARIES",
+		Short: "Split a key span and spread it over all cells, before a bulk load",
+		Long: `Start a range at each BUCKET/KEY on standard input, one per line, and assign the
+ranges to the cells round-robin in key order. The highest key ends the last range.
+
+Use it while the span is empty: existing keys may be copied several times.
+Repeating the command is safe, and completes an interrupted run.`,
+		Args: cobra.NoArgs,
+	}
+	endpoint := addEndpointFlags(command, 10*time.Minute, certs.RoleAdmin)
+	command.Flags().Lookup("timeout").Usage = "time limit of the whole command"
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		boundaries, err := readBoundaries(command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), endpoint.timeout)
+		defer cancel()
+		cells, err := adminclient.ListCells(ctx, endpoint.admin)
+		if err != nil {
+			return err
+		}
+		rangeCount, err := adminclient.Scatter(ctx, endpoint.admin, boundaries, cells)
+		if err != nil {
+			return err
+		}
+		if endpoint.isJSON {
+			return printJSON(command.OutOrStdout(), map[string]int{"range_count": rangeCount, "cell_count": len(cells)})
+		}
+		fmt.Fprintf(command.OutOrStdout(), "scattered %d ranges over %d cells\n", rangeCount, len(cells))
+		return nil
+	}
+	return command
+}
+
+func readBoundaries(input io.Reader) (boundaries []adminclient.Boundary, err error) {
+	lines := bufio.NewScanner(input)
+	for lines.Scan() {
+		var boundary adminclient.Boundary
+		if boundary.Bucket, boundary.Key, err = parseObjectName(lines.Text()); err != nil {
+			return nil, fmt.Errorf("line %d: %w", len(boundaries)+1, err)
+		}
+		boundaries = append(boundaries, boundary)
+	}
+	return boundaries, lines.Err()
+}
