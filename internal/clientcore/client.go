@@ -62,7 +62,7 @@ type Client struct {
 	router        *router
 	watcher       *routingWatcher
 	batcher       batcher
-	retryBudget   retryBudget
+	retryBudgets  map[uint32]*retryBudget
 	failoverCheck *event.Trigger
 }
 
@@ -76,7 +76,7 @@ func New(loop event.Loop, config Config) *Client {
 		loop:           loop,
 		maxOutstanding: cmp.Or(config.MaxOutstanding, DefaultMaxOutstanding),
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
-		retryBudget:    retryBudget{tokens: maxRetryTokens},
+		retryBudgets:   map[uint32]*retryBudget{},
 	}
 	c.failoverCheck = event.NewTrigger(loop, c.failOverUnresponsiveCaches)
 	c.router = newRouter(loop, seeds, func(address string) *cacheConn {
@@ -157,7 +157,7 @@ func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message
 		if o.cutOffCache != nil && o.cutOffCache != cache {
 			o.cutOffCache.avoidUntil = c.loop.Now() + cutOffAvoidance
 		}
-		c.retryBudget.recordSuccess()
+		c.getRetryBudget(o.cell).recordSuccess()
 		c.finishOperation(o, reply, nil)
 	case failure == nil:
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
@@ -179,7 +179,7 @@ func (c *Client) failOverUnresponsiveCaches() {
 	}
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
 	for _, cache := range c.router.caches {
-		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() && c.router.findResponsiveCache() != nil {
+		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() && c.router.findResponsiveCache(0) != nil {
 			cache.abandonAttempts()
 		}
 	}

@@ -113,6 +113,19 @@ func TestBudgetBoundsRetriesUnderOverload(t *testing.T) {
 	require.Less(t, len(f.received), 5000+2*maxRetryTokens)
 }
 
+func TestHealthyCellAddsNothingToBudgetOfOverloadedCell(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.respond = func(cache string) *wire.Message {
+		if cache == "d" {
+			return rpc.NewError(exhausted, "scripted")
+		}
+		return nil
+	}
+	f.runLoad(10_000, 100*time.Microsecond, func(index int) { f.startGet([]string{"clips", "videos"}[index%2], index) })
+	f.waitForResults(10_000)
+	require.Less(t, f.takeCounts()["d"], 5000+2*maxRetryTokens)
+}
+
 func TestWriteIsNotRetriedBeyondDeduplicationWindow(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.failAttempts(unavailable)

@@ -21,10 +21,21 @@ const (
 	retryTokensPerSecond  = 10
 )
 
-// retryBudget is a token bucket that keeps retries from multiplying the load on an overloaded cluster.
+// retryBudget is a token bucket that keeps retries from multiplying the load on an overloaded cell.
 type retryBudget struct {
 	tokens     float64
 	refilledAt time.Duration
+}
+
+// getRetryBudget returns the budget of cell. With one budget for all, the successes in healthy cells
+// would pay for retries at an overloaded one, in proportion to the size of the cluster.
+func (c *Client) getRetryBudget(cell uint32) *retryBudget {
+	budget := c.retryBudgets[cell]
+	if budget == nil {
+		budget = &retryBudget{tokens: maxRetryTokens}
+		c.retryBudgets[cell] = budget
+	}
+	return budget
 }
 
 func (b *retryBudget) recordSuccess() { b.tokens = min(b.tokens+retryTokensPerSuccess, maxRetryTokens) }
@@ -93,7 +104,7 @@ func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown
 		return 0, true
 	}
 	backoff := getBackoff(o.failureCount)
-	if !isCacheDown && !c.retryBudget.tryAcquire(c.loop.Now()) {
+	if !isCacheDown && !c.getRetryBudget(o.cell).tryAcquire(c.loop.Now()) {
 		// Without budget, shed work fails. Anything else is retried at the lowest rate.
 		if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED && !o.isOutcomeUnknown {
 			return 0, false

@@ -68,16 +68,18 @@ func (r *router) pickCache(o *Operation) *cacheConn {
 	if avoided != nil {
 		return avoided
 	}
-	if cache := r.findResponsiveCache(); cache != nil {
+	if cache := r.findResponsiveCache(o.keyHash); cache != nil {
 		return cache
 	}
 	return getRankedCache(o.rank)
 }
 
-// findResponsiveCache returns a responsive cache of any cell, or nil.
-func (r *router) findResponsiveCache() *cacheConn {
-	for address := range r.getKnownAddresses() {
-		if cache := r.getCache(address); cache.peer.IsResponsive() {
+// findResponsiveCache returns a responsive cache of any cell, or nil. keyHash chooses where the
+// search starts, so that the load of a silent cell spreads over all others.
+func (r *router) findResponsiveCache(keyHash uint64) *cacheConn {
+	addresses := slices.Collect(r.getKnownAddresses())
+	for offset := range uint64(len(addresses)) {
+		if cache := r.getCache(addresses[(keyHash+offset)%uint64(len(addresses))]); cache.peer.IsResponsive() {
 			return cache
 		}
 	}

@@ -90,6 +90,17 @@ func TestAnotherCellServesCellWithoutCaches(t *testing.T) {
 	require.Empty(t, f.failures)
 }
 
+func TestLoadOfCellWithoutCachesSpreadsOverOtherCaches(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.caches["d"].Crash(true)
+	f.runLoad(300, time.Millisecond, func(index int) { f.startGet("videos", index) })
+	f.waitForResults(300)
+	counts := f.takeCounts()
+	for _, cache := range []string{"a", "b", "c"} {
+		require.Greater(t, counts[cache], 30)
+	}
+}
+
 func TestOperationsSurviveRestartOfAllCaches(t *testing.T) {
 	f := newFixture(t, Config{})
 	for _, address := range []string{"a", "b", "c", "d"} {

@@ -19,6 +19,10 @@ const (
 	pingDelay         = 60 * time.Millisecond
 	unresponsiveDelay = 300 * time.Millisecond
 	reconnectDelay    = 2 * time.Second
+	// Pings and failovers add load to a peer that is only slow, so both delays grow with the round
+	// trip of the last ping, up to maxPingRoundTrip. Each message takes 1/pingRoundTripDecay off it.
+	maxPingRoundTrip   = 200 * time.Millisecond
+	pingRoundTripDecay = 32
 	// redialDelay is the pause between a failed connection and the next attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -50,6 +54,8 @@ type Peer struct {
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
 	isPinging bool
+	// pingRoundTrip is at most maxPingRoundTrip, and 0 on a new connection.
+	pingRoundTrip time.Duration
 }
 
 type call struct {
@@ -79,7 +85,7 @@ func (p *Peer) BufferedBytes() int {
 // a caller that avoids the peer still notices its return.
 func (p *Peer) IsResponsive() bool {
 	if p.lastError == nil {
-		return p.silence < unresponsiveDelay
+		return p.silence < unresponsiveDelay+3*p.pingRoundTrip
 	}
 	if p.loop.Now() >= p.redialAt {
 		p.sendPing()
@@ -132,7 +138,13 @@ func (p *Peer) sendPing() {
 	if !p.isPinging {
 		p.isPinging = true
 		ping := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
-		p.Call(ping, 2*reconnectDelay, func(*wire.Message) { p.isPinging = false })
+		sentAt := p.loop.Now()
+		p.Call(ping, 2*reconnectDelay, func(reply *wire.Message) {
+			p.isPinging, p.pingRoundTrip = false, 0
+			if reply.GetError() == nil {
+				p.pingRoundTrip = min(p.loop.Now()-sentAt, maxPingRoundTrip)
+			}
+		})
 	}
 }
 
@@ -148,7 +160,7 @@ func (p *Peer) sweepCalls() {
 		p.disconnect(errSilent)
 		return
 	}
-	if p.silence >= pingDelay {
+	if p.silence >= pingDelay+3*p.pingRoundTrip {
 		p.sendPing()
 	}
 	var expired []uint64
@@ -182,6 +194,7 @@ func (p *Peer) disconnect(err error) {
 func (p *Peer) detachConnection(err error) (failCalls func()) {
 	calls := p.calls
 	p.conn, p.calls, p.silence = nil, map[uint64]call{}, 0
+	p.pingRoundTrip = 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
 	failure := p.newConnectionError().GetError()
 	return func() {
@@ -201,6 +214,7 @@ type peerHandler struct{ peer *Peer }
 func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	p := h.peer
 	p.lastError, p.silence = nil, 0
+	p.pingRoundTrip -= p.pingRoundTrip / pingRoundTripDecay
 	if message.CallId != 0 {
 		p.finishCall(message.CallId, message)
 	} else if p.OnMessage != nil {

@@ -79,6 +79,29 @@ func TestSilentPeerIsUnresponsiveAndThenDisconnected(t *testing.T) {
 	require.Equal(t, 1, f.disconnectCount)
 }
 
+func TestSlowPeerIsNotPingedForEveryCall(t *testing.T) {
+	f := newFixture()
+	f.SetLatency(simloop.Interval{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+	pingCount := 0
+	f.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.Message.GetPing() != nil {
+			pingCount++
+		}
+		return true
+	})
+	for range 100 {
+		f.call(time.Second)
+		f.RunFor(time.Second)
+	}
+	require.Len(t, f.codes, 100)
+	require.Less(t, pingCount, 10)
+
+	f.server.Pause()
+	f.call(time.Minute)
+	f.RunFor(time.Second)
+	require.False(t, f.peer.IsResponsive())
+}
+
 func TestOwnPauseDoesNotCountAgainstPeer(t *testing.T) {
 	f := newFixture()
 	f.isUnresponsive = true
