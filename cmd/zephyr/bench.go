@@ -72,6 +72,7 @@ func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags.Float64Var(&f.keyScale, "key-scale", 1, "multiply every count of preloaded keys and accounts")
 	flags.Uint64Var(&f.seed, "seed", 0, "override the workload's seed")
 	flags.DurationVar(&f.warmup, "warmup", 0, "override the workload's warmup_s")
+	flags.DurationVar(&f.options.RampUp, "ramp-up", 0, "raise the rate linearly in this first part of the warm-up")
 	flags.DurationVar(&f.duration, "duration", 0, "override the workload's duration_s")
 	flags.Var((*positiveCount)(&f.clientCount), "clients", "override the workload's clients, of all generators together")
 	flags.BoolVar(&f.options.FindMax, "find-max", false, "search for the highest rate that meets the limits")
@@ -209,6 +210,8 @@ func (f *benchFlags) parseRunFlags() (err error) {
 		return fmt.Errorf("--interface is %q, expected native, client, grpc or json", options.Interface)
 	case options.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", options.Timeout)
+	case options.RampUp < 0 || options.RampUp > options.Workload.Warmup.ToDuration():
+		return fmt.Errorf("--ramp-up is %v, expected 0 to the warm-up of %v", options.RampUp, options.Workload.Warmup.ToDuration())
 	case share.Index < 0 || share.Index >= share.Count:
 		return fmt.Errorf("--generator-index is %d, expected 0 to %d", share.Index, share.Count-1)
 	case share.Count > options.Workload.ClientCount:

@@ -58,6 +58,8 @@ type Options struct {
 	// ThreadCount, PreloadStreamCount and Timeout are those of driver.Config.
 	ThreadCount, PreloadStreamCount int
 	Timeout                         time.Duration
+	// RampUp is that of driver.Trial. It is at most the warm-up.
+	RampUp time.Duration
 	// SettleTimeout bounds the wait for compactions and moves after the preload.
 	SettleTimeout time.Duration
 	// Progress must be safe for concurrent use.

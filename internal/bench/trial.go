@@ -68,7 +68,7 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 		})
 	}
 	group.Go(func() error {
-		traffic, checkedCount, err := b.driver.RunTrial(ctx, driver.Trial{Workload: load, Checker: b.checker, Origin: origin})
+		traffic, checkedCount, err := b.driver.RunTrial(ctx, driver.Trial{Workload: load, Checker: b.checker, Origin: origin, RampUp: b.RampUp})
 		m.Traffic, b.checkedCount = traffic, b.checkedCount+checkedCount
 		return err
 	})

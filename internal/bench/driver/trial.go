@@ -25,6 +25,8 @@ const (
 	// maxTickInterval bounds how late an idle worker hands over a second that has ended.
 	maxTickInterval = 50 * time.Millisecond
 	progressDelay   = 3 * maxTickInterval
+	// minRampShare is the share of the rate at which a ramp-up starts.
+	minRampShare = 0.05
 )
 
 // Trial is one warm-up and one measured interval.
@@ -34,6 +36,8 @@ type Trial struct {
 	Checker  *checker.Checker
 	// Origin is the end of the warm-up.
 	Origin time.Time
+	// RampUp is the first part of the warm-up, in which the rate rises linearly.
+	RampUp time.Duration
 }
 
 // RunTrial offers the load, waits for the last answers, and returns the counts together with the
@@ -73,6 +77,8 @@ type generator struct {
 	recorder recorder
 	onFinish func()
 
+	rampStart, rampEnd time.Duration
+
 	streams []stream
 	// tick is g.sendArrivals, bound once.
 	tick                       func()
@@ -98,6 +104,7 @@ func (d *Driver) newGenerator(w *worker, trial Trial, results *collector) *gener
 	g := &generator{
 		worker: w, share: d.config.Share, timeout: d.config.Timeout, origin: trial.Origin,
 		checker: trial.Checker, maxInFlight: maxInFlight / len(d.workers),
+		rampStart: -load.Warmup.ToDuration(), rampEnd: trial.RampUp - load.Warmup.ToDuration(),
 		recorder: recorder{
 			collector: results, duration: load.Duration.ToDuration(),
 			totals: report.NewTraffic(len(d.classes), 0), row: make(report.Row, len(d.classes)),
@@ -138,7 +145,11 @@ func (g *generator) start() {
 }
 
 func (g *generator) scheduleNext(s *stream) {
-	if gap := g.random.ExpFloat64() * s.meanGap; gap < float64(s.stop-s.next) {
+	gap := g.random.ExpFloat64() * s.meanGap
+	if s.next < g.rampEnd {
+		gap /= max(minRampShare, float64(s.next-g.rampStart)/float64(g.rampEnd-g.rampStart))
+	}
+	if gap < float64(s.stop-s.next) {
 		s.next += time.Duration(gap + 0.5)
 	} else {
 		s.next = never
