@@ -2,7 +2,7 @@
 
 ## Problem
 6 million operations/s on 600 cores allows 100 µs per operation, the network included.
-[docs/fleet-performance.md](../docs/fleet-performance.md) has the results, which reach a third of that
+[docs/fleet-performance.md](../docs/fleet-performance.md) has the results, which reach under half of that
 rate per core at saturation. The 6-million run was therefore not started.
 
 ## Where the time goes
@@ -38,13 +38,26 @@ had. Only the generators gained (31 against 43 µs). It was a throwaway patch.
 **A wrong guess:** that the unbatched client edge would dominate. On 12 machines at 80,000 arrivals/s,
 340 clients instead of 26 cost 10 µs more per operation, and raised the get p99 from 37 to 65 ms.
 
+## After the single-machine work
+The figures above predate cheaper reads and applies and the pacing of intake only; their result files are in the
+history. On 104 machines at 530,000 operations/s with 64 clients, **that work gained nothing**: 139 µs per
+operation against 136, and a get p99 of 64 against 57 ms. Overloaded, goodput rose from 1.03 to 1.38 million. The
+limits, once met at 40,000, were missed (get p99 22 against 14 ms). The machines differed, and nothing was run alternately.
+
+| Process | Cores | Shares, from 5 s on three machines |
+| --- | --- | --- |
+| Store | 0.92 | Event loop 52%, system calls 28%, Raft log 9%, scans 6% |
+| Cache | 0.57 | System calls 37%, TLS 14%, client requests 10% |
+| Witness | 0.13 | System calls 47%, TLS 12% |
+
+Tried on one-core machines, without a gain:
+- **Polling every 2 ms in the generator,** alone and with 1 ms in the servers: 84 and 80 µs per operation in the generator against 87,
+  and a get p99 of 147 and 145 ms against 88. The runs with longer pacing between peers failed in the test script, so `pacer.go` is unchanged.
+- **Witnesses beside the stores, 4 caches and 5 generators per cell,** with 830 clients. Two single cells reached 19,000 and 29,000 operations/s,
+  and 20 cells collapsed ([fleet-overload.md](fleet-overload.md)). It was not repeated after the fixes.
+
 ## Open
-- **A hot prefix leaves its cell too slowly.** The cell exported many ranges within 2 s, but the
-  prefix's own stayed. The cause was not established.
-- **The preload's window is fixed** at 32,768 per generator. On 996 one-core machines, writes of 12
-  generators passed their 25 s limit at a cache of the first cell, which cost the measurement. Overload
-  is the likely cause; the servers' logs were not examined. The rehearsal had only 400,000 keys and did
-  not show it. A second, smaller attempt missed its common start time.
-- **The cells churn.** Many exports between cells followed the start of the hot prefix, also from
-  cells that did not hold it.
-- The results of one series on 104 machines were lost before anyone read them, and it was repeated.
+- **A hot prefix leaves its cell too slowly:** 5 s on three leader stores. The cause was not established.
+- **The cells churn.** There were 359 exports in the 75 s with the hot prefix, and 17 to 30 in each 6 s of steady load from 260,000
+  arrivals/s on. What they cost was not measured.
+- [fleet-preload.md](fleet-preload.md) and [fleet-overload.md](fleet-overload.md) have their own lists.
