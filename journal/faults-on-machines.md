@@ -41,3 +41,26 @@ Three machines were set up by steps 1 to 4 of `docs/deployment.md`, with TLS. Th
 units' command lines ran directly as the `zephyr` user. Under 4,000 arrivals/s, one machine lost power, and then all
 three did, twice: 0 violations in 305,855 operations, 129,725 keys read back, and `zephyr verify` clean.
 The first loss did not dent throughput. After each full loss, service returned 3 to 4 s after the restart.
+
+## Repeated with the new storage engine, on commit `de4dc6c`
+The same ten roles and load, on machines of 1 or 2 cores. Stores had `--memory 64MiB`, so their memtables held
+4 MiB, against about 100 MB of data per store. Their metrics showed compactions and a table index between the faults.
+`zephyr verify` found all 15 ranges consistent after each of the two runs.
+
+**A fixed schedule, 250 s: 0 violations in 2,944,858 operations**, of which 416,191 were the read-back.
+
+| Fault | Errors | Effect |
+| --- | --- | --- |
+| Power loss of one store, 4 s | 0 | Write p99 0.74 s for one second. |
+| Power loss of all stores, 3 s, twice | 0 and 1 | Half of the goodput. Writes waited up to 4.2 s, inside their 5 s timeout. |
+| 8 s partition with 2 stores, 1 witness and 1 cache on one side | 11,359 | At least 53% goodput. Full service 3 s after healing. |
+| One-way partition of a store, 7 s | 0 | Write p99 0.8 s for one second. |
+| 200 to 300 ms delay and 5% loss at a store, 8 s | 0 | Get p99 up to 0.4 s and write p99 up to 2.3 s, for the first four seconds only. |
+| Clocks for 10 s: stores +20 s and -20 s, a witness and a cache +1 h, a witness -10 min | 0 | None. |
+| Clock of one store +1 h, 8 s | 0 | Write p99 2 s for one second. |
+| A store's machine destroyed | 0 | Write p99 0.86 s for one second. By the end its replicas were on the other store of its zone. |
+| Power loss of the three remaining stores, 5 s | 5,151 | The outage outlasted the timeout. |
+
+**40 random faults in 400 s: 0 violations in 4,640,452 operations**, of which 567,914 were the read-back. They were 9 power
+losses of all stores, 10 of one store, 10 of all witnesses, 5 of a cache, and 6 pauses of a store, each for 1 to 3 s.
+The only errors were 1,466 shed requests, after three of the losses of all stores.

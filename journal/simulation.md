@@ -165,3 +165,31 @@ Made by a model that had written none of them.
 | `TestWriteThrottleKeepsRecordsWithinTheirShareOfMemory` | New, and sound for records without a previous value. The throttle counts 72 bytes for each, so writes with `return_previous` can exceed the share. |
 
 Three rapid failure files that mutants had written were committed, and are removed.
+
+## An independent check of the two changes that followed
+
+Made by a model that had written neither, nor any of the product.
+
+| Change | Verdict |
+| --- | --- |
+| Scenarios use loop reads by default (`dfd7635`) | Stricter. No assertion, seed or time changed. Of the four scenarios that set a work delay, the two that delay a read keep `DisableLoopReads`; the others delay a snapshot and an apply job. The worker path keeps those two, every scan and the even seeds. All mutants of `store/reader.go` are still detected. |
+| The promise check has 8 KB objects and 4 MiB memtables (`9e56c20`) | Stricter. The padding depends on the key and the write ID, and `verifyObject` compares all metadata, so it is checked on every read. The change adds two assertions and removes none. They prove that some store compacted and built an index, not that a checked read came from an SST. |
+
+## 100,000 seeds on commit `de4dc6c`
+
+99,999 passed, and none gave a wrong answer. They had 33.0 million successful operations, 4.3 million descriptors
+and 54,023 lost stores in 229 hours of virtual time, and took 5.6 core-hours on four 8-core machines.
+All 84 mutants were detected, with `-seeds 2000`.
+
+**Seed 47545 failed its progress check, and the product is at fault.**
+
+| Virtual time | Event |
+| --- | --- |
+| 3.45 s | The range `[key0, key1)` moves from cell 2 to cell 1. That cell's controller sends the span to its caches before the root has confirmed it, up to generation 33. |
+| 4.15 s | The controller fails over. No report has carried the span to the root, whose directory still has cell 2 at generation 8. |
+| 4.96 s | The range moves back to cell 2, at generation 35. `cache-1b` does not receive that route. The directory already names cell 2, so no controller publishes a span. |
+| 5.62 s | The range splits. Its left half later returns to cell 1, which repairs the cache's entries for that half only. |
+
+For the right half, `cache-1b` keeps a route and a span that both say cell 1, generation 33. The stores deny the route,
+and the span outranks the directory's, so the cache has nowhere to forward. The first guess was that a follower's
+`NOT_LEADER` kept the route from counting as denied. But only a success resets that count.
