@@ -1,7 +1,7 @@
 # Speed of the main job
 
-The target is 25,000 operations per second per core within the latency limits. **It is missed by a
-factor of about seven.** [docs/performance.md](../docs/performance.md) has the current figures.
+The target is 25,000 operations per second per core within the latency limits. **It is missed.** The first round of work
+reached 3,400, and the second about three times that. [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## The first roofline was wrong for this machine
 
@@ -49,7 +49,7 @@ Before commit `fe5242c`, on the shared machine.
 Within a store: reads 35%, the loop 31%, applying 19%, compaction 5%. At 200,000 arrivals/s, within a cache: system
 calls 33%, TLS 11%, the entry table 11%, decoding 7%, route lookup 5%, polling of slow requests 5%.
 
-## Attempts
+## Attempts of the first round
 
 Each pair ran alternately three times on an idle machine, with 20 million keys.
 
@@ -79,9 +79,55 @@ Three more were tried by changing a running cluster on the shared machine, for 8
 - That the preload would leave a dozen ranges. It left over 500, and still leaves about 150. An entry then
   holds one or two writes, and Raft's cost per entry shows.
 
+## Second round
+
+Each pair ran alternately three times on a machine of its own: 4 million keys, 120,000 arrivals/s, 8 + 10 s. The host was
+contended in the first three pairs, so only the last says much about latency.
+
+| Change | µs per op, before → after | Get p99 of `cold` in ms, before → after |
+| --- | --- | --- |
+| [Own memtable and SST index](state-engine.md), and [about 10 ranges instead of 150](split-policy.md) (`c8acf4f` → `4f34aec`) | 79, 78, 79 → 72, 75, 70 | 52, 32, 25 → 22, 13, 5.6 |
+| [Pacing only the intake](event-loop.md), with a shorter client delay and a polling generator (`a79c8cc` → `9d921b1`) | 74, 69, 69 → 59, 59, 58 | 7.7, 53, 55 → 6.1, 13, 22 |
+| [Pinned loops](scheduling.md) (`1a92c52` → `80359d5`) | 66 → 74, 72 | 15 → 8.2, 5.6 |
+| [Priority for pinned loops](scheduling.md), raw waits, 4 ms between proposal rounds (`920d663` → `3d5b2f4`) | 67, 68, 65 → 62, 63, 61 | 4.1, 3.8, 4.0 → 3.5, 3.4, 3.3 |
+
+The host starved three runs of the third pair, which shed load at a p99 of 390 to 560 ms and are left out. Pinning costs CPU, because prompt loops form
+smaller batches and there are eight cache loops instead of six.
+
+These have only single runs, or none, of their own:
+
+| Change | Evidence |
+| --- | --- |
+| Lookups on the store's loop | A fetch's median fell from 1.6 to 1.2 ms, at 80,000 and 100,000 arrivals/s. With the old engine, whose lookups took 20 to 48 µs, the same change made the p99 worse. |
+| One write per batch of gets | An early form, together with a client delay of 1.5 ms, cut socket writes per operation from 0.59 to 0.42 at 200,000/s. |
+| Reuse of large frames | They were 70% of a cache's allocation, which caused a collection of 15 to 30 ms every 5 s. The effect on latency was not measured. |
+| Earlier repeat of a witness's initialization | The get p99 in the second of a split fell from about 43 ms to at most 7. |
+| [Yielding compactions](scheduling.md), [a batch delay that follows the latency](client-batching.md) | See there. |
+
+Wrong guesses of this round: that messages between nodes were most of a cache's cost (cutting them to a quarter saved 7%), and that pinning would keep
+CPU caches warm.
+
+## The roofline, from the profile
+
+20 million keys, 150,000 arrivals/s, during a compaction, at 69 µs per operation. The parts are shares of `perf` samples.
+
+| Part | µs per op | Why |
+| --- | --- | --- |
+| `sendto`, `recvfrom` | 18 | 1.14 writes per operation, about two thirds of them to clients. On loopback the sender also runs the receiver's TCP. 2 µs are bare acknowledgements. |
+| TLS | 5 | Mostly cold state of each connection. |
+| Waiting and waking | 6 | `ppoll`, `epoll_wait`, futexes and the Go scheduler. |
+| Flushes, compactions, indexing | 8 | 0 between them. |
+| Lookups and scans in the stores | 6 | The workload lists 5 objects per operation. |
+| Applying and the Raft log | 5 | |
+| The caches' own logic | 7 | 2 of them in the entry table. |
+| Page faults, decoding, witnesses, the rest | 14 | |
+
+A client's request and reply cost about 26 µs together, of which a bare C server pays 19. With 512 connections and a wait of 1.5 ms, 300,000 operations/s
+are 200,000 such pairs, or 5.2 cores. The rest is about 22 µs per operation at that rate, or 6.6 cores. **So on this machine the target needs all
+12 cores fully busy, and the p99 passes 5 ms at about 70%.** Saturated, longer waits form larger batches, and the cost falls to 34 µs.
+
 ## Next
 
-1. Remove wake-ups: serve block-cache hits on the store's loop, send an iteration's fetches to one
-   store, and let a cache run fewer loops at low load. Pin loop threads, with short slices.
-2. Make a point read touch less memory: one hash probe to the block, instead of an iterator per level.
-3. Keep a cell's ranges few, by merging warm small ranges without invalidating their cached entries.
+1. A cheaper edge. Datagrams would save about half of it ([event-loop.md](event-loop.md)).
+2. Less compaction, and not on all replicas at once. The get p99 is 3 ms between compactions and 6 to 11 ms during them.
+3. Prefetch the entry table for a whole iteration, and decode gets without allocating: about 3 µs.

@@ -34,6 +34,7 @@ Not built:
 
 - **Throttling in the client.** Refusals still cost the caches a read and a write per request, which
   is the next gain. It needs state per account to stay fair, and must ignore refusals of misses.
+  Larger batches later made refusals cheaper instead ([client-batching.md](client-batching.md)).
 - **Spilling to followers only when they have headroom.** It would protect their block caches. These
   data sets fit in memory, so no run could have shown the gain.
 - **A queue time reported by the store**, in place of the estimate in 2.
