@@ -39,6 +39,9 @@ So a store throttles the rate: past a quarter of its budget of records, it lower
 faster than a third of its memory could hold them. The collector's minimum headroom also fell from 100% to 25% of the live heap. With both,
 the same preload ran at 29,000 keys/s in under 400 MB per store. That run had a budget of a quarter.
 
+The first version lowered the capacity to 32 writes, and 256 sequential writers then got errors. Now it refuses nothing below 1,024
+writes in flight, and lengthens the pause between rounds instead.
+
 The budget counts 72 bytes per record, so writes with `return_previous` on large objects can still exceed it.
 
 ## Design notes

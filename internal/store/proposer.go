@@ -46,7 +46,8 @@ func (p *proposer) tick() {
 	rate := p.writeCount * int(time.Second/tickInterval)
 	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
 	recordCount, insertionCount := p.store.engine.CountRequests()
-	p.limiter.SetCapacity(p.throttle.tick(p.store.loop.Now(), recordCount, insertionCount))
+	p.throttle.tick(p.store.loop.Now(), recordCount, insertionCount)
+	p.limiter.SetCapacity(p.throttle.getCapacity())
 }
 
 func getWriteCost(write *wire.Write) int {
@@ -103,7 +104,8 @@ func (p *proposer) schedule(l *leadership) {
 }
 
 func (p *proposer) getRemainingPause() time.Duration {
-	return min(p.lastRoundAt+p.pause, p.lastArrivalAt+maxArrivalGap) - p.store.loop.Now()
+	endsAt := min(p.lastRoundAt+p.pause, p.lastArrivalAt+maxArrivalGap)
+	return max(endsAt, p.lastRoundAt+p.throttle.getMinPause()) - p.store.loop.Now()
 }
 
 func (p *proposer) runRound() {

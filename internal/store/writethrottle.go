@@ -13,7 +13,12 @@ const (
 	minRecordLimit      = 1 << 20
 	// The first quarter of the records may arrive at any rate.
 	recordBurstDivisor = 4
-	minWriteCapacity   = 32
+	// The throttle refuses no write while fewer than minWriteCapacity are in flight, and delays them
+	// instead, so that a fixed number of callers slows down without errors. Each further multiple by
+	// which the limit is below that capacity adds pausePerExcess between rounds, up to 150 ms.
+	minWriteCapacity = 1024
+	minThrottleLimit = 64
+	pausePerExcess   = 10 * time.Millisecond
 )
 
 // writeThrottle bounds the memory of the deduplication records.
@@ -23,7 +28,7 @@ const (
 // it lowers the capacity for writes in flight, which refuses the heaviest accounts first. The records
 // of ranges that it only follows are throttled by their leaders, which have records too.
 type writeThrottle struct {
-	capacity             *admission.AdaptiveLimit
+	limit                *admission.AdaptiveLimit
 	burstCount           int
 	maxInsertionsPerTick uint32
 	lastInsertionCount   uint32
@@ -33,18 +38,24 @@ func newWriteThrottle(memoryBytes int64) *writeThrottle {
 	recordLimit := max(int(memoryBytes/recordMemoryDivisor/dedup.RecordBytes), minRecordLimit)
 	burstCount := recordLimit / recordBurstDivisor
 	return &writeThrottle{
-		capacity: admission.NewAdaptiveLimit(minWriteCapacity, writeCapacity), burstCount: burstCount,
+		limit: admission.NewAdaptiveLimit(minThrottleLimit, writeCapacity), burstCount: burstCount,
 		maxInsertionsPerTick: uint32((recordLimit - burstCount) / int(dedup.MinRetention/tickInterval)),
 	}
 }
 
-// tick takes the counts of dedup.Table.GetCounts, and returns the capacity for the next tick.
-func (t *writeThrottle) tick(now time.Duration, recordCount int, insertionCount uint32) int {
+// tick takes the counts of dedup.Table.GetCounts.
+func (t *writeThrottle) tick(now time.Duration, recordCount int, insertionCount uint32) {
 	if recordCount > t.burstCount && insertionCount-t.lastInsertionCount > t.maxInsertionsPerTick {
-		t.capacity.RecordOverload(now, now)
+		t.limit.RecordOverload(now, now)
 	} else {
-		t.capacity.RecordSuccess(now, now, t.capacity.Get())
+		t.limit.RecordSuccess(now, now, t.limit.Get())
 	}
 	t.lastInsertionCount = insertionCount
-	return t.capacity.Get()
+}
+
+func (t *writeThrottle) getCapacity() int { return max(t.limit.Get(), minWriteCapacity) }
+
+// getMinPause returns the least time between two rounds of proposals.
+func (t *writeThrottle) getMinPause() time.Duration {
+	return pausePerExcess*time.Duration(t.getCapacity())/time.Duration(t.limit.Get()) - pausePerExcess
 }

@@ -14,12 +14,12 @@ import (
 func simulateThrottle(memoryBytes int64, writesPerSecond int) (peakCount, refusedCount int) {
 	const retentionTicks = int(dedup.MinRetention / tickInterval)
 	throttle, offeredCount := newWriteThrottle(memoryBytes), writesPerSecond/int(time.Second/tickInterval)
-	totals, capacity := []int{0}, writeCapacity
+	totals := []int{0}
 	for tick := 1; tick < 3*retentionTicks; tick++ {
-		admittedCount := min(offeredCount, capacity*int(tickInterval/(10*time.Millisecond)))
+		admittedCount := min(offeredCount, int(time.Duration(throttle.getCapacity())*tickInterval/(10*time.Millisecond+throttle.getMinPause())))
 		totals = append(totals, totals[tick-1]+admittedCount)
 		recordCount := totals[tick] - totals[max(0, tick-retentionTicks)]
-		capacity = throttle.tick(time.Duration(tick)*tickInterval, recordCount, uint32(totals[tick]))
+		throttle.tick(time.Duration(tick)*tickInterval, recordCount, uint32(totals[tick]))
 		peakCount, refusedCount = max(peakCount, recordCount), refusedCount+offeredCount-admittedCount
 	}
 	return peakCount, refusedCount
@@ -33,4 +33,14 @@ func TestWriteThrottleKeepsRecordsWithinTheirShareOfMemory(t *testing.T) {
 
 	_, refusedCount = simulateThrottle(memoryBytes, 70_000)
 	require.Zero(t, refusedCount)
+}
+
+func TestWriteThrottleDelaysAFewCallersInsteadOfRefusingThem(t *testing.T) {
+	throttle := newWriteThrottle(0)
+	require.Zero(t, throttle.getMinPause())
+	for tick := 1; tick < 100; tick++ {
+		throttle.tick(time.Duration(tick)*tickInterval, minRecordLimit, uint32(tick*minRecordLimit))
+	}
+	require.Equal(t, minWriteCapacity, throttle.getCapacity())
+	require.Equal(t, 150*time.Millisecond, throttle.getMinPause())
 }

@@ -239,7 +239,7 @@ func (l *Loop) pollSockets() bool {
 
 func (l *Loop) waitForEvents() {
 	nextReadAt, isQuiet := l.pacer.getNextReadAt(), l.pacer.isQuiet()
-	if !isQuiet && !l.poller.isPinned {
+	if l.pacer.isBusy() && !l.poller.isPinned {
 		l.yieldPeriodically()
 	}
 	now := time.Since(clockOrigin)
@@ -254,7 +254,7 @@ func (l *Loop) waitForEvents() {
 		l.poller.parker.park(timeout, l.pollSockets)
 		return
 	default:
-		l.poller.wait(min(timeout, minParkTimeout), true)
+		l.poller.wait(timeout, true)
 	}
 	l.pollSockets()
 }

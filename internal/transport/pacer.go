@@ -16,7 +16,9 @@ const (
 	maxRoundTrip     = 2 * distantRoundTrip
 	// roundTripSmoothing is the number of socket writes that the mean round trip averages over.
 	roundTripSmoothing = 64
-	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average.
+	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average, and
+	// busy if they were less than busyGap apart or it is paced.
+	busyGap      = 250 * time.Microsecond
 	quietGap     = time.Millisecond
 	gapSmoothing = 8
 )
@@ -53,6 +55,8 @@ func (p *pacer) recordWrite(roundTrip time.Duration) {
 func (p *pacer) getNextReadAt() time.Duration { return p.lastReadAt + p.interval }
 
 func (p *pacer) isQuiet() bool { return p.interval == 0 && p.meanGap >= quietGap }
+
+func (p *pacer) isBusy() bool { return p.interval > 0 || p.meanGap < busyGap }
 
 // recordIteration records an iteration. Time that it spent waiting for a CPU counts as busy.
 func (p *pacer) recordIteration(start, end time.Duration, hasReadInbound bool) {

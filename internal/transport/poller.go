@@ -54,8 +54,7 @@ func (p *poller) getEpoll(isInbound bool) *epoll {
 	return p.outbound
 }
 
-// wait blocks the thread for up to timeout, which must be short, until a socket has an event. It may
-// return early.
+// wait blocks the thread for up to timeout, until a socket has an event. It may return early.
 func (p *poller) wait(timeout time.Duration, includesInbound bool) {
 	instances := []unix.PollFd{{Fd: int32(p.outbound.fd), Events: unix.POLLIN}, {Fd: int32(p.inbound.fd), Events: unix.POLLIN}}
 	if !includesInbound {
@@ -63,7 +62,7 @@ func (p *poller) wait(timeout time.Duration, includesInbound bool) {
 	}
 	timespec := unix.NsecToTimespec(int64(timeout))
 	var errno unix.Errno
-	if p.isPinned {
+	if p.isPinned && timeout < minParkTimeout {
 		// The runtime would take the processor away in each short wait, and its monitor thread would
 		// never back off. It can still preempt the loop, because its signal ends the wait.
 		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL,
