@@ -29,3 +29,26 @@ etcd's throughput did. No rate met the limits in either: the get p99 is above 5 
 - The first workload for a LIST behind deleted keys followed 64 pages, on the guess that a million
   tombstones take 62 pages of 16,384 steps. A second after the deletes, the first page already
   reached the live keys, so ordinary pages diluted the figure. It now requests one page.
+
+## Repeated on idle machines, on commit `de4dc6c`
+
+The tables of `docs/comparisons.md` now come from 8-core virtual machines that ran nothing else. The machine and the
+code both changed, so the differences are not the gain of any commit.
+
+| Figure | 6 shared cores | Idle machine |
+| --- | --- | --- |
+| Small Get through the Go client, p50 | 4.2 ms | 0.9 ms |
+| Its server CPU | 450 µs | 550 µs |
+| Delimiter LIST, p99 | 34 to 130 ms | 17 to 23 ms |
+| LIST behind deleted keys, p99 | 28 to 34 ms | 7 to 9 ms |
+| Zephyr / Valkey at depth 1 | 1.4 to 1.8 | 2.0 to 2.2 |
+| Zephyr / Valkey at depth 64 | 2.8 to 3.4 | 4.4 to 4.9 |
+
+- **The shared cores had flattered the ratio to Valkey.** On the idle machine Valkey costs about 40% less, and Zephyr
+  only 10 to 20% less. So the target at depth 1, reported as met before, is narrowly missed.
+- At depth 64 the cache used 0.84 cores, the witnesses 0.25 and the stores 0.06. The cache's profile has no single
+  cause: 16% is the entry lookup, 16% encrypting and writing, 14% decoding, 11% handling the witnesses' replies and
+  9% finding the route.
+- 100 million keys loaded at 160,000 per second from one generator, into 111 ranges and 18.9 GiB per store.
+  With them the longest p99s were two to three times those with 1 million. The runs began two minutes after the load, and
+  the cause of those tails was not isolated.

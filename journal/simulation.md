@@ -173,7 +173,7 @@ Made by a model that had written neither, nor any of the product.
 | Change | Verdict |
 | --- | --- |
 | Scenarios use loop reads by default (`dfd7635`) | Stricter. No assertion, seed or time changed. Of the four scenarios that set a work delay, the two that delay a read keep `DisableLoopReads`; the others delay a snapshot and an apply job. The worker path keeps those two, every scan and the even seeds. All mutants of `store/reader.go` are still detected. |
-| The promise check has 8 KB objects and 4 MiB memtables (`9e56c20`) | Stricter. The padding depends on the key and the write ID, and `verifyObject` compares all metadata, so it is checked on every read. The change adds two assertions and removes none. They prove that some store compacted and built an index, not that a checked read came from an SST. |
+| The promise check has 8 KB objects and 4 MiB memtables (`9e56c20`) | Stricter. The padding depends on the key and the write ID, and `verifyObject` compares all metadata, so it is checked on every read. The change adds two assertions and removes none. They prove that some store compacted and built an index, not that a checked read came from an SST. All five mutants of the check still have findings. |
 
 ## 100,000 seeds on commit `de4dc6c`
 
