@@ -75,6 +75,27 @@ func TestCellRestartsAndServesWhileTheRootIsDown(t *testing.T) {
 	f.requireService(key)
 }
 
+func TestMoveThatTheRootMissesServesAndPublishesNoSpan(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.RunFor(5 * time.Second)
+	var spans []*wire.Span
+	f.Filter = func(packet *simloop.Packet) bool {
+		spans = append(spans, packet.Message.GetRoutingUpdate().GetSpans()...)
+		return len(packet.Message.GetControl().GetCellReport().GetSpans()) == 0
+	}
+	route, change := f.listUserRanges()[0], &wire.Reconfigure{Cell: 2}
+	for index, store := range f.GetNodes(2, simulation.RoleStore) {
+		change.Stores = append(change.Stores, store.GetMember())
+		change.Witnesses = append(change.Witnesses, f.GetNodes(2, simulation.RoleWitness)[index].GetMember())
+	}
+	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(route, change, done) }).GetError())
+	f.RunFor(5 * time.Second)
+	f.requireService("key")
+	for _, span := range spans {
+		require.NotEqualValues(t, 2, span.Cell, "a cache received a span that the root has not recorded")
+	}
+}
+
 func TestReplicaThatMissedAMoveToAnotherCellIsRemoved(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2})
 	// Only the controller is left to tell the store.

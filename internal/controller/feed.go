@@ -127,7 +127,7 @@ func (f *feed) getNextChunk(s *subscriber) *wire.RoutingUpdate {
 		return nil
 	default:
 		f.sendDelta()
-		update.Cells, update.Spans, update.IsComplete = c.directory.Cells(), c.uplink.unconfirmedSpans, true
+		update.Cells, update.IsComplete = c.directory.Cells(), true
 		s.isSynchronized = true
 	}
 	return update

@@ -172,7 +172,9 @@ func (u *uplink) updateDirectory(update *wire.RoutingUpdate, extraRecords ...sys
 	}
 }
 
-// reportMove tells the caches and the root about the cell of d, if the directory is out of date.
+// reportMove tells the root about the cell of d, if the directory is out of date. Caches get the span
+// only from the directory, and follow the range's route until then. A span that the root never
+// recorded would outrank the directory's in a cache, and nothing would replace it if the range moved back.
 func (u *uplink) reportMove(d *wire.Descriptor) {
 	if !u.cell.directory.isOutdatedBy(d) {
 		return
@@ -184,7 +186,6 @@ func (u *uplink) reportMove(d *wire.Descriptor) {
 	u.unconfirmedSpans = append(slices.DeleteFunc(u.unconfirmedSpans, func(old *wire.Span) bool {
 		return bytes.Equal(old.StartKey, span.StartKey) && bytes.Compare(old.EndKey, span.EndKey) <= 0 && old.Generation < span.Generation
 	}), span)
-	u.cell.feed.publish(&wire.RoutingUpdate{Spans: []*wire.Span{span}})
 	u.expedite()
 }
 
