@@ -55,4 +55,13 @@ Power loss, clock skew and separate machines: the processes share a kernel. Load
 ## On commit `2005ae3`
 
 Seed 499891987621581690, 12 minutes: 1,287,774 operations, 159 faults, 1,143 splits, 1,127 merges and
-3,361 moves, with 0 findings. Since then only `recover` has changed, which this check does not use. A run of 30 minutes has not been made.
+3,361 moves, with 0 findings.
+
+## 30 minutes, with the new storage engine
+
+Each run had an 8-core virtual machine to itself, a new seed and `-load 3`. In every run stores compacted and built table indexes.
+
+| Commit | Seed | Time | Operations | Faults | Splits | Merges | Moves | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `de4dc6c` | 14968329062218392199 | 30 min | 5,686,745 | 390 | 3,097 | 3,038 | 8,220 | 0 |
+| `de4dc6c` | 17117002103665986879 | 30 min | 4,976,209 | 357 | 3,070 | 3,055 | 7,932 | 0 |

@@ -193,3 +193,10 @@ All 84 mutants were detected, with `-seeds 2000`.
 For the right half, `cache-1b` keeps a route and a span that both say cell 1, generation 33. The stores deny the route,
 and the span outranks the directory's, so the cache has nowhere to forward. The first guess was that a follower's
 `NOT_LEADER` kept the route from counting as denied. But only a success resets that count.
+
+Commit `f3955d6` removes the cause: caches get spans only from the directory, and follow the range's route until then.
+Two other fixes were proposed and not built: a cache could replace its span map at each synchronization, or the
+importing cell could report every import. Its test fails when the early publication is restored.
+
+**On `f3955d6`, all of seeds 1 to 100,000 pass**, with 33.0 million successful operations, and all 84 mutants are detected.
+The fix changes the schedules, so it is the test, and not seed 47545, that shows this case to be repaired.
