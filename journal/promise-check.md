@@ -65,3 +65,9 @@ Each run had an 8-core virtual machine to itself, a new seed and `-load 3`. In e
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `de4dc6c` | 14968329062218392199 | 30 min | 5,686,745 | 390 | 3,097 | 3,038 | 8,220 | 0 |
 | `de4dc6c` | 17117002103665986879 | 30 min | 4,976,209 | 357 | 3,070 | 3,055 | 7,932 | 0 |
+| `f3955d6` | 3641858948208371294 | 17 min | 3,030,372 | 209 | 1,805 | 1,752 | 5,128 | 0 |
+| `f3955d6` | 16345923419145628978 | 11 min | 1,838,060 | 137 | 1,190 | 1,162 | 3,258 | 0 |
+| `f3955d6` | 1265569022948409320 | 11 min | 1,950,518 | 138 | 1,129 | 1,088 | 3,071 | 0 |
+
+Between the two commits, the span feed, the write throttle and the loop's pacing changed. The later one has 39 minutes in
+all, but no single run of 30.
