@@ -104,6 +104,18 @@ These have only single runs, or none, of their own:
 | Earlier repeat of a witness's initialization | The get p99 in the second of a split fell from about 43 ms to at most 7. |
 | [Yielding compactions](scheduling.md), [a batch delay that follows the latency](client-batching.md) | See there. |
 
+In the fourth pair, four of the six runs missed the get p99.9 of 25 ms, at 34 to 54 ms. The full runs after the earlier repeat had at most 5.8 ms.
+
+Tried or changed without a result of its own:
+
+| Change | Result |
+| --- | --- |
+| A cache's longest pacing interval at 1.1 ms instead of 1.5, at 150,000/s | Get p99 11.8 against 14.3 ms at equal CPU, in single runs on a noisy host. Not kept. |
+| Two loops per cache instead of three, paced at 1 ms, at 120,000/s | 73 against 81 µs per operation, but the loops were 95% busy and the median get took 8 ms. Not kept. |
+| 32 read workers instead of 4, for data beyond memory | Kept, and not compared. With a cap of 2,400 MiB, 65,000 arrivals/s saturated the CPUs at about 56,000. |
+| The first poll of a write after 24 ms instead of 2 | Kept, and not compared. Timers were 3.3% of a flood's CPU. |
+| No periodic yield in an idle loop | I suspected it of raising an idle store from 1.4% to 2.3% of a core. It changed nothing, and `c8acf4f` took 2.0 to 2.3% beside it. |
+
 Wrong guesses of this round: that messages between nodes were most of a cache's cost (cutting them to a quarter saved 7%), and that pinning would keep
 CPU caches warm.
 
@@ -129,5 +141,5 @@ are 200,000 such pairs, or 5.2 cores. The rest is about 22 µs per operation at 
 ## Next
 
 1. A cheaper edge. Datagrams would save about half of it ([event-loop.md](event-loop.md)).
-2. Less compaction, and not on all replicas at once. The get p99 is 3 ms between compactions and 6 to 11 ms during them.
+2. Less compaction, and not on all replicas at once. Before compactions yielded, the get p99 was 3 ms between them and 6 to 11 ms during them.
 3. Prefetch the entry table for a whole iteration, and decode gets without allocating: about 3 µs.
