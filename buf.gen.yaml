@@ -7,7 +7,14 @@ plugins:
     out: gen
     opt:
       - paths=source_relative
-      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool
+      # These get ResetVT, which keeps the capacity of their lists for rpc.Decoder.
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.CheckRequest
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.CheckResponse
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.AnnounceRequest
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.Announcement
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.ReadResponse
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.WriteResponse
   - local: bin/tools/protoc-gen-connect-go
     out: gen
     opt: paths=source_relative

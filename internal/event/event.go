@@ -46,6 +46,10 @@ type Loop interface {
 	// RecycleBuffer hands back a field of a received message, up to its capacity, for a later message
 	// to use. Nothing may use any part of the old message afterwards.
 	RecycleBuffer(buffer []byte)
+	// RecycleMessage hands back the message that is being handled, so that decoding the next of its
+	// type allocates nothing. Nothing may use any part of it afterwards, not even a string. It has
+	// no effect on any other message.
+	RecycleMessage(message *wire.Message)
 
 	// Dial returns a connection to address at once, and buffers messages until it is
 	// established. A failure to connect is reported to handler.HandleClose.

@@ -2,7 +2,6 @@ package simloop
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -63,11 +62,7 @@ func (c *conn) Send(message *wire.Message) {
 	if c.isClosed {
 		return
 	}
-	frame, err := message.MarshalVT()
-	if err != nil {
-		panic(fmt.Sprintf("simloop: encode %T: %v", message.Body, err))
-	}
-	c.appendSegment(segment{kind: segmentMessage, frame: frame})
+	c.appendSegment(segment{kind: segmentMessage, frame: encodeFrame(message)})
 }
 
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
@@ -170,11 +165,11 @@ func (c *conn) connect(target *Process) {
 	c.remote.remote = c
 }
 
-// receive passes message to the handler, behind everything that has arrived before.
-func (c *conn) receive(message *wire.Message) {
+// receive passes the message of frame to the handler, behind everything that has arrived before.
+func (c *conn) receive(frame []byte) {
 	c.loop.enqueueTask(func() {
 		if !c.isClosed {
-			c.handler.HandleMessage(c, message)
+			c.handler.HandleMessage(c, decodeFrame(&c.loop.decoder, frame))
 		}
 	})
 }

@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // wakeDelay passes between a task becoming ready and its iteration, so that tasks form batches.
@@ -15,6 +17,7 @@ type Loop struct {
 	process  *Process
 	random   *rand.Rand
 	listener event.Handler
+	decoder  rpc.Decoder
 
 	tasks      []func()
 	spareTasks []func()
@@ -50,6 +53,9 @@ func (l *Loop) GetPacingInterval() time.Duration { return 0 }
 
 // RecycleBuffer implements [event.Loop]. It clears buffer, so that a later use gives a wrong answer.
 func (l *Loop) RecycleBuffer(buffer []byte) { clear(buffer[:cap(buffer)]) }
+
+// RecycleMessage implements [event.Loop]. It clears the encoding, for the same reason.
+func (l *Loop) RecycleMessage(message *wire.Message) { clear(l.decoder.Recycle(message)) }
 
 // Rand implements [event.Loop].
 func (l *Loop) Rand() *rand.Rand { return l.random }

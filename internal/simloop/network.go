@@ -1,7 +1,6 @@
 package simloop
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // network behaves like TCP: a connection delivers in order, and a partition delays its messages
@@ -20,6 +20,7 @@ type network struct {
 	orderedLinks     []*link
 	latency          Interval
 	filter           Filter
+	decoder          rpc.Decoder // of the messages that filter sees
 	digest           *xxh3.Hasher
 	lastConnectionID uint64
 }
@@ -53,7 +54,7 @@ type Packet struct {
 
 // Deliver delivers a copy of the message as it was sent, if its connection is still open.
 // It bypasses partitions, the filter and the order of the connection.
-func (p *Packet) Deliver() { p.receiver.receive(decodeFrame(bytes.Clone(p.frame))) }
+func (p *Packet) Deliver() { p.receiver.receive(p.frame) }
 
 // DeliverAfter calls Deliver once delay has passed.
 func (p *Packet) DeliverAfter(delay time.Duration) {
@@ -138,22 +139,30 @@ func (w *World) deliverFrame(sender *conn, frame []byte) {
 
 	receiver := sender.remote
 	if w.filter == nil {
-		receiver.receive(decodeFrame(frame))
+		receiver.receive(frame)
 		return
 	}
 	packet := &Packet{
-		From: sender.link.from, To: sender.link.to, ConnectionID: sender.id, Message: decodeFrame(bytes.Clone(frame)),
+		From: sender.link.from, To: sender.link.to, ConnectionID: sender.id, Message: decodeFrame(&w.decoder, frame),
 		receiver: receiver, frame: frame,
 	}
 	if w.filter(packet) {
-		receiver.receive(packet.Message)
+		receiver.receive(encodeFrame(packet.Message))
 	}
 }
 
-// decodeFrame returns a message that aliases frame, as the messages of a real connection do.
-func decodeFrame(frame []byte) *wire.Message {
-	message := &wire.Message{}
-	if err := message.UnmarshalVTUnsafe(frame); err != nil {
+func encodeFrame(message *wire.Message) []byte {
+	frame, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("simloop: encode %T: %v", message.Body, err))
+	}
+	return frame
+}
+
+// decodeFrame returns a message that aliases a copy of frame, as the messages of a real connection do.
+func decodeFrame(decoder *rpc.Decoder, frame []byte) *wire.Message {
+	message, err := decoder.DecodeCopy(frame)
+	if err != nil {
 		panic(fmt.Sprintf("simloop: decode a frame of %d bytes: %v", len(frame), err))
 	}
 	return message

@@ -178,7 +178,7 @@ func (c *conn) deliverMessages(data []byte) {
 		pool = &bufferPool{}
 	}
 	for len(data) > 0 && !c.isClosed {
-		message, rest, err := c.decoder.decode(data, pool)
+		message, rest, err := c.decoder.decode(data, pool, &c.set.messages)
 		if err != nil {
 			c.set.loop.config.Metrics.invalidFrames.Inc()
 			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))

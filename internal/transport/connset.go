@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // maxLingeringSockets bounds the descriptors that a long injected partition keeps open.
@@ -23,6 +25,7 @@ type connSet struct {
 	plaintextBuffer  []byte
 	ciphertextBuffer []byte
 	pool             bufferPool
+	messages         rpc.Decoder
 
 	partition Partition
 	// lingering holds the sockets of closed connections whose FIN partition would have dropped.

@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 const (
@@ -145,7 +146,7 @@ func readMessage(t *testing.T, reader io.Reader) *wire.Message {
 	for buffer := make([]byte, 1); ; {
 		_, err := io.ReadFull(reader, buffer)
 		require.NoError(t, err)
-		message, _, err := decoder.decode(buffer, &bufferPool{})
+		message, _, err := decoder.decode(buffer, &bufferPool{}, &rpc.Decoder{})
 		require.NoError(t, err)
 		if message != nil {
 			return message

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // A frame is the big-endian 32-bit length of an encoded wire.Message, followed by that message.
@@ -42,7 +43,7 @@ type frameDecoder struct {
 
 // decode consumes data up to the end of the next frame, and returns its message and the rest of
 // data. If the frame is incomplete, it consumes all of data and returns no message.
-func (d *frameDecoder) decode(data []byte, pool *bufferPool) (message *wire.Message, rest []byte, err error) {
+func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decoder) (message *wire.Message, rest []byte, err error) {
 	copied := copy(d.header[d.headerLength:], data)
 	d.headerLength += copied
 	if d.headerLength < frameHeaderBytes {
@@ -53,23 +54,28 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool) (message *wire.Mess
 		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxMessageBytes)
 	}
 	data = data[copied:]
-	length := min(int(size), len(d.payload)+len(data))
-	if d.payload == nil {
-		d.payload = pool.take(int(size))
-	}
-	if length > cap(d.payload) {
-		d.payload = append(make([]byte, 0, min(growthFactor*length, int(size))), d.payload...)
-	}
-	consumed := length - len(d.payload)
-	d.payload = append(d.payload, data[:consumed]...)
-	if length < int(size) {
+	consumed := min(int(size)-len(d.payload), len(data))
+	if consumed == int(size) && size < minPooledBytes {
+		message, err = messages.DecodeCopy(data[:consumed])
+	} else if d.appendPayload(data[:consumed], int(size), pool); len(d.payload) == int(size) {
+		message, err = messages.Decode(d.payload)
+	} else {
 		return nil, nil, nil
 	}
-	payload := d.payload
 	*d = frameDecoder{}
-	message = &wire.Message{}
-	if err := message.UnmarshalVTUnsafe(payload); err != nil {
+	if err != nil {
 		return nil, nil, fmt.Errorf("malformed frame of %d bytes: %w", size, err)
 	}
 	return message, data[consumed:], nil
+}
+
+// appendPayload appends part to the payload of a frame of the given size.
+func (d *frameDecoder) appendPayload(part []byte, size int, pool *bufferPool) {
+	if d.payload == nil {
+		d.payload = pool.take(size)
+	}
+	if length := len(d.payload) + len(part); length > cap(d.payload) {
+		d.payload = append(make([]byte, 0, min(growthFactor*length, size)), d.payload...)
+	}
+	d.payload = append(d.payload, part...)
 }

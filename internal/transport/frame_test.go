@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // decodeStream feeds stream to a decoder in chunks, through a buffer that it overwrites.
@@ -18,7 +19,7 @@ func decodeStream(stream []byte, chunkBytes int) (messages []*wire.Message, err 
 		buffer := slices.Clone(chunk)
 		for data := buffer; len(data) > 0; {
 			var message *wire.Message
-			if message, data, err = decoder.decode(data, &bufferPool{}); err != nil {
+			if message, data, err = decoder.decode(data, &bufferPool{}, &rpc.Decoder{}); err != nil {
 				return messages, err
 			} else if message != nil {
 				messages = append(messages, message)
@@ -47,7 +48,7 @@ func TestFramesSurviveAnyChunking(t *testing.T) {
 
 func TestDecoderDoesNotAllocateAheadOfInput(t *testing.T) {
 	var decoder frameDecoder
-	message, _, err := decoder.decode(append(binary.BigEndian.AppendUint32(nil, MaxMessageBytes), make([]byte, 100)...), &bufferPool{})
+	message, _, err := decoder.decode(append(binary.BigEndian.AppendUint32(nil, MaxMessageBytes), make([]byte, 100)...), &bufferPool{}, &rpc.Decoder{})
 	require.NoError(t, err)
 	require.Nil(t, message)
 	require.LessOrEqual(t, cap(decoder.payload), 100*growthFactor)

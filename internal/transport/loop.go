@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/event"
 )
@@ -164,6 +165,9 @@ func (l *Loop) Go(work, done func()) { l.workers.submit(work, done) }
 
 // RecycleBuffer implements event.Loop.
 func (l *Loop) RecycleBuffer(buffer []byte) { l.conns.pool.put(buffer) }
+
+// RecycleMessage implements event.Loop.
+func (l *Loop) RecycleMessage(message *wire.Message) { l.conns.messages.Recycle(message) }
 
 // Run runs callback on the loop and waits for it. Once Close has been called, it only waits for
 // the last iteration to end. It must not be called on the loop.

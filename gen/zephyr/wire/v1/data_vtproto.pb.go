@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -59,7 +60,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	if m == nil {
 		return (*ReadResponse)(nil)
 	}
-	r := new(ReadResponse)
+	r := ReadResponseFromVTPool()
 	r.Position = m.Position
 	r.Page = m.Page.CloneVT()
 	if rhs := m.Values; rhs != nil {
@@ -209,7 +210,7 @@ func (m *WriteResponse) CloneVT() *WriteResponse {
 	if m == nil {
 		return (*WriteResponse)(nil)
 	}
-	r := new(WriteResponse)
+	r := WriteResponseFromVTPool()
 	r.WitnessEpoch = m.WitnessEpoch
 	r.Position = m.Position
 	if rhs := m.Results; rhs != nil {
@@ -1109,6 +1110,56 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_ReadResponse = sync.Pool{
+	New: func() interface{} {
+		return &ReadResponse{}
+	},
+}
+
+func (m *ReadResponse) ResetVT() {
+	if m != nil {
+		f0 := m.Values[:0]
+		f1 := m.ShedIndexes[:0]
+		m.Reset()
+		m.Values = f0
+		m.ShedIndexes = f1
+	}
+}
+func (m *ReadResponse) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ReadResponse.Put(m)
+	}
+}
+func ReadResponseFromVTPool() *ReadResponse {
+	return vtprotoPool_ReadResponse.Get().(*ReadResponse)
+}
+
+var vtprotoPool_WriteResponse = sync.Pool{
+	New: func() interface{} {
+		return &WriteResponse{}
+	},
+}
+
+func (m *WriteResponse) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Results {
+			mm.Reset()
+		}
+		f0 := m.Results[:0]
+		m.Reset()
+		m.Results = f0
+	}
+}
+func (m *WriteResponse) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_WriteResponse.Put(m)
+	}
+}
+func WriteResponseFromVTPool() *WriteResponse {
+	return vtprotoPool_WriteResponse.Get().(*WriteResponse)
+}
 func (m *ReadRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1703,7 +1754,7 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ShedIndexes) == 0 {
+				if elementCount != 0 && len(m.ShedIndexes) == 0 && cap(m.ShedIndexes) < elementCount {
 					m.ShedIndexes = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2543,7 +2594,14 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Results = append(m.Results, &WriteResult{})
+			if len(m.Results) == cap(m.Results) {
+				m.Results = append(m.Results, &WriteResult{})
+			} else {
+				m.Results = m.Results[:len(m.Results)+1]
+				if m.Results[len(m.Results)-1] == nil {
+					m.Results[len(m.Results)-1] = &WriteResult{}
+				}
+			}
 			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3101,7 +3159,7 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.ShedIndexes) == 0 {
+				if elementCount != 0 && len(m.ShedIndexes) == 0 && cap(m.ShedIndexes) < elementCount {
 					m.ShedIndexes = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3920,7 +3978,14 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Results = append(m.Results, &WriteResult{})
+			if len(m.Results) == cap(m.Results) {
+				m.Results = append(m.Results, &WriteResult{})
+			} else {
+				m.Results = m.Results[:len(m.Results)+1]
+				if m.Results[len(m.Results)-1] == nil {
+					m.Results[len(m.Results)-1] = &WriteResult{}
+				}
+			}
 			if err := m.Results[len(m.Results)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -24,7 +25,7 @@ func (m *AnnounceRequest) CloneVT() *AnnounceRequest {
 	if m == nil {
 		return (*AnnounceRequest)(nil)
 	}
-	r := new(AnnounceRequest)
+	r := AnnounceRequestFromVTPool()
 	r.WitnessId = m.WitnessId
 	if rhs := m.Announcements; rhs != nil {
 		tmpContainer := make([]*Announcement, len(rhs))
@@ -48,7 +49,7 @@ func (m *Announcement) CloneVT() *Announcement {
 	if m == nil {
 		return (*Announcement)(nil)
 	}
-	r := new(Announcement)
+	r := AnnouncementFromVTPool()
 	r.RangeId = m.RangeId
 	r.WitnessEpoch = m.WitnessEpoch
 	r.Position = m.Position
@@ -73,7 +74,7 @@ func (m *CheckRequest) CloneVT() *CheckRequest {
 	if m == nil {
 		return (*CheckRequest)(nil)
 	}
-	r := new(CheckRequest)
+	r := CheckRequestFromVTPool()
 	r.WitnessId = m.WitnessId
 	if rhs := m.RangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -105,7 +106,7 @@ func (m *CheckResponse) CloneVT() *CheckResponse {
 	if m == nil {
 		return (*CheckResponse)(nil)
 	}
-	r := new(CheckResponse)
+	r := CheckResponseFromVTPool()
 	if rhs := m.Bounds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -807,6 +808,104 @@ func (m *TagInit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_AnnounceRequest = sync.Pool{
+	New: func() interface{} {
+		return &AnnounceRequest{}
+	},
+}
+
+func (m *AnnounceRequest) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Announcements {
+			mm.ResetVT()
+		}
+		f0 := m.Announcements[:0]
+		m.Reset()
+		m.Announcements = f0
+	}
+}
+func (m *AnnounceRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_AnnounceRequest.Put(m)
+	}
+}
+func AnnounceRequestFromVTPool() *AnnounceRequest {
+	return vtprotoPool_AnnounceRequest.Get().(*AnnounceRequest)
+}
+
+var vtprotoPool_Announcement = sync.Pool{
+	New: func() interface{} {
+		return &Announcement{}
+	},
+}
+
+func (m *Announcement) ResetVT() {
+	if m != nil {
+		f0 := m.KeyHashes[:0]
+		m.Reset()
+		m.KeyHashes = f0
+	}
+}
+func (m *Announcement) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Announcement.Put(m)
+	}
+}
+func AnnouncementFromVTPool() *Announcement {
+	return vtprotoPool_Announcement.Get().(*Announcement)
+}
+
+var vtprotoPool_CheckRequest = sync.Pool{
+	New: func() interface{} {
+		return &CheckRequest{}
+	},
+}
+
+func (m *CheckRequest) ResetVT() {
+	if m != nil {
+		f0 := m.RangeIds[:0]
+		f1 := m.WitnessEpochs[:0]
+		f2 := m.KeyHashes[:0]
+		m.Reset()
+		m.RangeIds = f0
+		m.WitnessEpochs = f1
+		m.KeyHashes = f2
+	}
+}
+func (m *CheckRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_CheckRequest.Put(m)
+	}
+}
+func CheckRequestFromVTPool() *CheckRequest {
+	return vtprotoPool_CheckRequest.Get().(*CheckRequest)
+}
+
+var vtprotoPool_CheckResponse = sync.Pool{
+	New: func() interface{} {
+		return &CheckResponse{}
+	},
+}
+
+func (m *CheckResponse) ResetVT() {
+	if m != nil {
+		f0 := m.Bounds[:0]
+		m.Reset()
+		m.Bounds = f0
+	}
+}
+func (m *CheckResponse) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_CheckResponse.Put(m)
+	}
+}
+func CheckResponseFromVTPool() *CheckResponse {
+	return vtprotoPool_CheckResponse.Get().(*CheckResponse)
+}
 func (m *AnnounceRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1021,7 +1120,14 @@ func (m *AnnounceRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Announcements = append(m.Announcements, &Announcement{})
+			if len(m.Announcements) == cap(m.Announcements) {
+				m.Announcements = append(m.Announcements, &Announcement{})
+			} else {
+				m.Announcements = m.Announcements[:len(m.Announcements)+1]
+				if m.Announcements[len(m.Announcements)-1] == nil {
+					m.Announcements[len(m.Announcements)-1] = &Announcement{}
+				}
+			}
 			if err := m.Announcements[len(m.Announcements)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1162,7 +1268,7 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.KeyHashes) == 0 {
+				if elementCount != 0 && len(m.KeyHashes) == 0 && cap(m.KeyHashes) < elementCount {
 					m.KeyHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1304,7 +1410,7 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RangeIds) == 0 {
+				if elementCount != 0 && len(m.RangeIds) == 0 && cap(m.RangeIds) < elementCount {
 					m.RangeIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1371,7 +1477,7 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.WitnessEpochs) == 0 {
+				if elementCount != 0 && len(m.WitnessEpochs) == 0 && cap(m.WitnessEpochs) < elementCount {
 					m.WitnessEpochs = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1432,7 +1538,7 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.KeyHashes) == 0 {
+				if elementCount != 0 && len(m.KeyHashes) == 0 && cap(m.KeyHashes) < elementCount {
 					m.KeyHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1535,7 +1641,7 @@ func (m *CheckResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Bounds) == 0 {
+				if elementCount != 0 && len(m.Bounds) == 0 && cap(m.Bounds) < elementCount {
 					m.Bounds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -1928,7 +2034,14 @@ func (m *AnnounceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Announcements = append(m.Announcements, &Announcement{})
+			if len(m.Announcements) == cap(m.Announcements) {
+				m.Announcements = append(m.Announcements, &Announcement{})
+			} else {
+				m.Announcements = m.Announcements[:len(m.Announcements)+1]
+				if m.Announcements[len(m.Announcements)-1] == nil {
+					m.Announcements[len(m.Announcements)-1] = &Announcement{}
+				}
+			}
 			if err := m.Announcements[len(m.Announcements)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2069,7 +2182,7 @@ func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.KeyHashes) == 0 {
+				if elementCount != 0 && len(m.KeyHashes) == 0 && cap(m.KeyHashes) < elementCount {
 					m.KeyHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2211,7 +2324,7 @@ func (m *CheckRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RangeIds) == 0 {
+				if elementCount != 0 && len(m.RangeIds) == 0 && cap(m.RangeIds) < elementCount {
 					m.RangeIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2278,7 +2391,7 @@ func (m *CheckRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.WitnessEpochs) == 0 {
+				if elementCount != 0 && len(m.WitnessEpochs) == 0 && cap(m.WitnessEpochs) < elementCount {
 					m.WitnessEpochs = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2339,7 +2452,7 @@ func (m *CheckRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.KeyHashes) == 0 {
+				if elementCount != 0 && len(m.KeyHashes) == 0 && cap(m.KeyHashes) < elementCount {
 					m.KeyHashes = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2442,7 +2555,7 @@ func (m *CheckResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Bounds) == 0 {
+				if elementCount != 0 && len(m.Bounds) == 0 && cap(m.Bounds) < elementCount {
 					m.Bounds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

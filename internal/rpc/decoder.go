@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// Field numbers of wire.Message.
+const (
+	timeoutField         = 2
+	getField             = 4
+	putField             = 6
+	deleteField          = 7
+	readResponseField    = 12
+	writeResponseField   = 14
+	checkRequestField    = 16
+	checkResponseField   = 17
+	announceRequestField = 18
+	lastBodyField        = 30
+)
+
+const (
+	// maxRecycledBytes bounds the encoded size of a recycled message, and so the memory that it keeps.
+	maxRecycledBytes = 64 << 10
+	// A map never shrinks, and the time to clear or iterate it grows with its capacity.
+	maxRecycledMapLength = 8
+)
+
+// Decoder decodes the messages of one loop. It reuses those that their handlers recycle, because a
+// new object is a write to memory that no CPU cache holds, and often a page fault.
+//
+// A message aliases its encoding. The zero value is ready for use.
+type Decoder struct {
+	// latest is the last message decoded, unless it has been recycled.
+	latest decodedMessage
+	// spares holds empty messages by the field number of their body. Index 0 stays empty.
+	spares [lastBodyField + 1]decodedMessage
+}
+
+type decodedMessage struct {
+	message *wire.Message
+	buffer  []byte
+}
+
+// Decode returns the message that payload encodes. It takes ownership of payload.
+func (d *Decoder) Decode(payload []byte) (*wire.Message, error) {
+	return d.decodeInto(d.takeSpare(payload).message, payload)
+}
+
+// DecodeCopy is like Decode, but the caller keeps payload.
+func (d *Decoder) DecodeCopy(payload []byte) (*wire.Message, error) {
+	spare := d.takeSpare(payload)
+	return d.decodeInto(spare.message, append(spare.buffer[:0], payload...))
+}
+
+func (d *Decoder) takeSpare(payload []byte) (spare decodedMessage) {
+	field := findBodyField(payload)
+	spare, d.spares[field] = d.spares[field], decodedMessage{}
+	if spare.message == nil {
+		spare.message = &wire.Message{}
+	}
+	return spare
+}
+
+func (d *Decoder) decodeInto(message *wire.Message, buffer []byte) (*wire.Message, error) {
+	d.latest = decodedMessage{message, buffer}
+	return message, message.UnmarshalVTUnsafe(buffer)
+}
+
+// Recycle empties message for reuse and returns its encoding, which will be overwritten. It does
+// nothing unless message is the last one decoded and its type is one that [resetBody] knows.
+func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
+	if message != d.latest.message || len(d.latest.buffer) > maxRecycledBytes {
+		return nil
+	}
+	field := resetBody(message)
+	if field == 0 {
+		return nil
+	}
+	*message = wire.Message{Body: message.Body}
+	d.spares[field], d.latest = d.latest, decodedMessage{}
+	return d.spares[field].buffer
+}
+
+// resetBody empties the body of message and returns its field number, or returns 0 for a type that
+// is too rare to recycle. The generated code merges into a body of the type that it decodes.
+func resetBody(message *wire.Message) protowire.Number {
+	switch body := message.Body.(type) {
+	case *wire.Message_Get:
+		body.Get.Reset()
+		return getField
+	case *wire.Message_Put:
+		metadata := body.Put.UserMetadata
+		if len(metadata) > maxRecycledMapLength {
+			metadata = nil
+		}
+		clear(metadata)
+		body.Put.Reset()
+		body.Put.UserMetadata = metadata
+		return putField
+	case *wire.Message_Delete:
+		body.Delete.Reset()
+		return deleteField
+	case *wire.Message_ReadResponse:
+		body.ReadResponse.ResetVT()
+		return readResponseField
+	case *wire.Message_WriteResponse:
+		body.WriteResponse.ResetVT()
+		return writeResponseField
+	case *wire.Message_CheckRequest:
+		body.CheckRequest.ResetVT()
+		return checkRequestField
+	case *wire.Message_CheckResponse:
+		body.CheckResponse.ResetVT()
+		return checkResponseField
+	case *wire.Message_AnnounceRequest:
+		body.AnnounceRequest.ResetVT()
+		return announceRequestField
+	default:
+		return 0
+	}
+}
+
+// findBodyField returns the field number of the body that follows the call ID and the timeout in
+// payload. It returns 0 if payload is malformed, has no body, or has its fields in another order.
+func findBodyField(payload []byte) protowire.Number {
+	for {
+		field, fieldType, tagBytes := protowire.ConsumeTag(payload)
+		switch {
+		case tagBytes < 0 || field > lastBodyField:
+			return 0
+		case field > timeoutField:
+			return field
+		case fieldType != protowire.VarintType:
+			return 0
+		}
+		_, valueBytes := protowire.ConsumeVarint(payload[tagBytes:])
+		if valueBytes < 0 {
+			return 0
+		}
+		payload = payload[tagBytes+valueBytes:]
+	}
+}
