@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 )
 
 type requestHash struct{ high, low uint64 }
+
+func getRequestHash(write *wire.Write) requestHash {
+	return requestHash{high: write.RequestHashHigh, low: write.RequestHashLow}
+}
 
 // getFingerprint returns the bits that a slot stores. They also select the first slot to probe,
 // so a rebuild reads no record. They are never 0.
@@ -54,6 +59,8 @@ type shard struct {
 	firstSequence, nextSequence uint32
 	// chunks[0] contains firstSequence.
 	chunks []*chunk
+	// lastChunk is the last element of chunks, which it spares a cache miss, or has no free record.
+	lastChunk *chunk
 	// slots has a power-of-two length, and at most three quarters of it are used.
 	slots         []slot
 	usedSlotCount int
@@ -83,6 +90,23 @@ func (s *shard) findSlot(hash requestHash) *slot {
 			}
 		}
 	}
+}
+
+// prefetchFor starts loading what a lookup of hash reads, and what an insertion writes too.
+func (s *shard) prefetchFor(hash requestHash, isInsertion bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.slots) == 0 {
+		return
+	}
+	home := &s.slots[hash.getFingerprint()&uint32(len(s.slots)-1)]
+	if !isInsertion {
+		prefetch.ForRead(home)
+		return
+	}
+	prefetch.ForWrite(home)
+	prefetch.ForWrite(&s.lastChunk.previousValues)
+	prefetch.ForWrite(&s.lastChunk.records[s.nextSequence%recordsPerChunk])
 }
 
 // findRecord returns the newest record of hash, with previousEnd cleared, and a copy of its
@@ -124,9 +148,10 @@ func (s *shard) insertRecord(r record, previous []byte) {
 	*target = slot{fingerprint: r.hash.getFingerprint(), sequence: s.nextSequence}
 
 	if s.nextSequence%recordsPerChunk == 0 {
-		s.chunks = append(s.chunks, new(chunk))
+		s.lastChunk = new(chunk)
+		s.chunks = append(s.chunks, s.lastChunk)
 	}
-	c := s.chunks[len(s.chunks)-1]
+	c := s.lastChunk
 	c.previousValues = append(c.previousValues, previous...)
 	r.previousEnd = uint32(len(c.previousValues))
 	c.records[s.nextSequence%recordsPerChunk] = r

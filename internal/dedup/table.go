@@ -12,6 +12,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
@@ -28,12 +29,16 @@ const (
 
 	// shardCount keeps the rebuild of one index, which blocks lookups in its shard, short.
 	shardCount = 256
+	// insertionGroupSize is the number of insertions whose cache misses overlap.
+	insertionGroupSize = 32
 )
 
 // bucket is the records that were inserted between two calls of Expire.
 type bucket struct {
 	closedAt     time.Duration
 	maxFirstSent int64
+	// insertedBytes is that of the table after the bucket's last record.
+	insertedBytes int64
 	// endSequences has, for each shard, the sequence number after the bucket's last record.
 	endSequences [shardCount]uint32
 }
@@ -45,8 +50,8 @@ type Table struct {
 	// horizon is in Unix milliseconds. It rises before the records that it covers are evicted.
 	horizon atomic.Int64
 	// openMaxFirstSent is the maxFirstSent of the open bucket, and 0 while that bucket is empty.
-	openMaxFirstSent              atomic.Int64
-	insertionCount, evictionCount atomic.Uint32
+	openMaxFirstSent            atomic.Int64
+	insertedBytes, evictedBytes atomic.Int64
 	// closedBuckets is in insertion order, and its first element has the number firstBucket.
 	closedBuckets []*bucket
 	firstBucket   uint64
@@ -61,7 +66,7 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult 
 	if !hasRequestHash(write) {
 		return nil
 	}
-	hash := requestHash{high: write.RequestHashHigh, low: write.RequestHashLow}
+	hash := getRequestHash(write)
 	if r, previous, exists := t.getShard(hash).findRecord(hash); exists {
 		if r.payloadHash != write.PayloadHash {
 			return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
@@ -78,17 +83,51 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult 
 	return nil
 }
 
+// PrefetchLookups starts loading the memory that Lookup will read for each of writes.
+func (t *Table) PrefetchLookups(writes []*wire.Write) {
+	for _, write := range writes {
+		prefetch.ForWrite(t.getShard(getRequestHash(write)))
+	}
+	for _, write := range writes {
+		hash := getRequestHash(write)
+		t.getShard(hash).prefetchFor(hash, false)
+	}
+}
+
+type insertion struct {
+	record
+	previous []byte
+}
+
 // Insert adds the records of blob to the open bucket.
 func (t *Table) Insert(blob []byte) error {
-	return visitSections(blob, func(s section) error {
+	var group [insertionGroupSize]insertion
+	count := 0
+	err := visitSections(blob, func(s section) error {
 		raiseTo(&t.openMaxFirstSent, max(s.maxFirstSent, 1))
-		var count uint32
-		defer func() { t.insertionCount.Add(count) }()
 		return s.visitRecords(func(r record, previous []byte) {
-			t.getShard(r.hash).insertRecord(r, previous)
-			count++
+			prefetch.ForWrite(t.getShard(r.hash))
+			group[count] = insertion{r, previous}
+			if count++; count == len(group) {
+				t.insertGroup(group[:])
+				count = 0
+			}
 		})
 	})
+	t.insertGroup(group[:count])
+	return err
+}
+
+func (t *Table) insertGroup(group []insertion) {
+	for index := range group {
+		t.getShard(group[index].hash).prefetchFor(group[index].hash, true)
+	}
+	byteCount := 0
+	for index := range group {
+		t.getShard(group[index].hash).insertRecord(group[index].record, group[index].previous)
+		byteCount += RecordBytes + len(group[index].previous)
+	}
+	t.insertedBytes.Add(int64(byteCount))
 }
 
 // SelectUnknown validates blob and returns the sections that have a record which the table lacks.
@@ -111,10 +150,12 @@ func (t *Table) SelectUnknown(blob []byte) ([]byte, error) {
 	return selected, err
 }
 
-// GetCounts returns the number of records, and of all insertions so far modulo 2^32.
-func (t *Table) GetCounts() (recordCount int, insertionCount uint32) {
-	insertionCount = t.insertionCount.Load()
-	return int(int32(insertionCount - t.evictionCount.Load())), insertionCount
+// GetMemoryUse returns the approximate size of the records, with their previous values, and that of
+// all records that were ever inserted.
+func (t *Table) GetMemoryUse() (liveBytes, insertedBytes int64) {
+	evictedBytes := t.evictedBytes.Load()
+	insertedBytes = t.insertedBytes.Load()
+	return insertedBytes - evictedBytes, insertedBytes
 }
 
 // GetHorizon returns the highest first-sent time, in Unix milliseconds, whose record may be missing.
@@ -133,7 +174,7 @@ func (t *Table) GetBuckets() (first, open uint64) {
 // ended. now is monotonic.
 func (t *Table) Expire(now time.Duration, wallTime time.Time) {
 	if maxFirstSent := t.openMaxFirstSent.Swap(0); maxFirstSent != 0 {
-		closed := &bucket{closedAt: now, maxFirstSent: maxFirstSent}
+		closed := &bucket{closedAt: now, maxFirstSent: maxFirstSent, insertedBytes: t.insertedBytes.Load()}
 		for index := range t.shards {
 			closed.endSequences[index] = t.shards[index].getNextSequence()
 		}
@@ -146,12 +187,10 @@ func (t *Table) Expire(now time.Duration, wallTime time.Time) {
 			return
 		}
 		t.RaiseHorizon(oldest.maxFirstSent)
-		var evictionCount uint32 // A shard numbers its records from 0.
 		for index, endSequence := range oldest.endSequences {
 			t.shards[index].evictBefore(endSequence)
-			evictionCount += endSequence
 		}
-		t.evictionCount.Store(evictionCount)
+		t.evictedBytes.Store(oldest.insertedBytes)
 		t.closedBuckets = t.closedBuckets[1:]
 		t.firstBucket++
 	}

@@ -224,3 +224,19 @@ func BenchmarkTable(b *testing.B) {
 		}
 	})
 }
+
+func TestMemoryUseIncludesPreviousValuesUntilEviction(t *testing.T) {
+	const previousBytes = 2000
+	var table Table
+	var section SectionBuilder
+	section.Add(newWrite(1, startTime), &wire.WriteResult{Previous: make([]byte, previousBytes)})
+	require.NoError(t, table.Insert(section.Finish(nil)))
+	table.Expire(0, startTime)
+	liveBytes, _ := table.GetMemoryUse()
+	require.EqualValues(t, RecordBytes+previousBytes, liveBytes)
+
+	table.Expire(MaxRetention, startTime)
+	liveBytes, insertedBytes := table.GetMemoryUse()
+	require.Zero(t, liveBytes)
+	require.EqualValues(t, RecordBytes+previousBytes, insertedBytes)
+}

@@ -15,6 +15,11 @@ func ForWrite[T any](object *T) {
 	prefetchLinesExclusively(unsafe.Pointer(object), unsafe.Sizeof(*object))
 }
 
+// BytesForRead is like ForRead for the byteCount bytes from the start of object.
+func BytesForRead[T any](object *T, byteCount int) {
+	prefetchLines(unsafe.Pointer(object), uintptr(byteCount))
+}
+
 // BytesForWrite is like ForWrite for the byteCount bytes from the start of object.
 func BytesForWrite[T any](object *T, byteCount int) {
 	prefetchLinesExclusively(unsafe.Pointer(object), uintptr(byteCount))

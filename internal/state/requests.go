@@ -119,9 +119,12 @@ func (e *Engine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.Writ
 	return e.requests.table.Lookup(write, wallTime)
 }
 
-// CountRequests returns the counts of deduplication records, as dedup.Table.GetCounts does.
-func (e *Engine) CountRequests() (recordCount int, insertionCount uint32) {
-	return e.requests.table.GetCounts()
+// PrefetchRequests makes LookupRequest faster for each of writes, if it follows at once.
+func (e *Engine) PrefetchRequests(writes []*wire.Write) { e.requests.table.PrefetchLookups(writes) }
+
+// GetRequestMemoryUse returns the size of the deduplication records, as dedup.Table.GetMemoryUse does.
+func (e *Engine) GetRequestMemoryUse() (liveBytes, insertedBytes int64) {
+	return e.requests.table.GetMemoryUse()
 }
 
 // ExpireRequests evicts old deduplication records. The store calls it about once a second, with a

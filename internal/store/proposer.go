@@ -45,8 +45,8 @@ func newProposer(s *Store) *proposer {
 func (p *proposer) tick() {
 	rate := p.writeCount * int(time.Second/tickInterval)
 	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
-	recordCount, insertionCount := p.store.engine.CountRequests()
-	p.throttle.tick(p.store.loop.Now(), recordCount, insertionCount)
+	liveBytes, insertedBytes := p.store.engine.GetRequestMemoryUse()
+	p.throttle.tick(p.store.loop.Now(), liveBytes, insertedBytes)
 	p.limiter.SetCapacity(p.throttle.getCapacity())
 }
 

@@ -2,8 +2,10 @@ package store
 
 import (
 	"slices"
+	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -69,6 +71,7 @@ func (l *leadership) proposeWrites() {
 	q, r := &l.writes, l.replica
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.canPropose() {
 		p := &proposal{index: r.log.getLastIndex() + 1, command: l.newCommand()}
+		l.prefetchPendingWrites()
 		for byteCount := 0; len(q.pending) > 0 && byteCount < maxEntryBytes; {
 			batch := q.pending[0]
 			q.pending[0], q.pending = nil, q.pending[1:]
@@ -79,6 +82,23 @@ func (l *leadership) proposeWrites() {
 			l.finishProposal(r.raft.Propose(encodeCommand(p.command)))
 		}
 	}
+}
+
+// prefetchPendingWrites overlaps the cache misses of the first writes in the queue, which have left
+// the CPU's cache while they waited for the round.
+func (l *leadership) prefetchPendingWrites() {
+	const maxWriteCount, maxBytesPerWrite = 128, 256
+	writes := make([]*wire.Write, 0, maxWriteCount)
+	for _, batch := range l.writes.pending[:min(len(l.writes.pending), maxWriteCount)] {
+		writes = append(writes, batch.writes[:min(len(batch.writes), maxWriteCount-len(writes))]...)
+	}
+	for _, write := range writes {
+		prefetch.ForRead(write)
+	}
+	for _, write := range writes {
+		prefetch.BytesForRead(unsafe.SliceData(write.Key), min(len(write.Key)+len(write.Body), maxBytesPerWrite))
+	}
+	l.replica.store.engine.PrefetchRequests(writes)
 }
 
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers

@@ -28,29 +28,28 @@ const (
 // it lowers the capacity for writes in flight, which refuses the heaviest accounts first. The records
 // of ranges that it only follows are throttled by their leaders, which have records too.
 type writeThrottle struct {
-	limit                *admission.AdaptiveLimit
-	burstCount           int
-	maxInsertionsPerTick uint32
-	lastInsertionCount   uint32
+	limit                       *admission.AdaptiveLimit
+	burstBytes, maxBytesPerTick int64
+	lastInsertedBytes           int64
 }
 
 func newWriteThrottle(memoryBytes int64) *writeThrottle {
-	recordLimit := max(int(memoryBytes/recordMemoryDivisor/dedup.RecordBytes), minRecordLimit)
-	burstCount := recordLimit / recordBurstDivisor
+	maxBytes := max(memoryBytes/recordMemoryDivisor, minRecordLimit*dedup.RecordBytes)
+	burstBytes := maxBytes / recordBurstDivisor
 	return &writeThrottle{
-		limit: admission.NewAdaptiveLimit(minThrottleLimit, writeCapacity), burstCount: burstCount,
-		maxInsertionsPerTick: uint32((recordLimit - burstCount) / int(dedup.MinRetention/tickInterval)),
+		limit: admission.NewAdaptiveLimit(minThrottleLimit, writeCapacity), burstBytes: burstBytes,
+		maxBytesPerTick: (maxBytes - burstBytes) / int64(dedup.MinRetention/tickInterval),
 	}
 }
 
-// tick takes the counts of dedup.Table.GetCounts.
-func (t *writeThrottle) tick(now time.Duration, recordCount int, insertionCount uint32) {
-	if recordCount > t.burstCount && insertionCount-t.lastInsertionCount > t.maxInsertionsPerTick {
+// tick takes the results of dedup.Table.GetMemoryUse.
+func (t *writeThrottle) tick(now time.Duration, liveBytes, insertedBytes int64) {
+	if liveBytes > t.burstBytes && insertedBytes-t.lastInsertedBytes > t.maxBytesPerTick {
 		t.limit.RecordOverload(now, now)
 	} else {
 		t.limit.RecordSuccess(now, now, t.limit.Get())
 	}
-	t.lastInsertionCount = insertionCount
+	t.lastInsertedBytes = insertedBytes
 }
 
 func (t *writeThrottle) getCapacity() int { return max(t.limit.Get(), minWriteCapacity) }

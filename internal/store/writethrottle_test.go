@@ -19,7 +19,7 @@ func simulateThrottle(memoryBytes int64, writesPerSecond int) (peakCount, refuse
 		admittedCount := min(offeredCount, int(time.Duration(throttle.getCapacity())*tickInterval/(10*time.Millisecond+throttle.getMinPause())))
 		totals = append(totals, totals[tick-1]+admittedCount)
 		recordCount := totals[tick] - totals[max(0, tick-retentionTicks)]
-		throttle.tick(time.Duration(tick)*tickInterval, recordCount, uint32(totals[tick]))
+		throttle.tick(time.Duration(tick)*tickInterval, int64(recordCount)*dedup.RecordBytes, int64(totals[tick])*dedup.RecordBytes)
 		peakCount, refusedCount = max(peakCount, recordCount), refusedCount+offeredCount-admittedCount
 	}
 	return peakCount, refusedCount
@@ -39,7 +39,7 @@ func TestWriteThrottleDelaysAFewCallersInsteadOfRefusingThem(t *testing.T) {
 	throttle := newWriteThrottle(0)
 	require.Zero(t, throttle.getMinPause())
 	for tick := 1; tick < 100; tick++ {
-		throttle.tick(time.Duration(tick)*tickInterval, minRecordLimit, uint32(tick*minRecordLimit))
+		throttle.tick(time.Duration(tick)*tickInterval, minRecordLimit*dedup.RecordBytes, int64(tick)*minRecordLimit*dedup.RecordBytes)
 	}
 	require.Equal(t, minWriteCapacity, throttle.getCapacity())
 	require.Equal(t, 150*time.Millisecond, throttle.getMinPause())
