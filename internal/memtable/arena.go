@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 // An arena holds three kinds of objects, which refer to each other by offset. No object has offset 0.
@@ -17,6 +19,7 @@ const (
 	headerBytes    = 8
 	wordBytes      = 4
 	deletionLength = math.MaxUint32
+	typicalKeyBytes = 64
 )
 
 type arena struct {
@@ -32,6 +35,11 @@ func (a *arena) allocate(size int, alignment uint32) uint32 {
 }
 
 func (a *arena) getWord(offset uint32) *uint32 { return (*uint32)(unsafe.Pointer(&a.bytes[offset])) }
+
+// prefetchRecord loads the header of record and a key of typical length.
+func (a *arena) prefetchRecord(record uint32) {
+	prefetch.ForRead((*[headerBytes + typicalKeyBytes]byte)(unsafe.Pointer(&a.bytes[record])))
+}
 
 // addObject appends a record or a version.
 func (a *arena) addObject(link, length uint32, data []byte) uint32 {

@@ -1,7 +1,8 @@
 // Package memtable holds recent writes in memory, with lookups by hash and iteration in key order.
 //
 // It stands in for Pebble's memtable, whose skiplist costs about 20 dependent cache misses per
-// insertion or lookup. Here a lookup costs one or two, and the insertion of a new key about six.
+// insertion or lookup. Here a lookup costs one or two, and the insertion of a new key about six,
+// which overlap with those of the other keys in its batch.
 package memtable
 
 import (
@@ -15,6 +16,7 @@ import (
 	"unsafe"
 
 	"github.com/zephyrline/zephyr/internal/offheap"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
@@ -26,6 +28,9 @@ const (
 	slotBytes     = 8
 	// reservedBytes covers the first node of each height.
 	reservedBytes = 8 << 10
+
+	writeGroupSize   = 32
+	maxPrefetchBytes = 8 << 10
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -82,8 +87,6 @@ type Table struct {
 	tree  tree
 	// size is the sum of the sizes of all batches.
 	size int
-	// hashes is a buffer of TryApply.
-	hashes []uint64
 }
 
 // New returns an empty table for batches whose sizes add up to capacity, which is below 2 GiB.
@@ -138,16 +141,8 @@ func (t *Table) TryApply(batch Batch) bool {
 	for _, span := range batch.DeletedSpans {
 		t.deleteSpan(span)
 	}
-	t.hashes = t.hashes[:0]
-	for index := range batch.Writes {
-		t.hashes = append(t.hashes, maphash.Bytes(hashSeed, batch.Writes[index].Key))
-	}
-	// These loads do not depend on each other, so their cache misses overlap.
-	for _, hash := range t.hashes {
-		t.slots[t.getHomeSlot(hash)].Load()
-	}
-	for index, hash := range t.hashes {
-		t.applyWrite(&batch.Writes[index], hash)
+	for group := range slices.Chunk(batch.Writes, writeGroupSize) {
+		t.applyWrites(group)
 	}
 	t.region.MarkUsed(int(t.tree.usedBytes))
 	return true
@@ -161,16 +156,34 @@ func (t *Table) deleteSpan(span Span) {
 	t.deletedSpans.Store(new(append(spans, deletedSpan{Span{bytes.Clone(span.Start), bytes.Clone(span.End)}, t.tree.usedBytes})))
 }
 
-func (t *Table) applyWrite(write *Write, hash uint64) {
-	slot, record := t.findSlot(write.Key, hash)
-	if record != 0 {
-		t.tree.addVersion(record, write)
-		return
+// applyWrites takes each step for all writes before the next, so that their cache misses overlap.
+func (t *Table) applyWrites(writes []Write) {
+	var hashes [writeGroupSize]uint64
+	dataBytes := 0
+	for index := range writes {
+		hashes[index] = maphash.Bytes(hashSeed, writes[index].Key)
+		prefetch.ForWrite(&t.slots[t.getHomeSlot(hashes[index])])
+		dataBytes += 2*headerBytes + len(writes[index].Key) + len(writes[index].Value)
 	}
-	record = t.tree.addRecord(write.Key)
-	t.tree.addVersion(record, write)
-	slot.Store(hash<<32 | uint64(record))
-	t.tree.insertRecord(record)
+	prefetch.BytesForWrite(&t.tree.bytes[t.tree.usedBytes], min(dataBytes, maxPrefetchBytes))
+	for _, hash := range hashes[:len(writes)] {
+		if content := t.slots[t.getHomeSlot(hash)].Load(); uint32(content>>32) == uint32(hash) {
+			t.tree.prefetchRecord(uint32(content))
+		}
+	}
+	newRecords := make([]uint32, 0, writeGroupSize)
+	for index, hash := range hashes[:len(writes)] {
+		slot, record := t.findSlot(writes[index].Key, hash)
+		if record != 0 {
+			t.tree.addVersion(record, &writes[index])
+			continue
+		}
+		record = t.tree.addRecord(writes[index].Key)
+		t.tree.addVersion(record, &writes[index])
+		slot.Store(hash<<32 | uint64(record))
+		newRecords = append(newRecords, record)
+	}
+	t.tree.insertRecords(newRecords)
 }
 
 func (t *Table) getHomeSlot(hash uint64) int {

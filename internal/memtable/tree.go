@@ -3,13 +3,18 @@ package memtable
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
-	nodeCapacity   = 64
-	nodeBytes      = int(unsafe.Sizeof(node{}))
-	cacheLineBytes = 64
+	nodeCapacity     = 64
+	nodeBytes        = int(unsafe.Sizeof(node{}))
+	leafBytes        = int(unsafe.Offsetof(node{}.children))
+	cacheLineBytes   = 64
+	descentGroupSize = 16
 	// noBit is the distinction bit of equal keys.
 	noBit = math.MaxUint32
 )
@@ -83,11 +88,11 @@ func (t *tree) addNode(record, child uint32) uint32 {
 	return offset
 }
 
-// searchNode returns the number of keys in n that are at most key, and the distinction bit of key
-// and the most similar of all keys in n.
-func (t *tree) searchNode(n *node, key []byte) (count int, bit uint32) {
-	// Descend the trie. Entries with a distinction bit above skipAbove are in a branch not taken.
-	distinctionBits, similar, skipAbove := n.distinctionBits[:n.count], 0, uint32(noBit)
+// findSimilarKey descends the trie of n, and returns the index of a key that shares the longest
+// prefix with key. It reads no record.
+func (n *node) findSimilarKey(key []byte) (similar int) {
+	// Entries with a distinction bit above skipAbove are in a branch not taken.
+	distinctionBits, skipAbove := n.distinctionBits[:n.count], uint32(noBit)
 	for index := 1; index < len(distinctionBits); index++ {
 		if position := distinctionBits[index]; position < skipAbove {
 			if skipAbove = position; hasBit(key, position) {
@@ -95,6 +100,13 @@ func (t *tree) searchNode(n *node, key []byte) (count int, bit uint32) {
 			}
 		}
 	}
+	return similar
+}
+
+// searchNode returns the number of keys in n that are at most key, and the distinction bit of key
+// and the most similar of all keys in n, whose index is similar.
+func (t *tree) searchNode(n *node, key []byte, similar int) (count int, bit uint32) {
+	distinctionBits := n.distinctionBits[:n.count]
 	// key is on one side of all keys that agree with the similar one up to and including bit.
 	bit = findDistinctionBit(key, t.getData(n.records[similar]))
 	if bit == noBit || hasBit(key, bit) {
@@ -107,6 +119,62 @@ func (t *tree) searchNode(n *node, key []byte) (count int, bit uint32) {
 		count--
 	}
 	return count, bit
+}
+
+// insertRecords adds records, whose keys are distinct and not in the tree.
+//
+// One insertion is a chain of two cache misses per level: the node, and the record of the similar
+// key. So the keys of a group descend together, and each step prefetches for all of them.
+func (t *tree) insertRecords(records []uint32) {
+	for group := range slices.Chunk(records, descentGroupSize) {
+		var buffer [descentGroupSize]descent
+		descents := buffer[:len(group)]
+		for index, record := range group {
+			descents[index] = descent{key: t.getData(record), node: t.getNode(t.root)}
+		}
+		t.findLeaves(descents)
+		for index, d := range descents {
+			switch {
+			case d.node.next != d.next || d.node.count == nodeCapacity-1: // the leaf has split, or will
+				t.insertRecord(group[index])
+			case d.node.count != d.count:
+				t.addEntry(d.node, group[index], 0)
+			default:
+				t.addEntryNear(d.node, d.similar, group[index], 0)
+			}
+		}
+	}
+}
+
+// descent is the search for one key.
+type descent struct {
+	key  []byte
+	node *node
+	// similar is the result of node.findSimilarKey while node had this count and next.
+	similar     int
+	count, next uint32
+}
+
+func (t *tree) findLeaves(descents []descent) {
+	for height := t.height; ; height-- {
+		for index := range descents {
+			d := &descents[index]
+			d.similar, d.count, d.next = d.node.findSimilarKey(d.key), d.node.count, d.node.next
+			t.prefetchRecord(d.node.records[d.similar])
+		}
+		if height == 0 {
+			return
+		}
+		for index := range descents {
+			d := &descents[index]
+			count, _ := t.searchNode(d.node, d.key, d.similar)
+			if d.node = t.getNode(d.node.children[count-1]); height == 1 {
+				prefetch.BytesForWrite(d.node, leafBytes)
+			} else {
+				prefetch.ForRead(d.node)
+			}
+		}
+	}
 }
 
 // insertRecord adds record, whose key is not in the tree.
@@ -130,14 +198,19 @@ func (t *tree) insertBelow(n *node, height int, record uint32) (sibling uint32) 
 }
 
 func (t *tree) findChild(n *node, key []byte) *node {
-	count, _ := t.searchNode(n, key)
+	count, _ := t.searchNode(n, key, n.findSimilarKey(key))
 	return t.getNode(n.children[count-1])
 }
 
 // addEntry inserts record, and child unless n is a leaf. It returns the sibling if n splits.
 func (t *tree) addEntry(n *node, record, child uint32) (sibling uint32) {
+	return t.addEntryNear(n, n.findSimilarKey(t.getData(record)), record, child)
+}
+
+// addEntryNear is like addEntry, given the result of n.findSimilarKey.
+func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling uint32) {
 	key := t.getData(record)
-	index, bit := t.searchNode(n, key)
+	index, bit := t.searchNode(n, key, similar)
 	insertAt := func(values *[nodeCapacity]uint32, index int, value uint32) {
 		copy(values[index+1:], values[index:n.count])
 		values[index] = value
@@ -173,7 +246,7 @@ func (t *tree) findRecords(key []byte, isInclusive bool) []uint32 {
 	for range t.height {
 		n = t.findChild(n, key)
 	}
-	start, bit := t.searchNode(n, key)
+	start, bit := t.searchNode(n, key, n.findSimilarKey(key))
 	if isInclusive && bit == noBit {
 		start--
 	}

@@ -29,7 +29,7 @@ type batchBuffers struct {
 }
 
 var batchBufferPool = sync.Pool{New: func() any {
-	return &batchBuffers{writes: writeBuffer{indexByKey: map[string]int{}}, states: map[uint64]*wire.RangeState{}}
+	return &batchBuffers{states: map[uint64]*wire.RangeState{}}
 }}
 
 // Batch applies log entries of any number of ranges. Nothing is visible before Commit, which is
