@@ -8,9 +8,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/routing"
 	"github.com/zephyrline/zephyr/internal/rpc"
@@ -55,6 +58,34 @@ func TestKeysOfAnotherCellAreForwardedUncached(t *testing.T) {
 	items, token := h.listPage(&zephyrv1.ListRequest{})
 	require.Equal(t, []string{"a", "x"}, items)
 	require.Empty(t, token)
+}
+
+func TestForwardedRequestKeepsEveryField(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.assignSpan(h.cache, h.splitAt("m", 2), 2)
+	var actual *wire.Message
+	h.startServer("cache2", func(conn event.Conn, message *wire.Message) {
+		actual = &wire.Message{Body: message.Body}
+		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "received"))
+	})
+	firstSentAt := timestamppb.New(time.UnixMilli(1234567))
+	// The second key outgrows the inline storage.
+	for _, key := range []string{"x", strings.Repeat("x", keys.MaxKeyBytes), "y"} {
+		for _, expected := range []*wire.Message{
+			{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: testBucket, Key: key, Account: "a"}}},
+			newPut(&zephyrv1.PutRequest{
+				Key: key, Account: "a", Size: 1, Checksum: []byte("c"), Location: make([]byte, len(key)),
+				UserMetadata: map[string]string{"n": "v", "": ""}, IfVersion: proto.Uint64(2), ReturnPrevious: true, RequestId: "r", FirstSentAt: firstSentAt,
+			}),
+			newPut(&zephyrv1.PutRequest{Key: key, IfAbsent: true, RequestId: "s", FirstSentAt: firstSentAt}),
+			{Body: &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
+				Bucket: testBucket, Key: key, Account: "a", IfVersion: proto.Uint64(3), ReturnPrevious: true, RequestId: "t", FirstSentAt: firstSentAt,
+			}}},
+		} {
+			h.requireCode(h.submitTo(h.cache, expected.CloneVT()), wire.Code_CODE_FAILED_PRECONDITION)
+			require.True(t, proto.Equal(expected, actual), "forwarded %v; expected %v", actual, expected)
+		}
+	}
 }
 
 func TestDisagreeingSpanMapsForwardBoundedTimes(t *testing.T) {

@@ -125,6 +125,7 @@ func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 			waiter.read.handleBound(waiter.witnessIndex, witnessAnswered, routing.Position(bounds[i]))
 		}
 	}
+	c.loop.RecycleMessage(reply)
 	request := &batch.request
 	request.RangeIds, request.WitnessEpochs, request.KeyHashes = request.RangeIds[:0], request.WitnessEpochs[:0], request.KeyHashes[:0]
 	batch.waiters = resetSlice(batch.waiters)

@@ -17,7 +17,7 @@ const maxHopCount = 3
 func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	router := o.worker.router
 	o.target = router.findRange(key)
-	if cell := router.findForeignCell(key, o.target); cell != nil && o.message.HopCount < maxHopCount {
+	if cell := router.findForeignCell(key, o.target); cell != nil && o.hopCount < maxHopCount {
 		if peer := router.pickCache(cell, keyHash); peer != nil {
 			o.task.forwardTo(peer)
 			return nil
@@ -29,17 +29,12 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	return o.target
 }
 
-// forwardTo implements task for a request that is passed on unchanged.
-func (o *operation) forwardTo(peer *rpc.Peer) {
-	o.forwardMessage(peer, &wire.Message{Body: o.message.Body}, o.finish)
-}
-
 // forwardMessage sends message to peer, and calls done with a reply that is not worth a retry.
 func (o *operation) forwardMessage(peer *rpc.Peer, message *wire.Message, done func(reply *wire.Message)) {
 	o.worker.stats.forwards.Add(1)
 	// The other cache enforces maxAge, and only it knows whether the range is electing.
 	o.forwardPeer, o.isWaitingForLeader = peer, true
-	message.HopCount = o.message.HopCount + 1
+	message.HopCount = o.hopCount + 1
 	attempt := o.attempt
 	peer.Call(message, o.deadline-o.worker.loop.Now(), func(reply *wire.Message) {
 		if o.attempt != attempt {

@@ -2,8 +2,10 @@ package cache
 
 import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 const getCost = 1
@@ -11,7 +13,7 @@ const getCost = 1
 // get reads one key, from the entry table if its entry is fresh.
 type get struct {
 	read
-	valueBuffer []byte // holds the value of a candidate from the entry table
+	accountName []byte
 
 	// advanceTo is the target's knownPosition from before the check was sent. If the candidate
 	// passes the barrier, no write to the key lies between the two.
@@ -20,6 +22,8 @@ type get struct {
 	lookup        lookupOutcome
 	cachedVersion uint64
 	hasAskedStore bool
+
+	storage inlineStorage // of key, accountName and valueBuffer
 }
 
 func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
@@ -34,7 +38,9 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	g := w.getPool.take()
 	g.initialize(w, g, r, account, getCost)
 	g.reader, g.hasAskedStore = g, false
-	g.key = keys.Append(g.key, body.Bucket, body.Key)
+	g.key = keys.Append(g.storage[:0], body.Bucket, body.Key)
+	g.accountName = append(getSpareCapacity(g.key), body.Account...)
+	g.valueBuffer = pickLastBuffer(g.accountName, g.valueBuffer)
 	g.keyHash = keys.Hash(g.key)
 	g.startAttempt()
 }
@@ -109,8 +115,15 @@ func (g *get) classifyOutcome() lookupOutcome {
 	}
 }
 
+// forwardTo implements task.
+func (g *get) forwardTo(peer *rpc.Peer) {
+	bucket, key := keys.Decode(g.key)
+	body := &zephyrv1.GetRequest{Bucket: string(bucket), Key: string(key), Account: string(g.accountName)}
+	g.forwardMessage(peer, &wire.Message{Body: &wire.Message_Get{Get: body}}, g.finish)
+}
+
 // recycle implements task.
 func (g *get) recycle() {
-	g.key, g.valueBuffer, g.candidate = g.key[:0], resetBuffer(g.valueBuffer), candidate{}
+	g.valueBuffer, g.candidate = resetBuffer(g.valueBuffer), candidate{}
 	g.worker.getPool.put(g)
 }

@@ -67,7 +67,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 // startAttempt implements task.
 func (l *list) startAttempt() {
 	l.readAttempt = readAttempt{}
-	if l.rangeCount > 0 && l.message.HopCount >= maxHopCount && !l.worker.router.isLocal(l.key) {
+	if l.rangeCount > 0 && l.hopCount >= maxHopCount && !l.worker.router.isLocal(l.key) {
 		// The page crosses more cells than it may be forwarded to.
 		l.finishPage(pagetoken.Encode(l.body, l.key))
 	} else if l.routeKey(l.key, keys.Hash(l.scan.Prefix)) != nil {

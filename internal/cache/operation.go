@@ -44,10 +44,10 @@ type operationState struct {
 	worker *worker
 	task   task
 
-	account             uint32
-	cost                int // held in worker.requestLimiter
-	arrivedAt, deadline time.Duration
-	pollIndex           int
+	account   uint32
+	cost      int // held in worker.requestLimiter
+	arrivedAt time.Duration
+	pollIndex int
 	// group is nil unless the operation is a get.
 	group *replyGroup
 
@@ -69,11 +69,7 @@ type operationState struct {
 
 // initialize registers a request that has been admitted with the given account and cost.
 func (o *operation) initialize(w *worker, t task, r request, account uint32, cost int) {
-	now := w.loop.Now()
-	o.operationState = operationState{
-		request: r, worker: w, task: t, account: account, cost: cost,
-		arrivedAt: now, deadline: now + rpc.GetTimeout(r.message),
-	}
+	o.operationState = operationState{request: r, worker: w, task: t, account: account, cost: cost, arrivedAt: w.loop.Now()}
 	w.poller.add(o)
 	w.groups.add(o)
 }

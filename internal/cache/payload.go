@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
 )
 
 // Field numbers of zephyr.v1.Object, and of a map entry.
@@ -61,6 +65,31 @@ func appendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
 
 func getMapEntrySize(name, value string) int {
 	return 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
+}
+
+// decodeWrite returns a Put or Delete that a cache encodes as write.
+func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message {
+	bucket, key := keys.Decode(write.Key)
+	firstSentAt := timestamppb.New(time.UnixMilli(write.FirstSentUnixMilliseconds))
+	var ifVersion *uint64
+	if write.IfVersion != 0 {
+		ifVersion = proto.Uint64(write.IfVersion)
+	}
+	if write.IsDelete {
+		return &wire.Message{Body: &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
+			Bucket: string(bucket), Key: string(key), Account: accountName,
+			IfVersion: ifVersion, ReturnPrevious: write.ReturnPrevious, RequestId: requestID, FirstSentAt: firstSentAt,
+		}}}
+	}
+	var object zephyrv1.Object
+	if err := object.UnmarshalVT(write.Body); err != nil {
+		panic(fmt.Sprintf("the body that appendBody encoded for key %s is malformed: %v", keys.Format(write.Key), err))
+	}
+	return &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{
+		Bucket: string(bucket), Key: string(key), Account: accountName,
+		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata,
+		IfVersion: ifVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious, RequestId: requestID, FirstSentAt: firstSentAt,
+	}}}
 }
 
 func generateRequestID(random *rand.Rand) string {

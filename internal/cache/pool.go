@@ -33,6 +33,26 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
+// inlineBytes holds the key, account name and value of most objects.
+const inlineBytes = 384
+
+// inlineStorage backs the byte slices of a pooled item. Unlike separate buffers it is contiguous
+// with the item, so that one prefetch covers everything. The slices follow each other in it, and only
+// the last may grow.
+type inlineStorage [inlineBytes]byte
+
+// getSpareCapacity returns an empty slice that starts where previous ends.
+func getSpareCapacity(previous []byte) []byte { return previous[len(previous):] }
+
+// pickLastBuffer returns the empty buffer that follows previous in an inlineStorage, or kept if that
+// has outgrown the storage for an earlier request.
+func pickLastBuffer(previous, kept []byte) []byte {
+	if cap(kept) > inlineBytes {
+		return kept[:0]
+	}
+	return getSpareCapacity(previous)
+}
+
 // resetSlice empties items and releases what they point to.
 func resetSlice[T any](items []T) []T {
 	clear(items)

@@ -48,6 +48,8 @@ type read struct {
 	key     []byte     // the key, or the start of the scan
 	keyHash uint64     // 0 for a scan, which asks the witnesses for max_position
 	scan    *wire.Scan // nil for a key
+	// valueBuffer holds the value of the candidate, whose source may be overwritten meanwhile.
+	valueBuffer []byte
 	readAttempt
 }
 
@@ -123,7 +125,8 @@ func (r *read) handleFetchResult(result candidate) {
 
 func (r *read) offerCandidate(offer candidate) {
 	if offer.position > r.candidate.position {
-		r.candidate = offer
+		r.valueBuffer = append(r.valueBuffer[:0], offer.value...)
+		r.candidate = candidate{position: offer.position, value: r.valueBuffer, page: offer.page}
 	}
 }
 

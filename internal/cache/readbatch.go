@@ -124,6 +124,9 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 			f.finishCall(pending, batch.store, candidate{position: position, value: response.Values[i]}, nil)
 		}
 	}
+	if batch.request.Scan == nil {
+		f.worker.loop.RecycleMessage(reply)
+	}
 	batch.fetches, batch.request.Keys = resetSlice(batch.fetches), resetSlice(batch.request.Keys)
 	batch.request.Accounts = batch.request.Accounts[:0]
 	f.batchPool.put(batch)

@@ -15,11 +15,13 @@ type replier interface {
 	SendWithin(reply *wire.Message, delay time.Duration)
 }
 
-// request is a client's message and the way back to the client.
+// request is the envelope of a client's message and the way back to the client.
 type request struct {
-	client  replier
-	message *wire.Message
-	kind    requestKind
+	client   replier
+	callID   uint64
+	deadline time.Duration
+	hopCount uint32
+	kind     requestKind
 }
 
 // replyMessages builds replies without allocating. Each is valid until the next of its type.

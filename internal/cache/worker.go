@@ -77,6 +77,9 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.router.feed.addWatcher(conn)
 	case message.CallId != 0:
 		w.handleRequest(conn, message)
+		if message.GetList() == nil { // The other operations copy what they need.
+			w.loop.RecycleMessage(message)
+		}
 	}
 }
 
@@ -84,15 +87,20 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
 
 func (w *worker) handleRequest(client replier, message *wire.Message) {
+	r := request{client: client, callID: message.CallId, deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount}
 	switch body := message.Body.(type) {
 	case *wire.Message_Get:
-		w.startGet(request{client, message, getKind}, body.Get)
+		r.kind = getKind
+		w.startGet(r, body.Get)
 	case *wire.Message_Put:
-		w.startPut(request{client, message, putKind}, body.Put)
+		r.kind = putKind
+		w.startPut(r, body.Put)
 	case *wire.Message_Delete:
-		w.startDelete(request{client, message, deleteKind}, body.Delete)
+		r.kind = deleteKind
+		w.startDelete(r, body.Delete)
 	case *wire.Message_List:
-		w.startList(request{client, message, listKind}, body.List)
+		r.kind = listKind
+		w.startList(r, body.List)
 	default:
 		reply := rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a cache does not handle %T", message.Body)
 		reply.CallId = message.CallId
@@ -125,7 +133,7 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(r.kind, reply.GetError().GetCode())
-	reply.CallId = r.message.CallId
+	reply.CallId = r.callID
 	r.client.SendWithin(reply, delay)
 }
 

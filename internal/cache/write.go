@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/keys"
 	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/rpc"
 )
 
 // write carries a Put or Delete to its range's leader. Every attempt has the same request hash, so
@@ -21,6 +22,10 @@ type write struct {
 	keyHash uint64
 	store   *storeClient // of the current attempt
 	scratch []byte
+	// accountName and requestID are needed only to forward the write.
+	accountName, requestID []byte
+
+	storage inlineStorage // of the key, accountName, requestID and the body
 }
 
 func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
@@ -30,9 +35,10 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 	}
 	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, getBodySize(body)); put != nil {
 		e := &put.encoded
-		e.Body = appendBody(e.Body, body)
+		put.identify(body.RequestId, body.FirstSentAt)
+		e.Body = appendBody(pickLastBuffer(put.requestID, e.Body), body)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
-		put.identify(&body.RequestId, &body.FirstSentAt)
+		e.PayloadHash = hashPayload(e)
 		put.startAttempt()
 	}
 }
@@ -44,8 +50,9 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 	}
 	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0); deletion != nil {
 		e := &deletion.encoded
+		deletion.identify(body.RequestId, body.FirstSentAt)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
-		deletion.identify(&body.RequestId, &body.FirstSentAt)
+		e.PayloadHash = hashPayload(e)
 		deletion.startAttempt()
 	}
 }
@@ -58,24 +65,30 @@ func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyByte
 	}
 	admitted := w.writePool.take()
 	admitted.initialize(w, admitted, r, account, cost)
-	admitted.encoded.Key, admitted.encoded.Account = keys.Append(admitted.encoded.Key, bucket, key), account
+	admitted.encoded.Key, admitted.encoded.Account = keys.Append(admitted.storage[:0], bucket, key), account
+	admitted.accountName = append(getSpareCapacity(admitted.encoded.Key), accountName...)
 	admitted.keyHash = keys.Hash(admitted.encoded.Key)
 	return admitted
 }
 
-// identify sets the fields that deduplicate the write. It completes the client's request, so that
-// an attempt through another cell has the same identity.
-func (w *write) identify(requestID *string, firstSentAt **timestamppb.Timestamp) {
+// identify sets the fields that identify the write, from defaults if the client left them out.
+func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 	loop := w.worker.loop
-	if *requestID == "" {
-		*requestID = generateRequestID(loop.Rand())
+	if requestID == "" {
+		requestID = generateRequestID(loop.Rand())
 	}
-	if *firstSentAt == nil {
-		*firstSentAt = timestamppb.New(loop.WallTime())
+	w.requestID = append(getSpareCapacity(w.accountName), requestID...)
+	w.encoded.RequestHashHigh, w.encoded.RequestHashLow = hashRequest(w.encoded.Key, requestID)
+	if firstSentAt == nil {
+		w.encoded.FirstSentUnixMilliseconds = loop.WallTime().UnixMilli()
+	} else {
+		w.encoded.FirstSentUnixMilliseconds = firstSentAt.AsTime().UnixMilli()
 	}
-	w.encoded.FirstSentUnixMilliseconds = (*firstSentAt).AsTime().UnixMilli()
-	w.encoded.RequestHashHigh, w.encoded.RequestHashLow = hashRequest(w.encoded.Key, *requestID)
-	w.encoded.PayloadHash = hashPayload(&w.encoded)
+}
+
+// forwardTo implements task. An attempt through another cell has the same identity and payload hash.
+func (w *write) forwardTo(peer *rpc.Peer) {
+	w.forwardMessage(peer, decodeWrite(&w.encoded, string(w.accountName), string(w.requestID)), w.finish)
 }
 
 // startAttempt implements task.
@@ -172,6 +185,6 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 
 // recycle implements task.
 func (w *write) recycle() {
-	w.encoded.Key, w.encoded.Body, w.scratch = w.encoded.Key[:0], resetBuffer(w.encoded.Body), resetBuffer(w.scratch)
+	w.encoded.Body, w.scratch = resetBuffer(w.encoded.Body), resetBuffer(w.scratch)
 	w.worker.writePool.put(w)
 }

@@ -128,6 +128,7 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 			waiter.write.handleResult(response.Results[i], tag, routing.Position(response.Position))
 		}
 	}
+	w.loop.RecycleMessage(reply)
 	batch.waiters = resetSlice(batch.waiters)
 	w.pool.put(batch)
 }

@@ -85,11 +85,12 @@ func BenchmarkFullTable(b *testing.B) {
 	})
 	b.Run("check", func(b *testing.B) {
 		request := newCheck(1, 0, make([]uint64, batchSize)...)
+		var bounds []uint64
 		for b.Loop() {
 			for i := range batchSize {
 				request.RangeIds[i], request.KeyHashes[i] = tags.random.Uint64N(rangeCount), tags.random.Uint64()
 			}
-			s.readBounds(request)
+			bounds = s.readBounds(request, bounds)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/key")
 	})

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,7 +15,9 @@ const (
 	maxKeysPerIteration = 4096
 	// maxQueuedKeys is the backlog at which checks are shed.
 	maxQueuedKeys = 1 << 18
-	sweepInterval = time.Second
+	// maxFreeCheckCount bounds the memory that a backlog leaves behind.
+	maxFreeCheckCount = 64
+	sweepInterval     = time.Second
 )
 
 // server answers announcements and checks under one ID. It acknowledges announcements as they
@@ -29,19 +32,27 @@ type server struct {
 	id    uint32
 	lease lease
 
-	checks         []queuedCheck
+	checks         []*queuedCheck
 	queuedKeyCount int
-	checker        *event.Trigger
-	checkedStates  []*tagState // scratch space of readBounds
-	isClosed       bool
+	// freeChecks are answered checks, which keep the capacity of their lists.
+	freeChecks    []*queuedCheck
+	checker       *event.Trigger
+	checkedStates []*tagState // scratch space of readBounds
+	// acknowledgement has no body.
+	acknowledgement wire.Message
+	isClosed        bool
 }
 
 type queuedCheck struct {
 	conn     event.Conn
-	message  *wire.Message
+	callID   uint64
 	deadline time.Duration
-	// reply is set once the tables have been read.
+	request  wire.CheckRequest
+	// reply is set once the tables have been read, to a refusal or to &answer.
 	reply *wire.Message
+	// answer has response as its body.
+	answer   wire.Message
+	response wire.CheckResponse
 }
 
 func newServer(loop event.Loop, config Config) *server {
@@ -76,11 +87,13 @@ func (s *server) HandleMessage(conn event.Conn, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_AnnounceRequest:
 		rpc.Reply(conn, message, s.recordAnnouncements(conn, body.AnnounceRequest))
+		s.loop.RecycleMessage(message)
 	case *wire.Message_CheckRequest:
 		if refusal := s.enqueueCheck(conn, message); refusal != nil {
 			s.metrics.refusedChecks.Inc()
 			rpc.Reply(conn, message, refusal)
 		}
+		s.loop.RecycleMessage(message)
 	case *wire.Message_InitResponse:
 		s.initializer.handleResponse(body.InitResponse)
 	default:
@@ -113,7 +126,7 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 	}
 	s.metrics.announcedKeys.Add(float64(keyCount))
 	s.metrics.evictions.Add(float64(s.tags.evictionCount - evictionsBefore))
-	return &wire.Message{}
+	return &s.acknowledgement
 }
 
 func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *wire.Message) {
@@ -127,24 +140,48 @@ func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *
 	if s.queuedKeyCount >= maxQueuedKeys {
 		return rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "witness %d has %d keys to check", s.id, s.queuedKeyCount)
 	}
-	s.checks = append(s.checks, queuedCheck{conn: conn, message: message, deadline: s.loop.Now() + rpc.GetTimeout(message)})
+	check := s.takeCheck()
+	check.conn, check.callID, check.deadline = conn, message.CallId, s.loop.Now()+rpc.GetTimeout(message)
+	check.request.WitnessId = request.WitnessId
+	check.request.RangeIds = append(check.request.RangeIds[:0], request.RangeIds...)
+	check.request.WitnessEpochs = append(check.request.WitnessEpochs[:0], request.WitnessEpochs...)
+	check.request.KeyHashes = append(check.request.KeyHashes[:0], request.KeyHashes...)
+	s.checks = append(s.checks, check)
 	s.queuedKeyCount += keyCount
 	s.checker.Schedule()
 	return nil
 }
 
+func (s *server) takeCheck() *queuedCheck {
+	if last := len(s.freeChecks) - 1; last >= 0 {
+		check := s.freeChecks[last]
+		s.freeChecks = s.freeChecks[:last]
+		return check
+	}
+	check := &queuedCheck{}
+	check.answer.Body = &wire.Message_CheckResponse{CheckResponse: &check.response}
+	return check
+}
+
+func (s *server) releaseCheck(check *queuedCheck) {
+	check.conn, check.reply = nil, nil
+	if len(s.freeChecks) < maxFreeCheckCount && cap(check.request.KeyHashes) <= maxKeysPerIteration {
+		s.freeChecks = append(s.freeChecks, check)
+	}
+}
+
 func (s *server) answerChecks() {
 	count, keyCount := 0, 0
 	for ; count < len(s.checks) && keyCount < maxKeysPerIteration; count++ {
-		check := &s.checks[count]
-		request := check.message.GetCheckRequest()
+		check := s.checks[count]
+		request := &check.request
 		s.queuedKeyCount -= len(request.KeyHashes)
 		if check.deadline < s.loop.Now() {
 			continue
 		}
 		keyCount += len(request.KeyHashes)
 		if check.reply = s.checkAddressee(request.WitnessId); check.reply == nil {
-			check.reply = s.readBounds(request)
+			check.response.Bounds, check.reply = s.readBounds(request, check.response.Bounds), &check.answer
 		}
 	}
 	// A lease that is valid now was valid while the tables were read. In the opposite order, a
@@ -157,9 +194,11 @@ func (s *server) answerChecks() {
 		if check.reply.GetCheckResponse() == nil {
 			s.metrics.refusedChecks.Inc()
 		}
-		if check.reply != nil {
-			rpc.Reply(check.conn, check.message, check.reply)
+		if check.reply != nil && check.callID != 0 {
+			check.reply.CallId = check.callID
+			check.conn.Send(check.reply)
 		}
+		s.releaseCheck(check)
 	}
 	clear(s.checks[:count])
 	if count == len(s.checks) {
@@ -170,8 +209,9 @@ func (s *server) answerChecks() {
 	}
 }
 
-func (s *server) readBounds(request *wire.CheckRequest) *wire.Message {
-	bounds := make([]uint64, len(request.KeyHashes))
+// readBounds returns one bound per key of request. It reuses the capacity of buffer.
+func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint64 {
+	bounds := slices.Grow(buffer[:0], len(request.KeyHashes))[:len(request.KeyHashes)]
 	states := s.checkedStates[:0]
 	for i, rangeID := range request.RangeIds {
 		states = append(states, s.findInitialized(routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}))
@@ -196,7 +236,7 @@ func (s *server) readBounds(request *wire.CheckRequest) *wire.Message {
 	s.checkedStates = states
 	s.metrics.checkedKeys.Add(float64(len(bounds)))
 	s.metrics.uninitializedChecks.Add(float64(uninitializedCount))
-	return &wire.Message{Body: &wire.Message_CheckResponse{CheckResponse: &wire.CheckResponse{Bounds: bounds}}}
+	return bounds
 }
 
 // findInitialized returns the state of a tag, or starts its initialization and returns nil.
