@@ -189,8 +189,8 @@ func (f *fetcher) deliverOutcome(pending *fetch, result candidate, failure *wire
 	if f.fills[pending.keyHash] == pending {
 		delete(f.fills, pending.keyHash)
 	}
-	if failure == nil && pending.scan == nil && f.worker.entries != nil && len(pending.target.witnesses) > 0 {
-		f.worker.entries.Store(pending.keyHash, pending.key,
+	if failure == nil && pending.scan == nil && len(pending.target.witnesses) > 0 {
+		f.worker.entries.store(pending.keyHash, pending.key,
 			entrytable.Entry{Tag: pending.target.tag, Position: result.position, Value: result.value})
 	}
 	for _, waiter := range pending.waiters {

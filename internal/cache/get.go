@@ -42,7 +42,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	g.accountName = append(getSpareCapacity(g.key), body.Account...)
 	g.valueBuffer = pickLastBuffer(g.accountName, g.valueBuffer)
 	g.keyHash = keys.Hash(g.key)
-	g.startAttempt()
+	w.entries.enqueueGet(g)
 }
 
 // startAttempt implements task. On a miss, the check and the fetch run in parallel.
@@ -65,10 +65,7 @@ func (g *get) startAttempt() {
 
 // loadEntry makes the key's entry the candidate, if it has the target's tag.
 func (g *get) loadEntry() lookupOutcome {
-	if g.worker.entries == nil {
-		return missAbsent
-	}
-	entry, isFound := g.worker.entries.Lookup(g.keyHash, g.key, g.valueBuffer[:0])
+	entry, isFound := g.worker.entries.lookUp(g.keyHash, g.key, g.valueBuffer[:0])
 	// The old candidate may have used valueBuffer.
 	g.valueBuffer, g.candidate = entry.Value, candidate{}
 	switch {
@@ -91,8 +88,8 @@ func (g *get) handleStaleCandidate() {
 // serveCandidate implements reader.
 func (g *get) serveCandidate(barrier routing.Position) {
 	w := g.worker
-	if !g.isFallback && g.advanceTo > g.candidate.position && w.entries != nil {
-		w.entries.Advance(g.keyHash, g.key, g.target.tag, barrier, g.advanceTo)
+	if !g.isFallback && g.advanceTo > g.candidate.position {
+		w.entries.advance(g.keyHash, g.key, g.target.tag, barrier, g.advanceTo)
 	}
 	outcome := g.classifyOutcome()
 	w.stats.lookups[outcome].Add(1)

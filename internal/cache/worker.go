@@ -21,9 +21,9 @@ const (
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
 // holds the components that the loop's operations share.
 type worker struct {
-	loop    event.Loop
-	entries *entrytable.Table // nil if caching is off
+	loop event.Loop
 
+	entries *entryBatcher
 	router  *router
 	poller  *poller
 	checker *checker
@@ -45,12 +45,14 @@ type worker struct {
 	writePool pool[write]
 	replies   replyMessages
 	groups    replyGrouper
+	// valueBuffer is scratch space of write.fillEntry.
+	valueBuffer []byte
 }
 
 func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *worker {
 	w := &worker{
 		loop:           loop,
-		entries:        entries,
+		entries:        newEntryBatcher(loop, entries),
 		router:         newRouter(loop, config.Node),
 		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
 		checker:        newChecker(loop),

@@ -21,7 +21,6 @@ type write struct {
 	encoded wire.Write
 	keyHash uint64
 	store   *storeClient // of the current attempt
-	scratch []byte
 	// accountName and requestID are needed only to forward the write.
 	accountName, requestID []byte
 
@@ -173,18 +172,16 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 	if tag == w.target.tag {
 		w.target.recordPosition(position)
 	}
-	if w.worker.entries == nil {
-		return
-	}
-	w.scratch = w.scratch[:0]
+	value := w.worker.valueBuffer[:0]
 	if !w.encoded.IsDelete {
-		w.scratch = keys.AppendValue(w.scratch, result.Version, result.ModifiedUnixNanoseconds, w.encoded.Body)
+		value = keys.AppendValue(value, result.Version, result.ModifiedUnixNanoseconds, w.encoded.Body)
 	}
-	w.worker.entries.Store(w.keyHash, w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: w.scratch})
+	w.worker.entries.store(w.keyHash, w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
+	w.worker.valueBuffer = value
 }
 
 // recycle implements task.
 func (w *write) recycle() {
-	w.encoded.Body, w.scratch = resetBuffer(w.encoded.Body), resetBuffer(w.scratch)
+	w.encoded.Body = resetBuffer(w.encoded.Body)
 	w.worker.writePool.put(w)
 }

@@ -4,8 +4,10 @@ package offheap
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,7 +29,7 @@ type Region struct {
 
 	// populatedBytes is the prefix that has been handed to populate.
 	populatedBytes atomic.Int64
-	// mutex orders populate and Close.
+	// mutex orders populate and Release with Close.
 	mutex    sync.Mutex
 	isClosed bool
 }
@@ -59,6 +61,20 @@ func (r *Region) populate(start, end int64) {
 	for ; start < end && !r.isClosed; start += hugePageBytes {
 		_ = unix.Madvise(r.Bytes[start:min(start+hugePageBytes, end)], unix.MADV_POPULATE_WRITE) // or the first touch does it
 	}
+}
+
+// Release returns the whole pages of part to the system, in the background. part is a slice of Bytes
+// that is never used again.
+func (r *Region) Release(part []byte) {
+	pageBytes := os.Getpagesize()
+	part = part[min(len(part), -int(uintptr(unsafe.Pointer(unsafe.SliceData(part))))&(pageBytes-1)):]
+	go func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !r.isClosed {
+			_ = unix.Madvise(part[:len(part)&^(pageBytes-1)], unix.MADV_DONTNEED) // or the pages stay resident
+		}
+	}()
 }
 
 // Close unmaps the region. It is idempotent.

@@ -1,7 +1,10 @@
 package offheap
 
 import (
+	"bytes"
+	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,4 +31,18 @@ func TestSmallUseFaultsNothingInAhead(t *testing.T) {
 	require.Zero(t, region.populatedBytes.Load())
 	region.Close()
 	region.Close()
+}
+
+func TestReleaseKeepsPartlyCoveredPages(t *testing.T) {
+	pageBytes := os.Getpagesize()
+	region, err := Map(4 * pageBytes)
+	require.NoError(t, err)
+	defer region.Close()
+	for offset := range region.Bytes {
+		region.Bytes[offset] = 7
+	}
+	region.Release(region.Bytes[1:2])
+	region.Release(region.Bytes[1 : 3*pageBytes-1])
+	require.Eventually(t, func() bool { return region.Bytes[pageBytes] == 0 }, time.Minute, time.Millisecond)
+	require.Equal(t, 3*pageBytes, bytes.Count(region.Bytes, []byte{7}))
 }

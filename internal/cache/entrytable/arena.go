@@ -13,6 +13,9 @@ const (
 	blockBytes      = 16 << 10
 	recordAlignment = 16
 	headerBytes     = int(unsafe.Sizeof(record{}))
+	slotBytes       = int(unsafe.Sizeof(slot(0)))
+	// Smaller indexes are on the Go heap, which has no huge pages.
+	minMappedSlotCount = 2048
 )
 
 // address locates a record in the arena, in units of recordAlignment.
@@ -20,26 +23,59 @@ type address uint32
 
 func (a address) add(byteCount int) address { return a + address(byteCount/recordAlignment) }
 
-// arena is the memory of all records. All shards take blocks from its low end.
+// arena is the memory of all records and of the large indexes. All shards take blocks and slots
+// from the low ends of its regions.
 type arena struct {
-	*offheap.Region
+	records, slots *offheap.Region
 	usedBlockCount atomic.Int64
+	usedSlotBytes  atomic.Int64
 }
 
-func newArena(blockCount int) (*arena, error) {
-	region, err := offheap.Map(blockCount * blockBytes)
-	return &arena{Region: region}, err
+func newArena(blockCount, maxEntries int) (*arena, error) {
+	records, err := offheap.Map(blockCount * blockBytes)
+	if err != nil {
+		return nil, err
+	}
+	// An index has under three slots per entry, and its predecessors together have fewer than it.
+	slots, err := offheap.Map(2 * 3 * slotBytes * maxEntries)
+	if err != nil {
+		records.Close()
+		return nil, err
+	}
+	return &arena{records: records, slots: slots}, nil
+}
+
+func (a *arena) close() {
+	a.records.Close()
+	a.slots.Close()
+}
+
+// allocateSlots returns count empty slots.
+func (a *arena) allocateSlots(count int) []slot {
+	if count < minMappedSlotCount {
+		return make([]slot, count)
+	}
+	end := int(a.usedSlotBytes.Add(int64(count * slotBytes)))
+	a.slots.MarkUsed(end)
+	memory := a.slots.Bytes[end-count*slotBytes : end]
+	return unsafe.Slice((*slot)(unsafe.Pointer(&memory[0])), count)
+}
+
+func (a *arena) releaseSlots(slots []slot) {
+	if len(slots) >= minMappedSlotCount {
+		a.slots.Release(unsafe.Slice((*byte)(unsafe.Pointer(&slots[0])), len(slots)*slotBytes))
+	}
 }
 
 // allocateBlock returns a block that was never used. The shards' quotas add up to the arena's size.
 func (a *arena) allocateBlock() address {
 	usedBlockCount := a.usedBlockCount.Add(1)
-	a.MarkUsed(int(usedBlockCount) * blockBytes)
+	a.records.MarkUsed(int(usedBlockCount) * blockBytes)
 	return address((usedBlockCount - 1) * (blockBytes / recordAlignment))
 }
 
 func (a *arena) getRecord(at address) *record {
-	return (*record)(unsafe.Pointer(&a.Bytes[int(at)*recordAlignment]))
+	return (*record)(unsafe.Pointer(&a.records.Bytes[int(at)*recordAlignment]))
 }
 
 // record is the header of an entry in the arena. The key and the value follow it.

@@ -1,6 +1,12 @@
 package entrytable
 
-const initialSlotCount = 16
+import "github.com/zephyrline/zephyr/internal/prefetch"
+
+const (
+	initialSlotCount = 16
+	// typicalProbeCount is how many slots most searches stay within.
+	typicalProbeCount = 4
+)
 
 // slot holds a record's hash in its upper half and its address in its lower half. 0 is an empty
 // slot, so the top bit is always set and 31 bits of the hash remain.
@@ -23,6 +29,10 @@ func (x *index) wrap(slotIndex int) int { return slotIndex & (len(x.slots) - 1) 
 
 func (x *index) getInitialIndex(s slot) int { return x.wrap(int(s >> 32)) }
 
+func (x *index) prefetchSlots(hash uint32) {
+	prefetch.BytesForRead(&x.slots[x.getInitialIndex(newSlot(hash, 0))], typicalProbeCount*slotBytes)
+}
+
 // findSlot returns the index of the first slot that equals target, starting at the initial index of s.
 func (x *index) findSlot(s, target slot) int {
 	i := x.getInitialIndex(s)
@@ -32,15 +42,16 @@ func (x *index) findSlot(s, target slot) int {
 	return i
 }
 
-func (x *index) insertSlot(s slot) {
+func (x *index) insertSlot(s slot, memory *arena) {
 	if x.count++; 4*x.count > 3*len(x.slots) {
 		oldSlots := x.slots
-		x.slots = make([]slot, 2*len(oldSlots))
+		x.slots = memory.allocateSlots(2 * len(oldSlots))
 		for _, old := range oldSlots {
 			if old != 0 {
 				x.slots[x.findSlot(old, 0)] = old
 			}
 		}
+		memory.releaseSlots(oldSlots)
 	}
 	x.slots[x.findSlot(s, 0)] = s
 }

@@ -32,37 +32,63 @@ func (p *blockPool) returnBlock(start address) {
 	p.recycled = append(p.recycled, start)
 }
 
-// queue is a FIFO of records, packed into blocks.
+// queue is a FIFO of records, packed into blocks. Each block holds at least one record that was not
+// popped.
 type queue struct {
-	blocks     []block // oldest first; each holds at least one record that was not popped
-	headOffset int     // of the oldest record, in blocks[0]
+	fullBlocks []block // oldest first
+	// tail takes new records. Its usedBytes is 0 if the queue is empty.
+	tail block
 }
 
 type block struct {
-	start     address
-	usedBytes int
+	start address
+	// The records from poppedBytes to usedBytes are in the queue.
+	poppedBytes, usedBytes uint16
 }
+
+func (b block) getEnd() address { return b.start.add(int(b.usedBytes)) }
+
+func (q *queue) countBlocks() int { return len(q.fullBlocks) + min(1, int(q.tail.usedBytes)) }
 
 // pushRecord reserves sizeBytes at the tail. It fails if that needs a block and pool has none.
 func (q *queue) pushRecord(pool *blockPool, sizeBytes int) (at address, ok bool) {
-	if len(q.blocks) == 0 || q.blocks[len(q.blocks)-1].usedBytes+sizeBytes > blockBytes {
+	if q.tail.usedBytes == 0 || int(q.tail.usedBytes)+sizeBytes > blockBytes {
 		if pool.availableCount == 0 {
 			return 0, false
 		}
-		q.blocks = append(q.blocks, block{start: pool.takeBlock()})
+		if q.tail.usedBytes > 0 {
+			q.fullBlocks = append(q.fullBlocks, q.tail)
+		}
+		q.tail = block{start: pool.takeBlock()}
 	}
-	tail := &q.blocks[len(q.blocks)-1]
-	at = tail.start.add(tail.usedBytes)
-	tail.usedBytes += sizeBytes
+	at = q.tail.getEnd()
+	q.tail.usedBytes += uint16(sizeBytes)
 	return at, true
 }
 
-func (q *queue) getHead() address { return q.blocks[0].start.add(q.headOffset) }
+func (q *queue) getOldestBlock() *block {
+	if len(q.fullBlocks) > 0 {
+		return &q.fullBlocks[0]
+	}
+	return &q.tail
+}
+
+// getHead returns the address of the oldest record, and how many bytes of its block follow from there.
+func (q *queue) getHead() (at address, remainingBytes int) {
+	oldest := q.getOldestBlock()
+	return oldest.start.add(int(oldest.poppedBytes)), int(oldest.usedBytes - oldest.poppedBytes)
+}
 
 // popRecord removes the oldest record, which has sizeBytes.
 func (q *queue) popRecord(pool *blockPool, sizeBytes int) {
-	if q.headOffset += sizeBytes; q.headOffset == q.blocks[0].usedBytes {
-		pool.returnBlock(q.blocks[0].start)
-		q.blocks, q.headOffset = q.blocks[1:], 0
+	oldest := q.getOldestBlock()
+	if oldest.poppedBytes += uint16(sizeBytes); oldest.poppedBytes < oldest.usedBytes {
+		return
+	}
+	pool.returnBlock(oldest.start)
+	if len(q.fullBlocks) > 0 {
+		q.fullBlocks = q.fullBlocks[1:]
+	} else {
+		q.tail = block{}
 	}
 }

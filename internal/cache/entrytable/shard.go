@@ -3,6 +3,8 @@ package entrytable
 import (
 	"bytes"
 	"sync"
+
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
@@ -14,9 +16,14 @@ const (
 	// maxEvictionSteps bounds the latency of one insertion. If that many records in a row deserve
 	// to stay, the new entry is dropped, and the next insertion continues from there.
 	maxEvictionSteps = 512
+	// Eviction takes one record per entriesPerEvictedRecord at a time, up to maxEvictionBatch, so that
+	// their cache misses overlap.
+	entriesPerEvictedRecord = 256
+	maxEvictionBatch        = 16
 )
 
 // shard is an independent S3-FIFO cache. mutex guards all fields and the shard's records.
+// It fills three cache lines, and a lookup reads only the first.
 type shard struct {
 	mutex sync.Mutex
 	index index // has one slot for each record that is not marked noQueue
@@ -28,6 +35,7 @@ type shard struct {
 	// The first eviction allocates it, with one cell per entry.
 	ghosts        []uint16
 	evictionCount int64
+	_             [8]byte
 }
 
 func (s *shard) initialize(memory *arena, blockCount, maxEntries int) {
@@ -46,6 +54,24 @@ func (s *shard) findRecord(hash uint32, key []byte) (slotIndex int, found *recor
 		}
 	}
 	return 0, nil
+}
+
+// prefetchRecord prefetches the first record that findRecord would read.
+func (s *shard) prefetchRecord(hash uint32) {
+	for i := s.index.getInitialIndex(newSlot(hash, 0)); s.index.slots[i] != 0; i = s.index.wrap(i + 1) {
+		if candidate := s.index.slots[i]; candidate.hasHash(hash) {
+			prefetch.BytesForRead(s.pool.arena.getRecord(candidate.getAddress()), typicalRecordBytes)
+			return
+		}
+	}
+}
+
+// prefetchInsertion prefetches what storeEntry writes for a new key, apart from its slot.
+func (s *shard) prefetchInsertion(hash uint32, sizeBytes int) {
+	s.prefetchGhost(hash)
+	if tail := s.queues[probationQueue].tail; tail.usedBytes > 0 && int(tail.usedBytes)+sizeBytes <= blockBytes {
+		prefetch.BytesForWrite(s.pool.arena.getRecord(tail.getEnd()), sizeBytes)
+	}
 }
 
 func (s *shard) storeEntry(hash uint32, key []byte, entry Entry) {
@@ -74,29 +100,46 @@ func (s *shard) storeEntry(hash uint32, key []byte, entry Entry) {
 	*r = header
 	copy(r.getKey(), key)
 	r.setEntry(entry)
-	s.index.insertSlot(newSlot(hash, at))
+	s.index.insertSlot(newSlot(hash, at), s.pool.arena)
 }
 
 // evictUntilFree reports whether the shard can now take one more record of any size.
 func (s *shard) evictUntilFree() bool {
-	for step := 0; s.index.count >= s.maxEntries || s.pool.availableCount <= reservedBlockCount; step++ {
-		probationBlocks := len(s.queues[probationQueue].blocks)
-		totalBlocks := probationBlocks + len(s.queues[mainQueue].blocks)
+	for stepCount := 0; s.index.count >= s.maxEntries || s.pool.availableCount <= reservedBlockCount; {
+		probationBlocks := s.queues[probationQueue].countBlocks()
+		totalBlocks := probationBlocks + s.queues[mainQueue].countBlocks()
 		switch {
-		case step == maxEvictionSteps || totalBlocks == 0:
+		case stepCount >= maxEvictionSteps || totalBlocks == 0:
 			return false
 		case probationBlocks*probationDivisor > totalBlocks:
-			s.processHead(&s.queues[probationQueue])
+			stepCount += s.processHeads(&s.queues[probationQueue])
 		default:
-			s.processHead(&s.queues[mainQueue])
+			stepCount += s.processHeads(&s.queues[mainQueue])
 		}
 	}
 	return true
 }
 
+// processHeads processes a batch of records from the oldest block of q, and returns their count.
+func (s *shard) processHeads(q *queue) (count int) {
+	maxCount := min(1+s.index.count/entriesPerEvictedRecord, maxEvictionBatch)
+	at, remainingBytes := q.getHead()
+	prefetch.BytesForRead(s.pool.arena.getRecord(at), min(remainingBytes, maxCount*typicalRecordBytes))
+	for offset := 0; offset < remainingBytes && count < maxCount; count++ {
+		r := s.pool.arena.getRecord(at.add(offset))
+		s.index.prefetchSlots(r.hash)
+		s.prefetchGhost(r.hash)
+		offset += int(r.sizeBytes)
+	}
+	for range count {
+		s.processHead(q)
+	}
+	return count
+}
+
 // processHead pops the oldest record of q, and either moves it to the main queue or evicts it.
 func (s *shard) processHead(q *queue) {
-	at := q.getHead()
+	at, _ := q.getHead()
 	head := s.pool.arena.getRecord(at)
 	defer q.popRecord(&s.pool, int(head.sizeBytes))
 	if head.queue == noQueue {
@@ -141,6 +184,13 @@ func (s *shard) removeGhost(hash uint32) bool {
 	}
 	*cell = 0
 	return true
+}
+
+func (s *shard) prefetchGhost(hash uint32) {
+	if s.ghosts != nil {
+		cell, _ := s.locateGhost(hash)
+		prefetch.ForWrite(cell)
+	}
 }
 
 // locateGhost picks the cell by the upper bits of hash. The fingerprint is never 0.

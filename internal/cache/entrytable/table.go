@@ -64,7 +64,7 @@ func New(memoryBytes, maxEntries int64) (*Table, error) {
 	shardCount = 1 << (bits.Len64(uint64(shardCount)) - 1)
 	blocksPerShard := (memoryBytes - maxEntries*indexBytesPerEntry) / shardCount / blockBytes
 
-	memory, err := newArena(int(shardCount * blocksPerShard))
+	memory, err := newArena(int(shardCount*blocksPerShard), int(maxEntries))
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,9 @@ func (t *Table) Lookup(hash uint64, key, buffer []byte) (entry Entry, isFound bo
 	if found == nil {
 		return Entry{Value: buffer}, false
 	}
-	found.frequency = min(found.frequency+1, maxFrequency)
+	if found.frequency < maxFrequency { // A write would take a hot record out of the other CPUs' caches.
+		found.frequency++
+	}
 	return Entry{Tag: found.getTag(), Position: found.position, Value: append(buffer, found.getValue()...)}, true
 }
 
@@ -134,12 +136,14 @@ func (t *Table) Close() {
 		s.initialize(nil, 0, 0)
 		s.mutex.Unlock()
 	}
-	t.arena.Close()
+	t.arena.close()
 }
 
-// lockShard uses the upper half of hash. The shard uses the lower half.
+// getShard uses the upper half of hash. The shard uses the lower half.
+func (t *Table) getShard(hash uint64) *shard { return &t.shards[int(hash>>32)&(len(t.shards)-1)] }
+
 func (t *Table) lockShard(hash uint64) *shard {
-	s := &t.shards[int(hash>>32)&(len(t.shards)-1)]
+	s := t.getShard(hash)
 	s.mutex.Lock()
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -129,4 +130,42 @@ func TestMemoryIsUsedOnDemandAndReleased(t *testing.T) {
 
 	_, err := New(MinMemoryBytes-1, 0)
 	require.ErrorContains(t, err, "minimum")
+}
+
+func TestUpdaterMatchesDirectUpdates(t *testing.T) {
+	// The indexes grow beyond minMappedSlotCount, and the tables evict.
+	const keyCount, maxEntries = 12000, 2000
+	direct, batched := newTable(t, MinMemoryBytes, maxEntries), newTable(t, MinMemoryBytes, maxEntries)
+	updater, random := batched.NewUpdater(), rand.New(rand.NewPCG(1, 1))
+	for step := range routing.Position(100000) {
+		key := []byte(strconv.Itoa(random.IntN(1 + random.IntN(keyCount))))
+		hash, position := keys.Hash(key), 1+routing.Position(random.Uint64N(uint64(step+1)))
+		switch choice := random.IntN(100); {
+		case choice < 50:
+			entry := Entry{testTag, position, bytes.Repeat([]byte{byte(step)}, random.IntN(300))}
+			direct.Store(hash, key, entry)
+			updater.Store(hash, key, entry)
+			clear(entry.Value)
+		case choice < 95:
+			direct.Advance(hash, key, testTag, position-1, step)
+			updater.Advance(hash, key, testTag, position-1, step)
+		default:
+			updater.Flush()
+			expected, _ := direct.Lookup(hash, key, nil)
+			actual, _ := batched.Lookup(hash, key, nil)
+			require.Equal(t, expected, actual)
+		}
+		clear(key)
+	}
+	require.Positive(t, batched.GetUsage().EvictionCount)
+	require.Positive(t, batched.arena.usedSlotBytes.Load())
+
+	batched.Close()
+	updater.Store(1, []byte("a"), Entry{testTag, 1, nil})
+	updater.Flush()
+	require.Zero(t, batched.GetUsage().EntryCount)
+}
+
+func TestShardFillsWholeCacheLines(t *testing.T) {
+	require.Zero(t, unsafe.Sizeof(shard{})%64, "a shard has %d bytes", unsafe.Sizeof(shard{}))
 }
