@@ -44,7 +44,7 @@ func TestFairLimiterBoundsTotalAndForgetsIdleAccounts(t *testing.T) {
 	for _, g := range grants {
 		limiter.Release(g.account, g.cost)
 	}
-	require.Empty(t, limiter.heldCosts)
+	require.Zero(t, limiter.heldCosts.Len())
 	require.True(t, limiter.TryAcquire(1, 10*capacity), "an idle limiter admits any cost")
 	limiter.SetCapacity(100 * capacity)
 	require.True(t, limiter.TryAcquire(1, 1))

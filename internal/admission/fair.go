@@ -2,6 +2,8 @@
 // one goroutine.
 package admission
 
+import "github.com/zephyrline/zephyr/internal/intmap"
+
 // headroomFactor is how many times the free capacity one account may hold. A lone account can use
 // 80% of the capacity, and n heavy accounts leave 1/(4n+1) of it to the others.
 const headroomFactor = 4
@@ -15,30 +17,34 @@ const headroomFactor = 4
 // so a request that costs more than the whole capacity can still run.
 type FairLimiter struct {
 	capacity  int
-	totalCost int            // the sum of heldCosts
-	heldCosts map[uint32]int // has no zero values
+	totalCost int             // the sum of heldCosts
+	heldCosts intmap.Map[int] // by account
 }
 
 // NewFairLimiter returns a limiter with nothing in flight.
 func NewFairLimiter(capacity int) *FairLimiter {
-	return &FairLimiter{capacity: capacity, heldCosts: map[uint32]int{}}
+	return &FairLimiter{capacity: capacity}
 }
 
 // TryAcquire reports whether account may start work of the given cost. If so, the caller must
 // later call Release with the same arguments.
 func (l *FairLimiter) TryAcquire(account uint32, cost int) bool {
-	heldCost := l.heldCosts[account]
+	heldCost := l.heldCosts.Get(uint64(account))
 	if heldCost >= headroomFactor*(l.capacity-l.totalCost) {
 		return false
 	}
-	l.setHeldCost(account, heldCost+cost)
+	l.heldCosts.Set(uint64(account), heldCost+cost)
 	l.totalCost += cost
 	return true
 }
 
 // Release ends work that TryAcquire admitted.
 func (l *FairLimiter) Release(account uint32, cost int) {
-	l.setHeldCost(account, l.heldCosts[account]-cost)
+	heldCost := l.heldCosts.Get(uint64(account))
+	if cost > heldCost {
+		panic("admission: an account released more cost than it acquired")
+	}
+	l.heldCosts.Set(uint64(account), heldCost-cost)
 	l.totalCost -= cost
 }
 
@@ -47,14 +53,3 @@ func (l *FairLimiter) SetCapacity(capacity int) { l.capacity = capacity }
 
 // GetTotalCost returns the cost of all work in flight.
 func (l *FairLimiter) GetTotalCost() int { return l.totalCost }
-
-func (l *FairLimiter) setHeldCost(account uint32, cost int) {
-	switch {
-	case cost > 0:
-		l.heldCosts[account] = cost
-	case cost == 0:
-		delete(l.heldCosts, account)
-	default:
-		panic("admission: an account released more cost than it acquired")
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/admission"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/intmap"
 	"github.com/zephyrline/zephyr/internal/routing"
 	"github.com/zephyrline/zephyr/internal/rpc"
 )
@@ -63,7 +64,7 @@ type fetcher struct {
 	// fills holds the point fetches that other reads may join, by key hash. Joining is safe because
 	// each read tests the result against its own barrier. A fallback is never joined: it is fresh
 	// only for requests that arrived before it was sent.
-	fills           map[uint64]*fetch
+	fills           intmap.Map[*fetch]
 	fallbackLimiter *admission.FairLimiter
 	hedgeCredit     int
 
@@ -74,7 +75,7 @@ type fetcher struct {
 }
 
 func newFetcher(w *worker) *fetcher {
-	f := &fetcher{worker: w, fills: map[uint64]*fetch{}, fallbackLimiter: admission.NewFairLimiter(fallbackLimit)}
+	f := &fetcher{worker: w, fallbackLimiter: admission.NewFairLimiter(fallbackLimit)}
 	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
 	return f
 }
@@ -82,7 +83,7 @@ func newFetcher(w *worker) *fetcher {
 // startFetch makes r wait for a result at minPosition or later, or for the fill of its key that is
 // already in flight, whatever its position.
 func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
-	if fill := f.fills[r.keyHash]; fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
+	if fill := f.fills.Get(r.keyHash); fill != nil && fill.target == r.target && bytes.Equal(fill.key, r.key) {
 		f.worker.stats.joinedFills.Add(1)
 		fill.addWaiter(r)
 		return
@@ -104,7 +105,7 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 	}
 	started := f.newFetch(r, store, minPosition)
 	if r.scan == nil {
-		f.fills[r.keyHash] = started
+		f.fills.Set(r.keyHash, started)
 	}
 	f.hedgeCredit = min(f.hedgeCredit+r.cost, maxHedgeCredit)
 	f.enqueueFetch(started, store)
@@ -186,8 +187,8 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 }
 
 func (f *fetcher) deliverOutcome(pending *fetch, result candidate, failure *wire.Error) {
-	if f.fills[pending.keyHash] == pending {
-		delete(f.fills, pending.keyHash)
+	if f.fills.Get(pending.keyHash) == pending {
+		f.fills.Set(pending.keyHash, nil)
 	}
 	if failure == nil && pending.scan == nil && len(pending.target.witnesses) > 0 {
 		f.worker.entries.store(pending.keyHash, pending.key,

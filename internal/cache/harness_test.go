@@ -77,7 +77,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		h.world.RunFor(2 * rpc.DefaultTimeout)
 		w := started.workers[0]
 		require.Empty(h.t, w.poller.entries)
-		require.Empty(h.t, w.fetcher.fills)
+		require.Zero(h.t, w.fetcher.fills.Len())
 		require.Zero(h.t, w.requestLimiter.GetTotalCost()+w.stallLimiter.GetTotalCost()+w.fetcher.fallbackLimiter.GetTotalCost())
 		for _, store := range w.router.stores {
 			require.Zero(h.t, store.limiter.GetTotalCost()+store.pendingCount)

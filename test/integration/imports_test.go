@@ -27,7 +27,7 @@ var layers = [][]string{
 		"internal/routing", "internal/rpc", "internal/admission",
 		"internal/certs", "internal/cgroup", "internal/cpuset", "internal/offheap",
 	},
-	{"internal/keys", "internal/event", "internal/prefetch"},
+	{"internal/keys", "internal/event", "internal/intmap", "internal/prefetch"},
 	{"gen"},
 }
 
