@@ -14,6 +14,7 @@ import (
 type rangeState struct {
 	tag   routing.Tag
 	route *wire.Route
+	cell  uint32 // of route
 	// witnesses is sorted by ID, so that ranges with the same set ask the same two. It is empty
 	// for a range that is read through ReadIndex.
 	witnesses []*witnessClient
@@ -36,7 +37,7 @@ type rangeState struct {
 }
 
 func (s *rangeState) setRoute(route *wire.Route, r *router) {
-	s.route, s.replicas, s.witnesses, s.leaderIndex = route, nil, nil, 0
+	s.route, s.cell, s.replicas, s.witnesses, s.leaderIndex = route, route.Range.Cell, nil, nil, 0
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
 			continue

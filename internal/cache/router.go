@@ -24,6 +24,7 @@ type router struct {
 	feed   *spanFeed
 
 	ranges  map[routing.Tag]*rangeState
+	index   rangeIndex
 	sweeper *event.Trigger
 
 	peers     *rpc.Pool
@@ -49,7 +50,13 @@ func newRouter(loop event.Loop, node *wire.Node) *router {
 
 // findRange returns the state of the range that holds key, or nil if no route is known.
 func (r *router) findRange(key []byte) *rangeState {
-	route := r.routes.Find(key)
+	if version := r.routes.GetVersion(); version != r.index.tableVersion {
+		r.index.reset(version)
+	}
+	if state := r.index.findRange(key); state != nil {
+		return state
+	}
+	route, start, end := r.routes.FindInterval(key)
 	if route == nil {
 		return nil
 	}
@@ -64,6 +71,7 @@ func (r *router) findRange(key []byte) *rangeState {
 		state.setRoute(route, r)
 	}
 	state.isUsed = true
+	r.index.addRange(start, end, state)
 	return state
 }
 
@@ -75,14 +83,14 @@ func (r *router) hasLeaderChanged(key []byte, store *storeClient) bool {
 // findForeignCell returns the other cell that probably holds key, or nil. state is the result of
 // findRange. A local route overrules the span map until its replicas have denied it.
 func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {
-	if state != nil && state.route.Range.Cell == r.cell && !state.isDenied() {
+	if state != nil && state.cell == r.cell && !state.isDenied() {
 		return nil
 	}
 	if cell := r.spans.FindCell(key); cell != nil && cell.Id != r.cell {
 		return cell
 	}
-	if state != nil && state.route.Range.Cell != r.cell {
-		return r.spans.GetCell(state.route.Range.Cell)
+	if state != nil && state.cell != r.cell {
+		return r.spans.GetCell(state.cell)
 	}
 	return nil
 }
@@ -145,6 +153,7 @@ func (r *router) getWitness(witness *wire.Member) *witnessClient {
 }
 
 func (r *router) sweepRanges() {
+	r.index.reset(r.routes.GetVersion()) // Only a search in the table marks a state as used.
 	maps.DeleteFunc(r.ranges, func(_ routing.Tag, state *rangeState) bool {
 		wasUsed := state.isUsed
 		state.isUsed = false

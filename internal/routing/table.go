@@ -17,7 +17,8 @@ type Table struct {
 	byKey intervalMap[*wire.Route]
 	// byID holds the routes that answer for their own start key. A range keeps its start key for
 	// life, so any other route is outdated.
-	byID *btree.BTreeG[idEntry]
+	byID    *btree.BTreeG[idEntry]
+	version uint64
 }
 
 type idEntry struct {
@@ -44,6 +45,15 @@ func (t *Table) Find(key []byte) *wire.Route {
 	found, _ := t.byKey.find(key)
 	return found.value
 }
+
+// FindInterval is like Find, and also returns the run of keys around key that the route answers for.
+func (t *Table) FindInterval(key []byte) (route *wire.Route, start, end []byte) {
+	found, _ := t.byKey.find(key)
+	return found.value, found.start, found.end
+}
+
+// GetVersion returns a number that rises with every change of this table.
+func (t *Table) GetVersion() uint64 { return t.version }
 
 // FindBefore returns the newest route that contains the keys just below key, or nil.
 func (t *Table) FindBefore(key []byte) *wire.Route {
@@ -129,6 +139,9 @@ func (t *Table) overlayRoute(route *wire.Route) (isChanged bool, removedRangeIDs
 			t.byID.Delete(idEntry{rangeID: old.RangeId})
 			removedRangeIDs = append(removedRangeIDs, old.RangeId)
 		}
+	}
+	if isChanged {
+		t.version++
 	}
 	if isChanged && t.Find(d.StartKey) == route {
 		t.byID.ReplaceOrInsert(idEntry{d.RangeId, route})

@@ -1,0 +1,60 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+)
+
+// maxIndexedRanges bounds the cost of an insertion. Further ranges are found in the routing table.
+const maxIndexedRanges = 512
+
+// rangeIndex remembers the results of searches in one version of a routing table. It is one array, so
+// a search costs a fraction of the cache misses of the table's tree.
+type rangeIndex struct {
+	tableVersion uint64
+	entries      []rangeIndexEntry // in key order, without overlaps
+	bounds       []byte            // holds the keys of entries, next to each other
+}
+
+// rangeIndexEntry says that state has the route of the keys from start up to, and not including, end.
+type rangeIndexEntry struct {
+	start, end []byte
+	state      *rangeState
+}
+
+func (x *rangeIndex) reset(tableVersion uint64) {
+	x.tableVersion, x.entries, x.bounds = tableVersion, resetSlice(x.entries), x.bounds[:0]
+}
+
+// findEntry returns the index of the first entry that ends after key.
+func (x *rangeIndex) findEntry(key []byte) int {
+	low, high := 0, len(x.entries)
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(x.entries[middle].end, key) <= 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// findRange returns the state that was added for key, or nil.
+func (x *rangeIndex) findRange(key []byte) *rangeState {
+	if index := x.findEntry(key); index < len(x.entries) && bytes.Compare(x.entries[index].start, key) <= 0 {
+		return x.entries[index].state
+	}
+	return nil
+}
+
+// addRange requires that the index has none of the keys from start to end.
+func (x *rangeIndex) addRange(start, end []byte, state *rangeState) {
+	if len(x.entries) < maxIndexedRanges {
+		x.entries = slices.Insert(x.entries, x.findEntry(start), rangeIndexEntry{x.copyBound(start), x.copyBound(end), state})
+	}
+}
+
+func (x *rangeIndex) copyBound(key []byte) []byte {
+	x.bounds = append(x.bounds, key...)
+	return x.bounds[len(x.bounds)-len(key):]
+}
