@@ -1,4 +1,4 @@
-// Package intmap provides a hash table for the requests in flight on an event loop.
+// Package intmap provides a hash table for what an event loop looks up with every request.
 //
 // A built-in map never shrinks. After one burst its few entries are spread over so much memory that
 // every access misses the CPU's caches, and several times, because it follows pointers. This table is
@@ -69,7 +69,8 @@ func (m *Map[V]) Set(key uint64, value V) {
 }
 
 func (m *Map[V]) getInitialIndex(key uint64) int {
-	index, _ := bits.Mul64(key*multiplier, uint64(len(m.slots)))
+	high, low := bits.Mul64(key, multiplier)
+	index, _ := bits.Mul64((high^low)*multiplier, uint64(len(m.slots)))
 	return int(index)
 }
 

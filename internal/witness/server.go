@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -35,9 +34,9 @@ type server struct {
 	checks         []*queuedCheck
 	queuedKeyCount int
 	// freeChecks are answered checks, which keep the capacity of their lists.
-	freeChecks    []*queuedCheck
-	checker       *event.Trigger
-	checkedStates []*tagState // scratch space of readBounds
+	freeChecks []*queuedCheck
+	checker    *event.Trigger
+	keys       []tableKey // scratch space for the keys of one message
 	// acknowledgement has no body.
 	acknowledgement wire.Message
 	isClosed        bool
@@ -119,6 +118,7 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 		return refusal
 	}
 	s.initializer.addStore(conn)
+	s.prefetchAnnounced(request.Announcements)
 	keyCount, evictionsBefore := 0, s.tags.evictionCount
 	for _, announcement := range request.Announcements {
 		s.tags.record(announcement)
@@ -127,6 +127,19 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 	s.metrics.announcedKeys.Add(float64(keyCount))
 	s.metrics.evictions.Add(float64(s.tags.evictionCount - evictionsBefore))
 	return &s.acknowledgement
+}
+
+func (s *server) prefetchAnnounced(announcements []*wire.Announcement) {
+	keys := s.keys[:0]
+	for _, announcement := range announcements {
+		state := s.tags.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
+		for _, keyHash := range announcement.KeyHashes {
+			keys = append(keys, tableKey{state, keyHash})
+		}
+	}
+	prefetchBuckets(keys)
+	clear(keys)
+	s.keys = keys
 }
 
 func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *wire.Message) {
@@ -211,29 +224,24 @@ func (s *server) answerChecks() {
 
 // readBounds returns one bound per key of request. It reuses the capacity of buffer.
 func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint64 {
-	bounds := slices.Grow(buffer[:0], len(request.KeyHashes))[:len(request.KeyHashes)]
-	states := s.checkedStates[:0]
+	keys := s.keys[:0]
 	for i, rangeID := range request.RangeIds {
-		states = append(states, s.findInitialized(routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}))
+		state := s.findInitialized(routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]})
+		keys = append(keys, tableKey{state, request.KeyHashes[i]})
 	}
-	// This loop is short enough for the processor to overlap its cache misses.
-	for i, state := range states {
-		if state != nil {
-			bounds[i] = state.prefetchBucket(request.KeyHashes[i])
-		}
-	}
-	uninitializedCount := 0
-	for i, state := range states {
+	prefetchBuckets(keys)
+	bounds, uninitializedCount := buffer[:0], 0
+	for _, key := range keys {
 		// A later key of the request can have displaced the tag.
-		if state == nil || state.isForgotten {
-			bounds[i] = 0
+		if key.state == nil || key.state.isForgotten {
+			bounds = append(bounds, 0)
 			uninitializedCount++
 		} else {
-			bounds[i] = uint64(state.getBound(request.KeyHashes[i]))
+			bounds = append(bounds, uint64(key.state.getBound(key.keyHash)))
 		}
 	}
-	clear(states)
-	s.checkedStates = states
+	clear(keys)
+	s.keys = keys
 	s.metrics.checkedKeys.Add(float64(len(bounds)))
 	s.metrics.uninitializedChecks.Add(float64(uninitializedCount))
 	return bounds

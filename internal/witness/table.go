@@ -3,6 +3,7 @@ package witness
 import (
 	"math/bits"
 
+	"github.com/zephyrline/zephyr/internal/prefetch"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -33,13 +34,17 @@ func (t *table) getBound(keyHash uint64) routing.Position {
 	return max(t.floor, t.codec.decode(t.findBucket(fingerprint).getStamp(fingerprint)))
 }
 
-// prefetchBucket loads the bucket of a key into the processor's cache. Go has no prefetch
-// instruction, so it returns a meaningless word, which the caller must store to keep the load.
-func (t *table) prefetchBucket(keyHash uint64) uint64 {
-	if t.bucketCount == 0 {
-		return 0
+// prefetchPageIndex prefetches what prefetchBucket reads.
+func (t *table) prefetchPageIndex(keyHash uint64) {
+	if t.bucketCount > 0 {
+		prefetch.ForRead(&t.pages[t.getBucketIndex(uint32(keyHash))/bucketsPerPage])
 	}
-	return uint64(t.findBucket(uint32(keyHash)).floor)
+}
+
+func (t *table) prefetchBucket(keyHash uint64) {
+	if t.bucketCount > 0 {
+		prefetch.ForRead(t.findBucket(uint32(keyHash)))
+	}
 }
 
 func (t *table) raiseFloor(position routing.Position) {
@@ -96,12 +101,16 @@ func (t *table) releasePages() {
 }
 
 func (t *table) findBucket(fingerprint uint32) *bucket {
+	return t.getBucket(t.getBucketIndex(fingerprint))
+}
+
+func (t *table) getBucketIndex(fingerprint uint32) uint32 {
 	bit := getHighestBit(t.bucketCount)
 	index := fingerprint & (2*bit - 1)
 	if index >= t.bucketCount {
 		index -= bit // That bucket has not been split off yet.
 	}
-	return t.getBucket(index)
+	return index
 }
 
 func (t *table) getBucket(index uint32) *bucket {
@@ -109,3 +118,23 @@ func (t *table) getBucket(index uint32) *bucket {
 }
 
 func getHighestBit(value uint32) uint32 { return 1 << (bits.Len32(value) - 1) }
+
+// tableKey is a key in the table of a tag. state is nil if the tag has no table to use.
+type tableKey struct {
+	state   *tagState
+	keyHash uint64
+}
+
+// prefetchBuckets overlaps the two dependent cache misses of each key with those of the others.
+func prefetchBuckets(keys []tableKey) {
+	for _, key := range keys {
+		if key.state != nil {
+			key.state.prefetchPageIndex(key.keyHash)
+		}
+	}
+	for _, key := range keys {
+		if key.state != nil {
+			key.state.prefetchBucket(key.keyHash)
+		}
+	}
+}

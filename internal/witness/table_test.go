@@ -137,5 +137,5 @@ func TestTagCountIsBounded(t *testing.T) {
 		tags.findOrCreate(routing.Tag{RangeID: rangeID})
 	}
 	require.Len(t, tags.list, minTagLimit)
-	require.Len(t, tags.byRange, minTagLimit)
+	require.Equal(t, minTagLimit, tags.byRange.Len())
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/intmap"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -47,7 +48,7 @@ type tagState struct {
 type tagSet struct {
 	// byRange holds only the newest epoch of each range. A cache that checks an older one is told
 	// "uninitialized", and learns the new descriptor from its fallback read.
-	byRange map[uint64]*tagState
+	byRange intmap.Map[*tagState]
 	list    []*tagState
 	random  *rand.Rand
 	arena   *arena
@@ -67,7 +68,6 @@ func newTagSet(memoryBytes int64, maxSlotsPerRange int, random *rand.Rand) *tagS
 	}
 	tagBudget := memoryBytes / tagBudgetDivisor
 	return &tagSet{
-		byRange:        map[uint64]*tagState{},
 		random:         random,
 		arena:          newArena(max(1, int(memoryBytes-tagBudget)/pageBytes)),
 		maxTagCount:    max(minTagLimit, int(tagBudget/tagBytes)),
@@ -77,7 +77,7 @@ func newTagSet(memoryBytes int64, maxSlotsPerRange int, random *rand.Rand) *tagS
 }
 
 func (s *tagSet) find(tag routing.Tag) *tagState {
-	if state := s.byRange[tag.RangeID]; state != nil && state.tag == tag {
+	if state := s.byRange.Get(tag.RangeID); state != nil && state.tag == tag {
 		return state
 	}
 	return nil
@@ -85,7 +85,7 @@ func (s *tagSet) find(tag routing.Tag) *tagState {
 
 // findOrCreate starts recording for a tag that has no state. It returns nil for a superseded tag.
 func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
-	existing := s.byRange[tag.RangeID]
+	existing := s.byRange.Get(tag.RangeID)
 	switch {
 	case existing == nil:
 		if len(s.list) >= s.maxTagCount {
@@ -102,7 +102,7 @@ func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
 		table: table{arena: s.arena, wayCount: s.wayCount},
 		tag:   tag, nonce: s.random.Uint64(), listIndex: len(s.list),
 	}
-	s.byRange[tag.RangeID] = state
+	s.byRange.Set(tag.RangeID, state)
 	s.list = append(s.list, state)
 	return state
 }
@@ -171,7 +171,7 @@ func (s *tagSet) forgetAll() {
 func (s *tagSet) forget(state *tagState) {
 	state.releasePages()
 	state.isForgotten = true
-	delete(s.byRange, state.tag.RangeID)
+	s.byRange.Set(state.tag.RangeID, nil)
 	last := len(s.list) - 1
 	s.list[last].listIndex = state.listIndex
 	s.list[state.listIndex], s.list[last] = s.list[last], nil
