@@ -115,6 +115,7 @@ func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 		batch.witness.avoidUntil = now + refusalPenalty
 	}
 	for i, waiter := range batch.waiters {
+		prefetchAhead(batch.waiters, i)
 		switch {
 		case !waiter.isCurrent():
 		case isFailed:

@@ -24,6 +24,8 @@ const (
 	// hedges add at most 5% to the load on stores that are slow because they are busy.
 	hedgePrice     = 20
 	maxHedgeCredit = 256 * hedgePrice
+
+	inlineKeyBytes = 128
 )
 
 // storeClient is one loop's view of a store.
@@ -40,6 +42,13 @@ func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 
 // fetch reads one key or scan from a replica, for one or more reads.
 type fetch struct {
+	fetchState
+	// These back key and waiters, if they are large enough.
+	waiterStorage [1]readHandle
+	keyStorage    [inlineKeyBytes]byte
+}
+
+type fetchState struct {
 	target      *rangeState
 	key         []byte
 	keyHash     uint64
@@ -133,10 +142,10 @@ func (f *fetcher) acquireHealthyReplica(target *rangeState, account uint32, cost
 
 func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {
 	started := f.fetchPool.take()
-	*started = fetch{
-		target: r.target, key: append(started.key[:0], r.key...), keyHash: r.keyHash, scan: r.scan,
+	started.fetchState = fetchState{
+		target: r.target, key: append(started.keyStorage[:0], r.key...), keyHash: r.keyHash, scan: r.scan,
 		account: r.account, cost: r.cost, minPosition: minPosition, isFallback: r.isFallback,
-		waiters: started.waiters, store: store, sentAt: f.worker.loop.Now(),
+		waiters: started.waiterStorage[:0], store: store, sentAt: f.worker.loop.Now(),
 	}
 	started.addWaiter(r)
 	return started

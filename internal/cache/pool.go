@@ -1,9 +1,13 @@
 package cache
 
+import "github.com/zephyrline/zephyr/internal/prefetch"
+
 const (
 	// maxPooledCount and maxPooledBufferBytes bound the memory that a burst leaves behind.
 	maxPooledCount       = 4096
 	maxPooledBufferBytes = 2 << 10
+	// prefetchDistance is how many items before their use a pool or a batch prefetches them.
+	prefetchDistance = 3
 )
 
 // pool is a free list that belongs to one loop. It does not reset its items.
@@ -14,6 +18,9 @@ func (p *pool[T]) take() *T {
 	if last < 0 {
 		return new(T)
 	}
+	if last >= prefetchDistance {
+		prefetch.ForWrite(p.items[last-prefetchDistance])
+	}
 	item := p.items[last]
 	p.items = p.items[:last]
 	return item
@@ -22,6 +29,17 @@ func (p *pool[T]) take() *T {
 func (p *pool[T]) put(item *T) {
 	if len(p.items) < maxPooledCount {
 		p.items = append(p.items, item)
+	}
+}
+
+// prefetchAhead prepares for iteration index of a loop over items, by prefetching the later ones.
+func prefetchAhead[T interface{ prefetch() }](items []T, index int) {
+	first := index + prefetchDistance
+	if index == 0 {
+		first = 0
+	}
+	for i := first; i <= index+prefetchDistance && i < len(items); i++ {
+		items[i].prefetch()
 	}
 }
 

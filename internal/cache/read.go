@@ -2,8 +2,10 @@ package cache
 
 import (
 	"time"
+	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -72,6 +74,9 @@ type readHandle struct {
 func (r *read) getHandle() readHandle { return readHandle{r, r.attempt} }
 
 func (h readHandle) isCurrent() bool { return h.read.attempt == h.attempt }
+
+// prefetch assumes that the read is the start of a get.
+func (h readHandle) prefetch() { prefetch.BytesForWrite(h.read, int(unsafe.Sizeof(get{}))) }
 
 // startCheck asks two witnesses of the target. If it cannot, the read falls back.
 func (r *read) startCheck() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -48,6 +49,17 @@ func (b *readBatch) canJoin(pending *fetch, store *storeClient) bool {
 // isImmediate reports whether the store needs no other node to answer, so that the latency is a
 // measure of its load.
 func (b *readBatch) isImmediate() bool { return b.request.MinPosition == 0 && !b.request.UseReadIndex }
+
+func (b *readBatch) prefetchFetches() {
+	for _, pending := range b.fetches {
+		prefetch.ForWrite(pending)
+	}
+	for _, pending := range b.fetches {
+		if len(pending.waiters) > 0 {
+			pending.waiters[0].prefetch()
+		}
+	}
+}
 
 // enqueueFetch requires that the cost of pending has been acquired.
 func (f *fetcher) enqueueFetch(pending *fetch, store *storeClient) {
@@ -100,6 +112,7 @@ func (f *fetcher) flushBatches() {
 }
 
 func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
+	batch.prefetchFetches()
 	response, failure := reply.GetReadResponse(), reply.GetError()
 	if failure == nil && !isValidResponse(&batch.request, response) {
 		failure = errMalformedResponse

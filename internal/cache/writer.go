@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
@@ -45,6 +46,8 @@ type writeHandle struct {
 }
 
 func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
+
+func (h writeHandle) prefetch() { prefetch.ForWrite(h.write) }
 
 func newWriter(loop event.Loop, router *router) *writer {
 	w := &writer{loop: loop, router: router}
@@ -120,6 +123,7 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	}
 	tag := routing.Tag{RangeID: batch.request.RangeId, WitnessEpoch: response.GetWitnessEpoch()}
 	for i, waiter := range batch.waiters {
+		prefetchAhead(batch.waiters, i)
 		switch {
 		case !waiter.isCurrent():
 		case failure != nil:
