@@ -56,6 +56,7 @@ func newCacheCommand() *cobra.Command {
 	command.Long = command.Short + "." + signalHelp
 	flags := command.Flags()
 	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: the CPUs of --loop-cpus, or all usable ones)")
+	flags.BoolVar(&config.Cache.DisableDatagrams, "no-datagrams", false, "serve clients only over TCP, which costs more CPU")
 	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
 	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight",
 		"requests per thread at which the cache sheds, in units of one Get (default 32768)")

@@ -17,11 +17,12 @@ type replier interface {
 
 // request is the envelope of a client's message and the way back to the client.
 type request struct {
-	client   replier
-	callID   uint64
-	deadline time.Duration
-	hopCount uint32
-	kind     requestKind
+	client    replier
+	callID    uint64
+	deadline  time.Duration
+	hopCount  uint32
+	kind      requestKind
+	mayBeLost bool
 }
 
 // replyMessages builds replies without allocating. Each is valid until the next of its type.

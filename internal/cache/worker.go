@@ -89,7 +89,10 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWatcher(conn) }
 
 func (w *worker) handleRequest(client replier, message *wire.Message) {
-	r := request{client: client, callID: message.CallId, deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount}
+	r := request{
+		client: client, callID: message.CallId, mayBeLost: message.MayBeLost,
+		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Get:
 		r.kind = getKind
@@ -135,7 +138,7 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(r.kind, reply.GetError().GetCode())
-	reply.CallId = r.callID
+	reply.CallId, reply.MayBeLost = r.callID, r.mayBeLost
 	r.client.SendWithin(reply, delay)
 }
 

@@ -54,6 +54,8 @@ func (c *cacheConn) sendAttempt(o *Operation) {
 	a := c.allocateAttempt()
 	a.operation = o
 	c.inFlightCount++
+	// A page fits no datagram, and is too expensive to ask for twice.
+	o.message.MayBeLost = o.message.GetList() == nil && c.peer.TryDatagrams()
 	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), maxAttemptTimeout), a.handleReply)
 }
 

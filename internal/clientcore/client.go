@@ -179,6 +179,7 @@ func (c *Client) failOverUnresponsiveCaches() {
 	}
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
 	for _, cache := range c.router.caches {
+		c.repeatOverdueAttempts(cache)
 		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() && c.router.findResponsiveCache(0) != nil {
 			cache.abandonAttempts()
 		}

@@ -15,6 +15,11 @@ const (
 	// deduplicationWindow is how long after first_sent_at a write can still be applied.
 	deduplicationWindow = 30 * time.Second
 
+	// A datagram is overdue after overdueLatencyFactor times the cache's mean read latency, and at the
+	// earliest after minOverdueAge.
+	overdueLatencyFactor = 8
+	minOverdueAge        = 40 * time.Millisecond
+
 	// The retry budget allows a burst, then a share of the successes plus a low fixed rate.
 	maxRetryTokens        = 100
 	retryTokensPerSuccess = 0.1
@@ -114,6 +119,23 @@ func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown
 	retryAfter := time.Duration(failure.RetryAfterMilliseconds) * time.Millisecond
 	delay := addJitter(c.loop, max(backoff, retryAfter))
 	return delay, delay < remaining
+}
+
+// repeatOverdueAttempts sends the attempts whose datagram may have been lost again, over the stream.
+// One that the budget does not cover waits for its timeout.
+func (c *Client) repeatOverdueAttempts(cache *cacheConn) {
+	if cache.inFlightCount == 0 {
+		return
+	}
+	now := c.loop.Now()
+	overdueAge := max(minOverdueAge, overdueLatencyFactor*cache.batch.meanLatency)
+	for _, a := range cache.attempts {
+		o := a.operation
+		if o != nil && o.message.MayBeLost && !o.isCanceled && now-o.sentAt >= overdueAge && c.getRetryBudget(o.cell).tryAcquire(now) {
+			o.isOutcomeUnknown = o.firstSentAt != nil // One copy may be shed and the other applied.
+			cache.peer.RepeatCall(&o.message)
+		}
+	}
 }
 
 func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error) {

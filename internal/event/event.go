@@ -56,13 +56,17 @@ type Loop interface {
 	Dial(address string, handler Handler) Conn
 }
 
-// Conn delivers messages in order until it closes. It belongs to one loop.
+// Conn delivers messages in order until it closes, except that a message with MayBeLost may be lost,
+// overtake others or be overtaken. It belongs to one loop.
 type Conn interface {
 	// Send encodes message before it returns. It does nothing on a closed connection, and
 	// closes a connection whose unsent bytes pass the transport's limit.
 	Send(message *wire.Message)
 	// SendWithin is like Send, but message may wait up to delay for another to share a write with.
 	SendWithin(message *wire.Message, delay time.Duration)
+	// TryDatagrams reports whether a call with MayBeLost can now travel as a datagram, which is cheaper.
+	// If not, it checks in the background whether later ones can. Only the dialer calls it.
+	TryDatagrams() bool
 	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
 	BufferedBytes() int
 	// Role returns the role in the peer's certificate, or RoleAny without TLS.

@@ -85,6 +85,8 @@ type CacheConfig struct {
 	MaxEntries int64
 	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
 	MaxInFlightCost int
+	// DisableDatagrams keeps all client traffic on TCP.
+	DisableDatagrams bool
 }
 
 // Validate returns an error that names the flag of the first invalid field.

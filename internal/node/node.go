@@ -101,7 +101,7 @@ func Start(config Config) (*Node, error) {
 	}}
 	paceGarbageCollection(config.MemoryBytes)
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
-	for _, step := range []func() error{n.openPorts, n.startLoops, n.openService} {
+	for _, step := range []func() error{n.openPorts, n.startLoops, n.offerDatagrams, n.openService} {
 		if err := step(); err != nil {
 			n.closeTransport()
 			return nil, err
@@ -205,6 +205,16 @@ func (n *Node) startLoops() error {
 		if err := transport.PinLoops(n.loops, n.config.LoopCPUs); err != nil {
 			return fmt.Errorf("--loop-cpus: %w", err)
 		}
+	}
+	return nil
+}
+
+func (n *Node) offerDatagrams() error {
+	if n.config.Role != wire.NodeRole_NODE_ROLE_CACHE || n.config.Cache.DisableDatagrams {
+		return nil
+	}
+	if err := n.listener.OfferDatagrams(n.loops); err != nil {
+		return fmt.Errorf("open the native port for UDP, which --no-datagrams turns off: %w", err)
 	}
 	return nil
 }

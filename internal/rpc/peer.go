@@ -117,6 +117,19 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 	p.sweeper.ScheduleAfter(sweepInterval)
 }
 
+// TryDatagrams is event.Conn.TryDatagrams of the current connection.
+func (p *Peer) TryDatagrams() bool { return p.conn != nil && p.conn.TryDatagrams() }
+
+// RepeatCall sends the request of a pending call again, this time reliably. The first reply to
+// either copy ends the call.
+func (p *Peer) RepeatCall(request *wire.Message) {
+	if pending, ok := p.calls[request.CallId]; ok {
+		request.MayBeLost = false
+		request.TimeoutMilliseconds = uint32(max(1, (pending.deadline - p.loop.Now()).Milliseconds()))
+		p.conn.Send(request)
+	}
+}
+
 // Close closes the connection and fails its calls in a later iteration, without OnDisconnect.
 // The next message dials again.
 func (p *Peer) Close() {

@@ -62,8 +62,14 @@ func (c *conn) Send(message *wire.Message) {
 	if c.isClosed {
 		return
 	}
+	if faults := c.loop.process.world.datagrams; faults != nil && message.MayBeLost && c.remote != nil {
+		c.sendDatagram(encodeFrame(message), faults)
+		return
+	}
 	c.appendSegment(segment{kind: segmentMessage, frame: encodeFrame(message)})
 }
+
+func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != nil }
 
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // network behaves like TCP: a connection delivers in order, and a partition delays its messages
-// instead of losing them. Only a reset, a crash or a [Filter] loses a message.
+// instead of losing them. Only a reset, a crash or a [Filter] loses a message, unless it is a datagram.
 type network struct {
 	processes map[string]*Process
 	links     map[linkID]*link
@@ -20,7 +20,8 @@ type network struct {
 	orderedLinks     []*link
 	latency          Interval
 	filter           Filter
-	decoder          rpc.Decoder // of the messages that filter sees
+	datagrams        *DatagramFaults // nil if connections have no datagram paths
+	decoder          rpc.Decoder     // of the messages that filter sees
 	digest           *xxh3.Hasher
 	lastConnectionID uint64
 }

@@ -46,12 +46,17 @@ type conn struct {
 	isClosed  bool
 	// isDirty is set while the connection is in set.dirty.
 	isDirty bool
+	// needsStream is set if a message in frames must not be lost.
+	needsStream bool
+	// hasTLSOutput is set if decrypting has left a record to send.
+	hasTLSOutput bool
 	// flushAt is when the frames that SendWithin holds are due, or 0 if it holds none.
 	flushAt    time.Duration
 	flushIfDue func()
 	blocked    blockedDirections
 
-	decoder frameDecoder
+	datagrams datagramPath
+	decoder   frameDecoder
 	// frames holds the plaintext of messages that have not been flushed.
 	frames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
@@ -84,6 +89,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		return
 	}
 	c.set.counts.sentMessages++
+	c.needsStream = c.needsStream || !message.MayBeLost
 	if delay > 0 && len(c.frames) < maxHeldBytes {
 		c.set.scheduleFlush(c, delay)
 	} else {
@@ -104,7 +110,8 @@ func (c *conn) attach(result *handshakeResult) {
 		result.socket.close()
 		return
 	}
-	c.socket, c.tls, c.roundTrip = result.socket, result.tls, result.socket.getMinRoundTrip()
+	c.socket, c.tls, c.datagrams = result.socket, result.tls, result.datagrams
+	c.roundTrip = c.socket.getMinRoundTrip()
 	c.set.add(c)
 	if c.tls != nil && !c.blocked.inbound {
 		c.decryptInput(nil) // The handshake may have read beyond the preamble.
@@ -128,6 +135,7 @@ func (c *conn) fail(err error) {
 func (c *conn) release() {
 	c.isClosed = true
 	if c.socket != noSocket {
+		c.closeDatagramSocket()
 		c.set.remove(c)
 	} else if c.cancelDial != nil {
 		c.cancelDial()
@@ -150,7 +158,7 @@ func (c *conn) receive() {
 	case c.tls != nil:
 		c.decryptInput(buffer[:count])
 	default:
-		c.deliverMessages(buffer[:count])
+		c.deliverMessages(&c.decoder, buffer[:count])
 	}
 }
 
@@ -164,21 +172,22 @@ func (c *conn) decryptInput(ciphertext []byte) {
 		if len(plaintext) == 0 {
 			break
 		}
-		c.deliverMessages(plaintext)
+		c.deliverMessages(&c.decoder, plaintext)
 	}
 	if len(c.tls.stream.output) > 0 {
+		c.hasTLSOutput = true
 		c.set.markDirty(c)
 	}
 }
 
-func (c *conn) deliverMessages(data []byte) {
+func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 	// Only replies are recycled. A request, such as a log entry, may keep its whole buffer for long.
 	pool := &c.set.pool
 	if c.isInbound {
 		pool = &bufferPool{}
 	}
 	for len(data) > 0 && !c.isClosed {
-		message, rest, err := c.decoder.decode(data, pool, &c.set.messages)
+		message, rest, err := decoder.decode(data, pool, &c.set.messages)
 		if err != nil {
 			c.set.loop.config.Metrics.invalidFrames.Inc()
 			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
@@ -200,6 +209,12 @@ func (c *conn) flush() {
 	if c.socket == noSocket {
 		return
 	}
+	if frames := c.frames; c.canSendAsDatagram() && !c.blocked.outbound {
+		c.frames = frames[:0]
+		if c.sendDatagram(frames); c.isClosed {
+			return
+		}
+	}
 	var err error
 	if !c.blocked.outbound {
 		err = c.writeOutput()
@@ -214,13 +229,14 @@ func (c *conn) flush() {
 
 func (c *conn) writeOutput() (err error) {
 	data := c.frames
-	c.frames = c.frames[:0]
+	c.frames, c.needsStream = c.frames[:0], false
 	if cap(data) >= minPooledBytes {
 		// Thousands of connections that each kept a large buffer would hold gigabytes.
 		c.frames = nil
 		defer c.set.pool.put(data)
 	}
-	if c.tls != nil {
+	if c.tls != nil && (len(data) > 0 || c.hasTLSOutput) {
+		c.hasTLSOutput = false
 		if data, err = c.tls.encrypt(c.set.ciphertextBuffer, data); err != nil {
 			return err
 		}
@@ -249,8 +265,12 @@ func (c *conn) writeOutput() (err error) {
 	return err
 }
 
+func (c *conn) isReading() bool {
+	return !c.blocked.inbound && (!c.isInbound || c.backlog.Len() < readPauseBytes)
+}
+
 func (c *conn) computeInterest() (mask uint32) {
-	if !c.blocked.inbound && (!c.isInbound || c.backlog.Len() < readPauseBytes) {
+	if c.isReading() {
 		mask |= unix.EPOLLIN
 	}
 	if !c.blocked.outbound && c.backlog.Len() > 0 {

@@ -27,6 +27,11 @@ type connSet struct {
 	pool             bufferPool
 	messages         rpc.Decoder
 
+	// datagramSocket is shared by the inbound connections. It is noSocket if they have no datagram paths.
+	datagramSocket     socket
+	incoming, outgoing *datagramBatch
+	nonce              datagramNonce
+
 	partition Partition
 	// lingering holds the sockets of closed connections whose FIN partition would have dropped.
 	lingering []lingeringSocket
@@ -38,15 +43,31 @@ type lingeringSocket struct {
 }
 
 func newConnSet(loop *Loop) *connSet {
-	return &connSet{loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes)}
+	return &connSet{
+		loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes),
+		datagramSocket: noSocket, incoming: newDatagramBatch(), outgoing: newDatagramBatch(),
+	}
+}
+
+// register makes c, which may be nil, the owner of owned.
+func (s *connSet) register(owned socket, c *conn) {
+	if missing := int(owned) + 1 - len(s.bySocket); missing > 0 {
+		s.bySocket = append(s.bySocket, make([]*conn, missing)...)
+	}
+	s.bySocket[owned] = c
+}
+
+// findConn returns the owner of owned, or nil.
+func (s *connSet) findConn(owned socket) *conn {
+	if int(owned) >= len(s.bySocket) {
+		return nil
+	}
+	return s.bySocket[owned]
 }
 
 // add registers c. The flush at the end of the iteration adds its socket to the poller.
 func (s *connSet) add(c *conn) {
-	if missing := int(c.socket) + 1 - len(s.bySocket); missing > 0 {
-		s.bySocket = append(s.bySocket, make([]*conn, missing)...)
-	}
-	s.bySocket[c.socket] = c
+	s.register(c.socket, c)
 	c.blocked = s.getBlockedDirections(c.peerAddress)
 	s.markDirty(c)
 	s.loop.config.Metrics.connections.Inc()
@@ -56,7 +77,7 @@ func (s *connSet) add(c *conn) {
 func (s *connSet) remove(c *conn) {
 	// Closing alone would not unregister a socket that a child process holds between fork and exec.
 	_ = c.setInterest(0)
-	s.bySocket[c.socket] = nil
+	s.register(c.socket, nil)
 	if c.blocked.outbound && len(s.lingering) < maxLingeringSockets {
 		s.lingering = append(s.lingering, lingeringSocket{c.socket, c.peerAddress})
 	} else {
@@ -92,15 +113,20 @@ func (s *connSet) scheduleFlush(c *conn, delay time.Duration) {
 // handleEvent treats socketEvent only as a hint to read or write, because its descriptor may have
 // been closed and reused earlier in the iteration.
 func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
-	if int(socketEvent.Fd) >= len(s.bySocket) || s.bySocket[socketEvent.Fd] == nil {
-		return
-	}
-	c := s.bySocket[socketEvent.Fd]
-	if socketEvent.Events != unix.EPOLLIN {
-		s.markDirty(c)
-	}
-	if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound {
-		c.receive()
+	source := socket(socketEvent.Fd)
+	switch c := s.findConn(source); {
+	case source == s.datagramSocket:
+		s.receiveDatagrams(source, nil)
+	case c == nil:
+	case source != c.socket:
+		s.receiveDatagrams(source, c)
+	default:
+		if socketEvent.Events != unix.EPOLLIN {
+			s.markDirty(c)
+		}
+		if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound {
+			c.receive()
+		}
 	}
 }
 
@@ -115,6 +141,7 @@ func (s *connSet) flushAll() {
 			}
 		}
 	}
+	s.outgoing.send()
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
 }
@@ -127,6 +154,10 @@ func (s *connSet) closeAll() {
 	}
 	for _, lingering := range s.lingering {
 		lingering.socket.close()
+	}
+	if s.datagramSocket != noSocket {
+		s.outgoing.send()
+		s.datagramSocket.close()
 	}
 }
 

@@ -48,7 +48,7 @@ func (l *Loop) connect(ctx context.Context, address string) (*handshakeResult, e
 	}
 	tlsConfig := l.config.Credentials.ClientConfig()
 	if tlsConfig != nil {
-		tlsConfig.ServerName = host
+		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
 	}
-	return performHandshake(ctx, tcp.(*net.TCPConn), tlsConfig, l.config.Address, true)
+	return handshake{tlsConfig: tlsConfig, ownAddress: l.config.Address, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))
 }

@@ -18,7 +18,8 @@ import (
 //
 //	magic(4) wire format version(2) address length(1) advertised address
 //
-// The acceptor sends its preamble even if it refuses the dialer's, so both can name the cause.
+// The acceptor sends its preamble even if it refuses the dialer's, so both can name the cause. If they
+// have agreed on datagramProtocol, it then sends the path ID(4).
 const (
 	preambleMagic       = "ZPHR"
 	wireFormatVersion   = 1
@@ -31,37 +32,44 @@ const (
 
 // handshakeResult is an established connection that no loop has adopted yet.
 type handshakeResult struct {
-	socket socket
-	tls    *tlsSession // nil without TLS
-	role   event.Role
+	socket    socket
+	tls       *tlsSession // nil without TLS
+	role      event.Role
+	datagrams datagramPath
 	// peerAddress is the address that the peer advertised. It is empty for a client.
 	peerAddress string
 }
 
-// performHandshake establishes a connection on tcp before ctx ends, and always closes tcp.
-// tlsConfig is nil for plaintext.
-func performHandshake(
-	ctx context.Context, tcp *net.TCPConn, tlsConfig *tls.Config, ownAddress string, isDialer bool,
-) (*handshakeResult, error) {
+// handshake is one end's part in establishing a connection.
+type handshake struct {
+	tlsConfig  *tls.Config // nil for plaintext
+	ownAddress string
+	isDialer   bool
+	// loopIndex is the index of an acceptor's loop among those of its listener.
+	loopIndex int
+}
+
+// perform establishes a connection on tcp before ctx ends, and always closes tcp.
+func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeResult, error) {
 	defer func() { _ = tcp.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = tcp.SetDeadline(time.Now()) })()
 
 	wrap, exchangePreambles := tls.Server, answerPreamble
-	if isDialer {
+	if h.isDialer {
 		wrap, exchangePreambles = tls.Client, offerPreamble
 	}
 	result := &handshakeResult{role: event.RoleAny}
 	var stream io.ReadWriter = tcp
-	if tlsConfig != nil {
-		result.tls = newTLSSession(tcp, tlsConfig, wrap)
+	if h.tlsConfig != nil {
+		result.tls = newTLSSession(tcp, h.tlsConfig, wrap)
 		if err := result.tls.conn.Handshake(); err != nil { //nolint:noctx // ctx sets the deadline of tcp.
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
 		result.role, stream = certs.GetRole(result.tls.conn.ConnectionState()), result.tls.conn
 	}
 	var err error
-	if result.peerAddress, err = exchangePreambles(stream, ownAddress); err != nil {
-		if isDialer && tlsConfig == nil {
+	if result.peerAddress, err = exchangePreambles(stream, h.ownAddress); err != nil {
+		if h.isDialer && h.tlsConfig == nil {
 			err = fmt.Errorf("%w (the peer may require TLS)", err)
 		}
 		return nil, err
@@ -70,9 +78,30 @@ func performHandshake(
 		return nil, err
 	}
 	if result.tls != nil {
+		if result.datagrams, err = h.agreeOnPath(result); err != nil {
+			result.socket.close()
+			return nil, fmt.Errorf("set up the datagram path: %w", err)
+		}
 		result.tls.stream.isDetached = true
 	}
 	return result, nil
+}
+
+func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err error) {
+	state := result.tls.conn.ConnectionState()
+	if state.NegotiatedProtocol != datagramProtocol {
+		return datagramPath{}, nil
+	}
+	id := newPathID(h.loopIndex, result.socket)
+	if h.isDialer {
+		err = binary.Read(result.tls.conn, binary.BigEndian, &id)
+	} else {
+		err = binary.Write(result.tls.conn, binary.BigEndian, id)
+	}
+	if err != nil {
+		return datagramPath{}, err
+	}
+	return newDatagramPath(&state, id)
 }
 
 func offerPreamble(stream io.ReadWriter, ownAddress string) (peerAddress string, err error) {

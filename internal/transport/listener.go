@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/event"
@@ -53,6 +56,24 @@ func Listen(address string, credentials *certs.Credentials) (*Listener, error) {
 // Addr returns the bound address.
 func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
 
+// OfferDatagrams binds the listener's port for UDP too, and gives later connections a datagram path.
+// It precedes Serve, and takes the same loops, at most 256. Without TLS it does nothing.
+func (l *Listener) OfferDatagrams(loops []*Loop) error {
+	if l.tlsConfig == nil {
+		return nil
+	}
+	sockets, err := listenForDatagrams(l.Addr().String(), len(loops))
+	for index, shared := range sockets {
+		loop := loops[index]
+		loop.Run(func() {
+			loop.conns.datagramSocket = shared // The loop closes it.
+			err = cmp.Or(err, loop.poller.inbound.changeInterest(int(shared), 0, unix.EPOLLIN))
+		})
+	}
+	l.tlsConfig.NextProtos = []string{datagramProtocol}
+	return err
+}
+
 // Serve starts to accept connections and returns. It assigns them to loops in turn. handlers[i]
 // receives the events of the connections on loops[i].
 func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
@@ -73,7 +94,7 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 			}
 			slots <- struct{}{}
 			l.goroutines.Go(func() {
-				l.acceptConnection(tcp, loop, handler)
+				l.acceptConnection(tcp, index, loop, handler)
 				<-slots
 			})
 		}
@@ -87,10 +108,10 @@ func (l *Listener) Close() {
 	l.goroutines.Wait()
 }
 
-func (l *Listener) acceptConnection(tcp *net.TCPConn, loop *Loop, handler event.Handler) {
+func (l *Listener) acceptConnection(tcp *net.TCPConn, loopIndex int, loop *Loop, handler event.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	result, err := performHandshake(ctx, tcp, l.tlsConfig, loop.config.Address, false)
+	result, err := handshake{tlsConfig: l.tlsConfig, ownAddress: loop.config.Address, loopIndex: loopIndex}.perform(ctx, tcp)
 	if err != nil {
 		// A peer that disconnects without sending anything is only probing the port.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -11,6 +11,7 @@ type Metrics struct {
 	receivedMessages, sentMessages   prometheus.Counter
 	receivedBytes, sentBytes         prometheus.Counter
 	reads, writes                    prometheus.Counter
+	sentDatagrams, missedDatagrams   prometheus.Counter
 	invalidFrames, handshakeFailures prometheus.Counter
 	connections                      prometheus.Gauge
 }
@@ -20,6 +21,7 @@ type trafficCounts struct {
 	receivedMessages, sentMessages int
 	receivedBytes, sentBytes       int
 	reads, writes                  int
+	sentDatagrams                  int
 }
 
 // NewMetrics registers the transport's metrics with registerer, which may be nil.
@@ -34,8 +36,10 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 		sentMessages:      newCounter("sent_messages", "Messages sent."),
 		receivedBytes:     newCounter("received_bytes", "Bytes read from sockets."),
 		sentBytes:         newCounter("sent_bytes", "Bytes written to sockets."),
-		reads:             newCounter("reads", "Socket read system calls."),
-		writes:            newCounter("writes", "Socket write system calls."),
+		reads:             newCounter("reads", "Reads of a stream, and datagrams accepted."),
+		writes:            newCounter("writes", "Writes to a stream, and datagrams sent."),
+		sentDatagrams:     newCounter("sent_datagrams", "Datagrams sent."),
+		missedDatagrams:   newCounter("missed_datagrams", "Datagrams that were lost or reordered on their way here."),
 		invalidFrames:     newCounter("invalid_frames", "Malformed or oversized frames received."),
 		handshakeFailures: newCounter("handshake_failures", "Inbound connections refused during the handshake."),
 		connections: factory.NewGauge(prometheus.GaugeOpts{
@@ -52,4 +56,5 @@ func (m *Metrics) recordIteration(counts trafficCounts) {
 	m.sentBytes.Add(float64(counts.sentBytes))
 	m.reads.Add(float64(counts.reads))
 	m.writes.Add(float64(counts.writes))
+	m.sentDatagrams.Add(float64(counts.sentDatagrams))
 }

@@ -3,15 +3,15 @@ package transport
 import (
 	"io"
 	"math"
-	"net"
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// socket is the file descriptor of a non-blocking TCP socket outside Go's network poller.
+// socket is the file descriptor of a non-blocking socket outside Go's network poller.
 // Its calls never block, so they bypass the scheduler. recvfrom and sendto skip the file layer
 // that read and write go through.
 type socket int
@@ -20,7 +20,7 @@ const noSocket socket = -1
 
 // detachSocket returns a duplicate of the socket of conn. The caller still closes conn, which
 // removes it from Go's network poller and leaves the connection open.
-func detachSocket(conn *net.TCPConn) (socket, error) {
+func detachSocket(conn syscall.Conn) (socket, error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return noSocket, err

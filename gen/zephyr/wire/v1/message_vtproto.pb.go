@@ -28,6 +28,7 @@ func (m *Message) CloneVT() *Message {
 	r.CallId = m.CallId
 	r.TimeoutMilliseconds = m.TimeoutMilliseconds
 	r.HopCount = m.HopCount
+	r.MayBeLost = m.MayBeLost
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -363,6 +364,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HopCount != that.HopCount {
+		return false
+	}
+	if this.MayBeLost != that.MayBeLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1150,6 +1154,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MayBeLost {
+		i--
+		if m.MayBeLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HopCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
 		i--
@@ -1842,6 +1858,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.HopCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HopCount))
+	}
+	if m.MayBeLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3537,6 +3556,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4924,6 +4963,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
