@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// A page ends early once it has crossed maxRangesPerPage ranges or holds maxPageBytes.
+	// A page ends early once it has crossed maxRangesPerPage ranges or holds keys.MaxPageBytes.
 	maxRangesPerPage = 16
-	maxPageBytes     = 1 << 20
 
 	// A scan costs a seek and its items, in units of one Get.
 	listBaseCost     = 4
@@ -88,7 +87,7 @@ func (l *list) serveCandidate(routing.Position) {
 	switch {
 	case !bytes.HasPrefix(page.ResumeKey, l.scan.Prefix):
 		l.finishPage("")
-	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.rangeCount == maxRangesPerPage || len(l.items) >= maxPageBytes:
+	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.rangeCount == maxRangesPerPage || len(l.items) >= keys.MaxPageBytes:
 		l.finishPage(pagetoken.Encode(l.body, page.ResumeKey))
 	default:
 		// A hedged fetch may still refer to the old scan, so it is replaced and not modified.

@@ -46,6 +46,9 @@ type Loop interface {
 	// RecycleBuffer hands back a field of a received message, up to its capacity, for a later message
 	// to use. Nothing may use any part of the old message afterwards.
 	RecycleBuffer(buffer []byte)
+	// TakeBuffer returns an empty recycled buffer with at least the given capacity, or nil. The caller
+	// may pass it to RecycleBuffer again.
+	TakeBuffer(capacity int) []byte
 	// RecycleMessage hands back the message that is being handled, so that decoding the next of its
 	// type allocates nothing. Nothing may use any part of it afterwards, not even a string. It has
 	// no effect on any other message.

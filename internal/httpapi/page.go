@@ -3,6 +3,7 @@ package httpapi
 import (
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -41,7 +42,9 @@ func newEncodedPage(reply *wire.ListReply) *zephyrv1.ListResponse {
 
 // appendPageJSON appends the protobuf JSON mapping of a result of newEncodedPage.
 func appendPageJSON(buffer []byte, page *zephyrv1.ListResponse) ([]byte, error) {
-	w, items := &jsonWriter{buffer: append(buffer, '{')}, page.ProtoReflect().GetUnknown()
+	items := page.ProtoReflect().GetUnknown()
+	// Field names and base64 make JSON up to about twice as long. Growing step by step would copy it often.
+	w := &jsonWriter{buffer: append(slices.Grow(buffer, 2*len(items)), '{')}
 	w.writeRepeated(items, objectsField, `"objects":[`, ']', w.writeObject)
 	w.writeRepeated(items, commonPrefixesField, `"commonPrefixes":[`, ']', w.writeString)
 	if page.NextPageToken != "" {

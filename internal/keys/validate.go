@@ -23,6 +23,9 @@ const (
 	MaxPageTokenBytes    = 2 << 10
 	// MaxListKeys is the default and the cap of max_keys.
 	MaxListKeys = 1000
+	// MaxPageBytes ends a page early, with the item that reaches it. It bounds the time for which a page
+	// occupies the event loops on its way.
+	MaxPageBytes = 256 << 10
 )
 
 // ValidateGet returns an error that names the first invalid field of request.

@@ -16,9 +16,9 @@ import (
 //
 // Objects are only appended, so a version with a higher offset is newer.
 const (
-	headerBytes    = 8
-	wordBytes      = 4
-	deletionLength = math.MaxUint32
+	headerBytes     = 8
+	wordBytes       = 4
+	deletionLength  = math.MaxUint32
 	typicalKeyBytes = 64
 )
 

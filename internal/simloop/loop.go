@@ -54,6 +54,9 @@ func (l *Loop) GetPacingInterval() time.Duration { return 0 }
 // RecycleBuffer implements [event.Loop]. It clears buffer, so that a later use gives a wrong answer.
 func (l *Loop) RecycleBuffer(buffer []byte) { clear(buffer[:cap(buffer)]) }
 
+// TakeBuffer implements [event.Loop]. The simulation reuses no buffers.
+func (l *Loop) TakeBuffer(int) []byte { return nil }
+
 // RecycleMessage implements [event.Loop]. It clears the encoding, for the same reason.
 func (l *Loop) RecycleMessage(message *wire.Message) { clear(l.decoder.Recycle(message)) }
 

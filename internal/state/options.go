@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	defaultCacheBytes    = 256 << 20
-	defaultMemTableBytes = 64 << 20
+	defaultCacheBytes     = 256 << 20
+	defaultPageCacheBytes = 1 << 30
+	defaultMemTableBytes  = 64 << 20
 	// deterministicMemTableBytes exceeds what a simulation writes between two explicit flushes.
 	deterministicMemTableBytes = 8 << 20
 	// pebbleMemTableBytes is small, so that most flushes bypass Pebble's memtable.
@@ -34,6 +35,9 @@ type Options struct {
 	Directory string
 	// CacheBytes limits the table index to three quarters, and Pebble's block cache to the rest.
 	CacheBytes int64
+	// PageCacheBytes is how much of the SSTs the operating system is expected to keep in memory. They
+	// are read through mappings while they fit.
+	PageCacheBytes int64
 	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three
 	// besides those that a Reader pins. Each has a flush buffer of about the same size.
 	MemTableBytes int64
@@ -51,6 +55,7 @@ func (o Options) applyDefaults() Options {
 		o.MemTableBytes = deterministicMemTableBytes
 	}
 	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.PageCacheBytes = cmp.Or(o.PageCacheBytes, defaultPageCacheBytes)
 	o.MemTableBytes = cmp.Or(o.MemTableBytes, defaultMemTableBytes)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return o
@@ -59,7 +64,7 @@ func (o Options) applyDefaults() Options {
 func newIndexOptions(options Options, yieldCPU func()) tableindex.Options {
 	o := tableindex.Options{
 		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 4 * 3, MaxFileCount: maxOpenFileCount,
-		YieldCPU: yieldCPU, Logger: options.Logger,
+		MaxMappedBytes: options.PageCacheBytes, YieldCPU: yieldCPU, Logger: options.Logger,
 	}
 	if !options.IsDeterministic {
 		o.HashSeed = rand.Uint64()
@@ -94,10 +99,12 @@ func newPebbleOptions(options Options, health *healthMonitor, yieldCPU func()) *
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize:      16 << 10,
-		IndexBlockSize: 256 << 10,
-		FilterPolicy:   bloom.FilterPolicy(10),
-		Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		BlockSize: 16 << 10,
+		// A lookup reads and verifies the entries between two restart points.
+		BlockRestartInterval: 8,
+		IndexBlockSize:       256 << 10,
+		FilterPolicy:         bloom.FilterPolicy(10),
+		Compression:          func() *sstable.CompressionProfile { return sstable.NoCompression },
 	}
 	o.Experimental.ReadSamplingMultiplier = -1
 	// The estimated debt of a settled tree is about the size of its upper levels. That must not start

@@ -1,8 +1,28 @@
 package state
 
+import "github.com/zephyrline/zephyr/internal/tableindex"
+
+// MaxPrefetchKeys bounds the keys of one call of Prefetch.
+const MaxPrefetchKeys = tableindex.MaxPrefetchKeys
+
+// Prefetch overlaps the CPU cache misses of the following lookups of keys. It never waits.
+func (e *Engine) Prefetch(keys [][]byte) {
+	for _, t := range e.memTables.getTables() {
+		if t.tryPin() {
+			t.Prefetch(keys)
+			e.memTables.unpinTable(t)
+		}
+	}
+	e.index.Prefetch(keys)
+}
+
+// IsWarm reports whether reads have reached their full speed after the boot.
+func (e *Engine) IsWarm() bool { return e.index.IsWarm() }
+
 // Get returns a copy of the value of a range's key, or nil if there is none. It sees every batch
 // whose Commit has returned, and may see any keys of a batch whose Commit is in progress.
 func (e *Engine) Get(key []byte) ([]byte, error) {
+	e.Prefetch([][]byte{key})
 	if value, isKnown := e.findValue(key, true); isKnown {
 		return value, nil
 	}

@@ -2,20 +2,24 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 const (
-	maxPageItems = 1000
-	// A page ends with the item that reaches maxPageBytes.
-	maxPageBytes = 1 << 20
+	maxPageItems = keys.MaxListKeys
+	maxPageBytes = keys.MaxPageBytes
 	// maxPageSteps bounds the deleted keys that one page passes.
 	maxPageSteps = 16 << 10
+	// writeAheadBytes is the distance at which a page prefetches its buffer.
+	writeAheadBytes = 2 << 10
 )
 
 // Field numbers of zephyr.v1.ListResponse and zephyr.v1.Object.
@@ -29,25 +33,44 @@ const (
 type pageBuilder struct {
 	items     []byte
 	itemCount uint32
-	// nextKey is the lowest key that the items do not cover.
+	// nextKey is the lowest key that the items do not cover, unless lastObjectKey is set.
 	nextKey []byte
+	// lastObjectKey is the key of the last item, without its bucket, if that is an object.
+	lastObjectKey []byte
 }
 
 func (p *pageBuilder) addObject(storageKey []byte, keyOffset int, value []byte) {
 	key := storageKey[keyOffset:]
-	p.items = protowire.AppendTag(p.items, objectsField, protowire.BytesType)
-	p.items = protowire.AppendVarint(p.items, uint64(protowire.SizeTag(keyField)+protowire.SizeBytes(len(key))+len(value)))
-	p.items = protowire.AppendBytes(protowire.AppendTag(p.items, keyField, protowire.BytesType), key)
-	p.items = append(p.items, value...)
+	p.reserve(len(key) + len(value))
+	items := append(p.items, objectsField<<3|byte(protowire.BytesType))
+	items = binary.AppendUvarint(items, uint64(1+protowire.SizeBytes(len(key))+len(value)))
+	items = binary.AppendUvarint(append(items, keyField<<3|byte(protowire.BytesType)), uint64(len(key)))
+	keyStart := len(items)
+	p.items = append(append(items, key...), value...)
+	p.lastObjectKey = p.items[keyStart:][:len(key)]
 	p.itemCount++
-	p.nextKey = append(append(p.nextKey[:0], storageKey...), 0)
+	if ahead := len(p.items) + writeAheadBytes; ahead < cap(p.items) {
+		prefetch.BytesForWrite(&p.items[:ahead+1][ahead], len(p.items)-keyStart)
+	}
+}
+
+// reserve lets a page grow in at most two steps, because each copies it into untouched memory.
+func (p *pageBuilder) reserve(itemBytes int) {
+	const headerBytes, smallPageBytes = 16, 32 << 10
+	if neededBytes := len(p.items) + headerBytes + itemBytes; neededBytes > cap(p.items) {
+		capacity := smallPageBytes
+		if neededBytes > capacity {
+			capacity = maxPageBytes + maxPageBytes/8
+		}
+		p.items = append(make([]byte, 0, max(capacity, neededBytes)), p.items...)
+	}
 }
 
 func (p *pageBuilder) addCommonPrefix(storagePrefix []byte, keyOffset int) {
 	p.items = protowire.AppendTag(p.items, commonPrefixesField, protowire.BytesType)
 	p.items = protowire.AppendBytes(p.items, storagePrefix[keyOffset:])
 	p.itemCount++
-	p.nextKey = keys.GetPrefixEnd(storagePrefix)
+	p.nextKey, p.lastObjectKey = keys.GetPrefixEnd(storagePrefix), nil
 }
 
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
@@ -114,6 +137,9 @@ func (c *cursor) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 			page.addObject(c.key, keyOffset, c.value)
 			c.moveToNext()
 		}
+	}
+	if page.lastObjectKey != nil {
+		page.nextKey = slices.Concat(scan.Prefix[:keyOffset], page.lastObjectKey, []byte{0})
 	}
 
 	// A full page resumes directly after its last item, so that the next page includes a key that

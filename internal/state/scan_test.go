@@ -182,7 +182,7 @@ func TestScanBoundsPageBytes(t *testing.T) {
 		s.applyWrites(1, &wire.Write{Key: formatKey(index), Body: body})
 	}
 	pages, listing := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
-	require.Len(t, pages, 2)
+	require.Len(t, pages, 200*9000/maxPageBytes+1)
 	require.Less(t, len(pages[0].Items), maxPageBytes+10_000)
 	require.Len(t, listing.Objects, 200)
 }

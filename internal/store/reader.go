@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/admission"
@@ -20,10 +19,10 @@ const (
 	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
 	// would cap the read rate while CPUs are idle.
 	minReadJobCost = 4
-	// maxPageBuffers bounds the memory that is kept for scans.
-	maxPageBuffers = 8
+	// typicalItemBytes sizes the buffer of a page.
+	typicalItemBytes = 224
 	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
-	maxLoopReads = 128
+	maxLoopReads = 256
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
@@ -56,16 +55,17 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
-	// pageBuffers holds the buffers of answered scans.
-	pageBuffers [][]byte
-	// loopReadCount counts the keys that the iteration at iterationAt has been asked for.
-	loopReadCount int
-	iterationAt   time.Duration
+	// loopReads has the point reads of this iteration, and loopKeys their keys.
+	loopReads []*read
+	loopKeys  [][]byte
 }
 
 func newReader(s *Store) *reader {
 	reader := &reader{store: s, limiter: admission.NewFairLimiter(readCapacity)}
-	reader.trigger = event.NewTrigger(s.loop, reader.startJobs)
+	reader.trigger = event.NewTrigger(s.loop, func() {
+		reader.runLoopReads()
+		reader.startJobs()
+	})
 	return reader
 }
 
@@ -155,37 +155,49 @@ func (r *reader) tryStart(item *read) bool {
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
 		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
-		if !r.store.config.DisableLoopReads && r.readOnLoop(item) {
-			r.reply(item)
-		} else {
+		if r.store.config.DisableLoopReads || request.Scan != nil || len(r.loopKeys)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
+		} else {
+			r.loopReads, r.loopKeys = append(r.loopReads, item), append(r.loopKeys, request.Keys...)
 		}
+		r.trigger.Schedule()
 	}
 	return true
 }
 
-// readOnLoop reads keys for as long as none needs the disk, and reports whether that was all of
-// them. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
-func (r *reader) readOnLoop(item *read) bool {
-	if now := r.store.loop.Now(); now != r.iterationAt {
-		r.iterationAt, r.loopReadCount = now, 0
-	}
-	storageKeys := item.request.Keys
-	if r.loopReadCount += len(storageKeys); item.request.Scan != nil || r.loopReadCount > maxLoopReads {
-		return false
-	}
-	item.response.Values = make([][]byte, 0, len(storageKeys))
-	for _, key := range storageKeys {
-		value, isKnown := r.store.engine.TryGet(key)
-		if !isKnown {
-			return false
+// runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
+// others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
+func (r *reader) runLoopReads() {
+	keyIndex, prefetchedCount := 0, 0
+	for _, item := range r.loopReads {
+		if r.store.isHalted {
+			break
 		}
-		item.response.Values = append(item.response.Values, value)
+		values := make([][]byte, 0, len(item.request.Keys))
+		for index, key := range item.request.Keys {
+			if start := keyIndex + index; start >= prefetchedCount {
+				prefetchedCount = min(start+state.MaxPrefetchKeys, len(r.loopKeys))
+				r.store.engine.Prefetch(r.loopKeys[start:prefetchedCount])
+			}
+			value, isKnown := r.store.engine.TryGet(key)
+			if !isKnown {
+				break
+			}
+			values = append(values, value)
+		}
+		keyIndex += len(item.request.Keys)
+		if item.response.Values = values; len(values) < len(item.request.Keys) {
+			r.admit(item)
+			continue
+		}
+		for _, key := range item.request.Keys {
+			r.store.load.recordRead(item.replica.leader, key, 1)
+		}
+		r.finish(item, nil)
 	}
-	for _, key := range storageKeys {
-		r.store.load.recordRead(item.replica.leader, key, 1)
-	}
-	return true
+	clear(r.loopReads)
+	clear(r.loopKeys)
+	r.loopReads, r.loopKeys = r.loopReads[:0], r.loopKeys[:0]
 }
 
 func (r *reader) admit(item *read) {
@@ -204,7 +216,6 @@ func (r *reader) admit(item *read) {
 	}
 	r.store.metrics.countShed(len(item.response.ShedIndexes))
 	r.queue = append(r.queue, item)
-	r.trigger.Schedule()
 }
 
 func (i *read) getUnitCost() int {
@@ -247,8 +258,8 @@ func (r *reader) startJob(job []*read) {
 	r.jobCount++
 	now := r.store.loop.Now()
 	for _, item := range job {
-		if last := len(r.pageBuffers) - 1; last >= 0 && item.request.Scan != nil {
-			item.pageBuffer, r.pageBuffers = r.pageBuffers[last], r.pageBuffers[:last]
+		if scan := item.request.Scan; scan != nil {
+			item.pageBuffer = r.store.loop.TakeBuffer(int(scan.MaxItems) * typicalItemBytes)
 		}
 	}
 	r.store.runOnWorker(func() error {
@@ -259,6 +270,7 @@ func (r *reader) startJob(job []*read) {
 	}, func(err error) {
 		r.jobCount--
 		for _, item := range job {
+			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.getUnitCost()) })
 			r.finish(item, err)
 		}
 		if len(r.queue) > 0 {
@@ -277,7 +289,7 @@ func (i *read) run(engine *state.Engine, isExpired bool) {
 	case i.request.Scan != nil:
 		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, i.pageBuffer)
 	default:
-		knownCount := len(i.response.Values) // from readOnLoop
+		knownCount := len(i.response.Values) // from runLoopReads
 		i.response.Values = append(i.response.Values, make([][]byte, len(i.request.Keys)-knownCount)...)
 		i.forEachAdmitted(func(index int) {
 			if i.err == nil && index >= knownCount {
@@ -288,7 +300,6 @@ func (i *read) run(engine *state.Engine, isExpired bool) {
 }
 
 func (r *reader) finish(item *read, jobErr error) {
-	item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.getUnitCost()) })
 	switch err := errors.Join(item.err, jobErr); {
 	case item.replica.isStopped || item.replica.descriptor().WitnessEpoch != item.request.WitnessEpoch:
 		// Keys leave a store only after their replica has stopped or split, so if neither has
@@ -307,7 +318,7 @@ func (r *reader) finish(item *read, jobErr error) {
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
 	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
-	if page := item.response.Page; page != nil && len(r.pageBuffers) < maxPageBuffers {
-		r.pageBuffers = append(r.pageBuffers, page.Items)
+	if page := item.response.Page; page != nil {
+		r.store.loop.RecycleBuffer(page.Items)
 	}
 }

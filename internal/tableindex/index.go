@@ -3,8 +3,8 @@
 // A Pebble lookup opens an iterator per level, and searches a filter, an index block and a data
 // block through the block cache: dozens of dependent cache misses. This package keeps a hash index
 // of each file in memory, about 7 bytes per key. A lookup probes one slot per level, and reads a
-// few entries from the page cache with one system call, which can refuse to wait for the disk. A
-// scan starts from a sparse ordered index, and also reads the page cache directly.
+// few entries from the page cache: through a mapping if all files fit there, and otherwise with one
+// system call, which can refuse to wait for the disk. A scan starts from a sparse ordered index, and also reads the page cache directly.
 //
 // The index is derived from the files and never stored. Wherever it cannot answer, because a file
 // is new, damaged, unusual or beyond the memory limit, it says so, and the caller asks Pebble.
@@ -42,6 +42,9 @@ type Options struct {
 	// MaxMemoryBytes and MaxFileCount stop the indexing of further files. Upper levels come first.
 	MaxMemoryBytes int64
 	MaxFileCount   int
+	// MaxMappedBytes is the size of all files up to which the page cache is expected to keep them, so
+	// that new ones are mapped.
+	MaxMappedBytes int64
 	// HashSeed should be random, so that clients cannot choose keys that collide.
 	HashSeed uint64
 	// YieldCPU, unless nil, is called between the blocks of a new file. The files from before a boot
@@ -57,6 +60,8 @@ type Index struct {
 	view        atomic.Pointer[view]
 	changes     chan struct{}
 	memoryBytes atomic.Int64
+	mappedBytes atomic.Int64
+	isWarm      atomic.Bool
 
 	// mutex orders the refreshes, and guards the fields below.
 	mutex   sync.Mutex
@@ -149,15 +154,23 @@ func (x *Index) refreshView(db *pebble.DB) time.Duration {
 		x.ScheduleRefresh()
 		return 0
 	}
+	x.isWarm.Store(true)
 	return pauseFactor * listDuration
 }
+
+// IsWarm reports whether the files from before the boot have been indexed, as far as the limits allow.
+func (x *Index) IsWarm() bool { return x.isWarm.Load() }
 
 // collectTables returns the indexes of files, in order, as far as the limits allow. If isComplete is
 // false, another refresh would index more.
 func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*table, isComplete bool) {
 	tables, isComplete = map[uint64]*table{}, true
 	backlog := map[uint64]bool{}
-	var memoryBytes, newFileBytes, backlogBytes int64
+	var memoryBytes, mappedBytes, fileBytes, newFileBytes, backlogBytes int64
+	for _, file := range files {
+		fileBytes += int64(file.Size)
+	}
+	isMapped := fileBytes <= x.options.MaxMappedBytes
 	for _, file := range files {
 		number := uint64(file.BackingSSTNum)
 		if _, isCollected := tables[number]; isCollected {
@@ -172,32 +185,39 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 		switch {
 		case isKnown:
 		case isNew && newFileBytes < maxNewFileBytes:
-			t, newFileBytes = x.indexFile(number, x.options.YieldCPU), newFileBytes+int64(file.Size)
+			t, newFileBytes = x.indexFile(number, isMapped, x.options.YieldCPU), newFileBytes+int64(file.Size)
 		case backlogBytes < maxBacklogBytes:
-			t, backlogBytes = x.indexFile(number, nil), backlogBytes+int64(file.Size)
+			t, backlogBytes = x.indexFile(number, isMapped, nil), backlogBytes+int64(file.Size)
 		default:
 			backlog[number], isComplete = true, false
 			continue
 		}
 		if tables[number] = t; t != nil {
-			memoryBytes += t.getMemoryBytes()
+			memoryBytes, mappedBytes = memoryBytes+t.getMemoryBytes(), mappedBytes+t.file.getResidentBytes()
 		}
 	}
 	x.backlog = backlog
 	x.memoryBytes.Store(memoryBytes)
+	x.mappedBytes.Store(mappedBytes)
 	return tables, isComplete
 }
 
 // GetMemoryBytes returns the size of the index.
 func (x *Index) GetMemoryBytes() int64 { return x.memoryBytes.Load() }
 
+// GetMappedBytes returns the size of the page cache that was read through mappings at the last refresh.
+func (x *Index) GetMappedBytes() int64 { return x.mappedBytes.Load() }
+
 // indexFile returns nil if it fails. Damage is reported by Pebble, when it reads the file instead.
-func (x *Index) indexFile(number uint64, yieldCPU func()) *table {
+func (x *Index) indexFile(number uint64, isMapped bool, yieldCPU func()) *table {
 	path := x.options.FS.PathJoin(x.options.Directory, fmt.Sprintf("%06d.sst", number))
 	file, err := x.options.FS.Open(path, vfs.RandomReadsOption)
 	if err == nil {
 		var t *table
 		if t, err = x.builder.buildTable(file, yieldCPU); err == nil {
+			if isMapped {
+				t.file.mapPrefix(int(t.getRunsEnd(len(t.runs))))
+			}
 			return t
 		}
 		err = errors.Join(err, file.Close())
@@ -216,7 +236,7 @@ func (x *Index) replaceView(v *view, tables map[uint64]*table) {
 	}
 	for number, t := range x.tables {
 		if t != nil && tables[number] != t {
-			_ = t.file.Close() // it was only read
+			t.file.close()
 		}
 	}
 	x.tables = tables

@@ -62,8 +62,9 @@ func (i *Iterator) openInterval(start []byte) {
 		if i.sources[index] == nil {
 			i.sources[index] = new(tableIterator)
 		}
-		i.recordError(i.sources[index].start(t, start, i.intervalEnd))
+		i.sources[index].reset(t, i.intervalEnd)
 	}
+	i.recordError(seekForward(i.sources, start))
 }
 
 // SeekForward moves to the first key at or after target, which is above the current key.
@@ -74,11 +75,13 @@ func (i *Iterator) SeekForward(target []byte) (key, value []byte) {
 	case bytes.Compare(target, i.intervalEnd) >= 0:
 		i.openInterval(target)
 	default:
+		i.sourcesAtKey = i.sourcesAtKey[:0]
 		for _, source := range i.sources {
 			if bytes.Compare(source.key, target) < 0 {
-				i.recordError(source.seekForward(target))
+				i.sourcesAtKey = append(i.sourcesAtKey, source)
 			}
 		}
+		i.recordError(seekForward(i.sourcesAtKey, target))
 	}
 	return i.findLowestKey()
 }
@@ -102,7 +105,11 @@ func (i *Iterator) findLowestKey() (key, value []byte) {
 				i.sources[index], i.sources[sourceCount] = i.sources[sourceCount], source
 			}
 			sourceCount++
-			if order := bytes.Compare(source.key, key); key == nil || order < 0 {
+			order := -1
+			if key != nil {
+				order = bytes.Compare(source.key, key)
+			}
+			if order < 0 {
 				key, value, i.sourcesAtKey = source.key, source.value, append(i.sourcesAtKey[:0], source)
 			} else if order == 0 {
 				i.sourcesAtKey = append(i.sourcesAtKey, source)

@@ -73,6 +73,10 @@ func (d *entryDecoder) getKey() []byte { return d.internalKey[:len(d.internalKey
 func (d *entryDecoder) decodeEntry(run []byte) ([]byte, error) {
 	var lengths [3]uint64
 	for index := range lengths {
+		if len(run) > 0 && run[0] < 0x80 {
+			lengths[index], run = uint64(run[0]), run[1:]
+			continue
+		}
 		length, varintBytes := binary.Uvarint(run)
 		if varintBytes <= 0 || length > restartOffsetMask {
 			return nil, errUnsupportedBlock

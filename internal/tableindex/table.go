@@ -2,17 +2,15 @@ package tableindex
 
 import (
 	"bytes"
+	"iter"
 	"math/bits"
 	"slices"
 	"sync"
 	"unsafe"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 // runsPerGroup runs share one separator.
-const runsPerGroup = 2
+const runsPerGroup = 4
 
 // run locates the entries between two restart points of a data block.
 type run struct {
@@ -21,7 +19,7 @@ type run struct {
 	checksum uint32
 }
 
-// table is the index of one SST file. It is immutable.
+// table is the index of one SST file. Only its file has mutable state.
 type table struct {
 	// slots is an open-addressing table with at least one empty slot, which is 0. The bits of
 	// runMask hold the index of the key's run plus 1, and the others come from the key's hash.
@@ -32,11 +30,7 @@ type table struct {
 	// groups and at most the first of its own. The first one is empty. separatorOffsets bounds them.
 	separators       []byte
 	separatorOffsets []uint32
-	file             vfs.File
-	// descriptor is that of file, or vfs.InvalidFd if file is in memory.
-	descriptor uintptr
-	// misses is shared by all tables.
-	misses *missLimiter
+	file             tableFile
 }
 
 func (t *table) getMemoryBytes() int64 {
@@ -44,10 +38,28 @@ func (t *table) getMemoryBytes() int64 {
 	return int64((len(t.slots)+len(t.separatorOffsets))*wordBytes + len(t.runs)*int(unsafe.Sizeof(run{})) + len(t.separators))
 }
 
+// getRunsEnd returns the file offset after the first runCount runs.
+func (t *table) getRunsEnd(runCount int) uint32 {
+	last := &t.runs[runCount-1]
+	return last.offset + last.length
+}
+
 func (t *table) getGroupCount() int { return len(t.separatorOffsets) - 1 }
 
 func (t *table) getSeparator(group int) []byte {
 	return t.separators[t.separatorOffsets[group]:t.separatorOffsets[group+1]]
+}
+
+// hasGroupUpTo reports whether group exists and its separator is at most key.
+func (t *table) hasGroupUpTo(group int, key []byte) bool {
+	return group < t.getGroupCount() && bytes.Compare(t.getSeparator(group), key) <= 0
+}
+
+// prefetchRun does nothing at the end of the table.
+func (t *table) prefetchRun(index int) {
+	if index < len(t.runs) {
+		t.file.prefetchBytes(t.runs[index].offset, t.runs[index].length)
+	}
 }
 
 func (t *table) getHomeSlot(hash uint64) int {
@@ -78,13 +90,22 @@ type runReader struct {
 
 var runReaderPool = sync.Pool{New: func() any { return new(runReader) }}
 
+// findRuns yields the runs that may have a key with the given hash.
+func (t *table) findRuns(hash uint64) iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for index := t.getHomeSlot(hash); t.slots[index] != 0; index = t.getNextSlot(index) {
+			if slot := t.slots[index]; (slot^uint32(hash))&^t.runMask == 0 && !yield(&t.runs[slot&t.runMask-1]) {
+				return
+			}
+		}
+	}
+}
+
 // findKey returns a copy of the table's value of key, which is nil for a deletion.
 func (t *table) findKey(key []byte, hash uint64, mayBlock bool) (value []byte, exists, isKnown bool) {
-	for index := t.getHomeSlot(hash); t.slots[index] != 0; index = t.getNextSlot(index) {
-		if slot := t.slots[index]; (slot^uint32(hash))&^t.runMask == 0 {
-			if value, exists, isKnown = t.searchRun(t.runs[slot&t.runMask-1], key, mayBlock); exists || !isKnown {
-				return value, exists, isKnown
-			}
+	for r := range t.findRuns(hash) {
+		if value, exists, isKnown = t.searchRun(*r, key, mayBlock); exists || !isKnown {
+			return value, exists, isKnown
 		}
 	}
 	return nil, false, true
@@ -95,7 +116,7 @@ func (t *table) searchRun(r run, key []byte, mayBlock bool) (value []byte, exist
 	defer runReaderPool.Put(reader)
 	reader.buffer = slices.Grow(reader.buffer[:0], int(r.length))
 	data := reader.buffer[:r.length]
-	if !t.readAt(data, r.offset, mayBlock) || computeChecksum(data) != r.checksum {
+	if !t.file.readAt(data, r.offset, mayBlock) || computeChecksum(data) != r.checksum {
 		return nil, false, false
 	}
 	for len(data) > 0 {
@@ -108,24 +129,4 @@ func (t *table) searchRun(r run, key []byte, mayBlock bool) (value []byte, exist
 		}
 	}
 	return nil, false, true
-}
-
-// readAt reports whether it has filled data. Unless mayBlock is set, it reads only the page cache.
-func (t *table) readAt(data []byte, offset uint32, mayBlock bool) bool {
-	if mayBlock || t.descriptor == vfs.InvalidFd {
-		count, _ := t.file.ReadAt(data, int64(offset))
-		return count == len(data)
-	}
-	if !t.misses.admitRead() {
-		return false
-	}
-	vector := unix.Iovec{Base: &data[0]}
-	vector.SetLen(len(data))
-	// The call never sleeps, so the scheduler need not know about it.
-	count, _, _ := unix.RawSyscall6(unix.SYS_PREADV2, t.descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
-	if count != uintptr(len(data)) {
-		t.misses.recordMiss()
-		return false
-	}
-	return true
 }

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sort"
+
+	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
 // maxReadBytes ends the growth of an iterator's reads, so that its buffer stays in the CPU cache.
@@ -20,28 +21,71 @@ type tableIterator struct {
 	// key is nil at the end.
 	key []byte
 
-	// buffer holds the file from bufferOffset up to the group nextGroup.
+	// buffer holds the file from bufferOffset up to the run bufferEndRun.
 	buffer       []byte
 	bufferOffset uint32
-	nextGroup    int
+	bufferEndRun int
 	// remaining is the part of the run before nextRun that follows the current entry.
 	remaining []byte
 	nextRun   int
+	// isGroupBelowEnd means that no key of the current group needs a comparison with end.
+	isGroupBelowEnd bool
+	// During a seek, the group of the target is in [lowGroup, highGroup).
+	lowGroup, highGroup int
 }
 
-// start moves to the first key of t in [target, end).
-func (i *tableIterator) start(t *table, target, end []byte) error {
-	i.table, i.end, i.nextGroup = t, end, 0
-	return i.seekForward(target)
+// reset must be followed by a seek.
+func (i *tableIterator) reset(t *table, end []byte) {
+	i.table, i.end, i.nextRun = t, end, 0
+	prefetch.ForRead(t)
 }
 
-// seekForward moves to the first key at or after target, which is above the current key.
-func (i *tableIterator) seekForward(target []byte) error {
-	t := i.table
-	if i.nextGroup < t.getGroupCount() && bytes.Compare(t.getSeparator(i.nextGroup), target) <= 0 {
-		i.nextGroup = sort.Search(t.getGroupCount(), func(group int) bool { return bytes.Compare(t.getSeparator(group), target) > 0 }) - 1
-		i.nextRun, i.remaining, i.buffer = i.nextGroup*runsPerGroup, nil, i.buffer[:0]
+// seekForward moves each iterator to the first key at or after target, which is above their current
+// keys. A binary search misses the CPU cache twice per step, so the searches run in lockstep.
+func seekForward(iterators []*tableIterator, target []byte) (err error) {
+	for _, i := range iterators {
+		i.lowGroup, i.highGroup = 0, 0
+		if next := (i.nextRun + runsPerGroup - 1) / runsPerGroup; i.table.hasGroupUpTo(next, target) {
+			i.highGroup = i.table.getGroupCount()
+		}
 	}
+	for slices.ContainsFunc(iterators, (*tableIterator).isSearching) {
+		for _, i := range iterators {
+			prefetch.ForRead(&i.table.separatorOffsets[i.getMiddleGroup()])
+		}
+		for _, i := range iterators {
+			if i.isSearching() {
+				separator := i.table.getSeparator(i.getMiddleGroup())
+				prefetch.BytesForRead(&separator[0], len(separator))
+			}
+		}
+		for _, i := range iterators {
+			switch middle := i.getMiddleGroup(); {
+			case !i.isSearching():
+			case i.table.hasGroupUpTo(middle, target):
+				i.lowGroup = middle
+			default:
+				i.highGroup = middle
+			}
+		}
+	}
+	for _, i := range iterators {
+		if i.highGroup > 0 {
+			i.nextRun, i.bufferEndRun, i.remaining, i.buffer = i.lowGroup*runsPerGroup, 0, nil, i.buffer[:0]
+			i.table.prefetchRun(i.nextRun)
+		}
+	}
+	for _, i := range iterators {
+		err = errors.Join(err, i.skipTo(target))
+	}
+	return err
+}
+
+func (i *tableIterator) isSearching() bool { return i.highGroup-i.lowGroup > 1 }
+
+func (i *tableIterator) getMiddleGroup() int { return (i.lowGroup + i.highGroup) / 2 }
+
+func (i *tableIterator) skipTo(target []byte) error {
 	for {
 		if err := i.moveToNext(); err != nil || i.key == nil || bytes.Compare(i.key, target) >= 0 {
 			return err
@@ -56,7 +100,7 @@ func (i *tableIterator) moveToNext() (err error) {
 			return err
 		}
 	}
-	if i.remaining, err = i.decodeEntry(i.remaining); err == nil && bytes.Compare(i.getKey(), i.end) < 0 {
+	if i.remaining, err = i.decodeEntry(i.remaining); err == nil && (i.isGroupBelowEnd || bytes.Compare(i.getKey(), i.end) < 0) {
 		i.key = i.getKey()
 	}
 	return err
@@ -64,37 +108,41 @@ func (i *tableIterator) moveToNext() (err error) {
 
 // loadRun sets remaining to the next run, unless no further run can have a key below end.
 func (i *tableIterator) loadRun() error {
-	if i.nextRun == len(i.table.runs) {
+	t := i.table
+	if !i.isRunNeeded(i.nextRun) {
 		return nil
 	}
-	if i.nextRun == i.nextGroup*runsPerGroup {
-		if !i.hasNextGroup() {
-			return nil
-		}
-		if !i.readGroups() {
-			return errUnreadableRun
-		}
+	if i.nextRun%runsPerGroup == 0 {
+		i.isGroupBelowEnd = t.hasGroupUpTo(i.nextRun/runsPerGroup+1, i.end)
 	}
-	r := i.table.runs[i.nextRun]
+	if i.nextRun >= i.bufferEndRun && !i.readRuns() {
+		return errUnreadableRun
+	}
+	r := t.runs[i.nextRun]
 	i.remaining, i.nextRun = i.buffer[r.offset-i.bufferOffset:][:r.length], i.nextRun+1
+	t.prefetchRun(i.nextRun)
 	if computeChecksum(i.remaining) != r.checksum {
 		return errUnreadableRun
 	}
 	return nil
 }
 
-func (i *tableIterator) hasNextGroup() bool {
-	return i.nextGroup < i.table.getGroupCount() && bytes.Compare(i.table.getSeparator(i.nextGroup), i.end) < 0
+// isRunNeeded reports whether a run may have a key below end, given that its predecessor may.
+func (i *tableIterator) isRunNeeded(index int) bool {
+	return index < len(i.table.runs) && (index%runsPerGroup != 0 || bytes.Compare(i.table.getSeparator(index/runsPerGroup), i.end) < 0)
 }
 
-// readGroups reads one group after a seek, and then about twice as much each time.
-func (i *tableIterator) readGroups() bool {
-	runs, targetBytes, length := i.table.runs, min(2*len(i.buffer), maxReadBytes), 0
-	for i.bufferOffset = runs[i.nextRun].offset; length == 0 || length < targetBytes && i.hasNextGroup(); {
-		i.nextGroup++
-		last := runs[min(i.nextGroup*runsPerGroup, len(runs))-1]
-		length = int(last.offset + last.length - i.bufferOffset)
+// readRuns copies one run from a mapping. A system call costs more than its bytes, so it reads one
+// group after a seek, and then about twice as much each time.
+func (i *tableIterator) readRuns() bool {
+	t := i.table
+	i.bufferOffset, i.bufferEndRun = t.runs[i.nextRun].offset, i.nextRun+1
+	getLength := func() int { return int(t.getRunsEnd(i.bufferEndRun) - i.bufferOffset) }
+	if targetBytes := min(2*len(i.buffer), maxReadBytes); !t.file.isResident.Load() {
+		for (i.bufferEndRun%runsPerGroup != 0 || getLength() < targetBytes) && i.isRunNeeded(i.bufferEndRun) {
+			i.bufferEndRun++
+		}
 	}
-	i.buffer = slices.Grow(i.buffer[:0], length)[:length]
-	return i.table.readAt(i.buffer, i.bufferOffset, true)
+	i.buffer = slices.Grow(i.buffer[:0], getLength())[:getLength()]
+	return t.file.readAt(i.buffer, i.bufferOffset, true)
 }

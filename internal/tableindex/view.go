@@ -52,20 +52,9 @@ func (v *view) findInterval(key []byte) int {
 }
 
 func (v *view) findKey(key []byte, hash uint64, mayBlock bool) (value []byte, isKnown bool) {
-	tables := v.tables[v.findInterval(key)]
-	// These loads do not depend on each other, so their cache misses overlap.
-	var homeSlots uint32
-	for _, t := range tables {
-		if t != nil {
-			homeSlots |= t.slots[t.getHomeSlot(hash)]
-		}
-	}
-	for _, t := range tables {
+	for _, t := range v.tables[v.findInterval(key)] {
 		if t == nil {
 			return nil, false
-		}
-		if homeSlots == 0 {
-			continue
 		}
 		if value, exists, isKnown := t.findKey(key, hash, mayBlock); exists || !isKnown {
 			return value, isKnown

@@ -6,7 +6,7 @@ const (
 	// Buffers from minPooledBytes to maxRetainedBytes are pooled. They are mostly LIST pages, which
 	// would otherwise be most of what a cache allocates.
 	minPooledBytes = 8 << 10
-	maxPooledCount = 8
+	maxPooledCount = 16
 )
 
 // bufferPool keeps the largest buffers that a loop has finished with.

@@ -166,6 +166,11 @@ func (l *Loop) Go(work, done func()) { l.workers.submit(work, done) }
 // RecycleBuffer implements event.Loop.
 func (l *Loop) RecycleBuffer(buffer []byte) { l.conns.pool.put(buffer) }
 
+// TakeBuffer implements event.Loop.
+func (l *Loop) TakeBuffer(capacity int) []byte {
+	return l.conns.pool.take(max(capacity, minPooledBytes))
+}
+
 // RecycleMessage implements event.Loop.
 func (l *Loop) RecycleMessage(message *wire.Message) { l.conns.messages.Recycle(message) }
 

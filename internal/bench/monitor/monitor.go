@@ -64,7 +64,7 @@ func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin t
 		}
 	}
 	for index, node := range m.nodes {
-		server.ResidentBytesByRole[node.Role] += m.latest[index][metricResidentBytes]
+		server.ResidentBytesByRole[node.Role] += m.latest[index][metricResidentBytes] - m.latest[index][metricMappedBytes]
 		if len(m.ranges) > 0 {
 			server.ReplicaBytes += m.latest[index][metricDataBytes] / float64(max(1, len(m.ranges[0].Voters)))
 		}

@@ -14,6 +14,7 @@ const (
 	metricStartTime      = "zephyr_process_start_time_seconds"
 	metricCPU            = "zephyr_process_cpu_seconds_total"
 	metricResidentBytes  = "zephyr_process_resident_memory_bytes"
+	metricMappedBytes    = "zephyr_store_mapped_bytes"
 	metricElections      = "zephyr_store_elections_total"
 	metricDataBytes      = "zephyr_store_data_bytes"
 	metricCompactionDebt = "zephyr_store_compaction_debt_bytes"
