@@ -31,7 +31,9 @@ type degradationMonitor struct {
 	retryTick int
 }
 
-func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
+// isDegraded also holds until the SSTs are indexed after a boot, because reads cost several times as
+// much until then. That only keeps leaderships from being transferred to the store.
+func (m *degradationMonitor) isDegraded() bool { return m.score > 0 || !m.store.engine.IsWarm() }
 
 func (m *degradationMonitor) tick() {
 	s := m.store

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/state"
+)
+
+// gatedFS holds back the large reads with which the table index is built, until gate is closed.
+type gatedFS struct {
+	vfs.FS
+	gate chan struct{}
+}
+
+type gatedFile struct {
+	vfs.File
+	gate chan struct{}
+}
+
+func (fs *gatedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return gatedFile{file, fs.gate}, nil
+}
+
+func (f gatedFile) ReadAt(data []byte, offset int64) (int, error) {
+	if len(data) >= 256<<10 {
+		<-f.gate
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+func TestStoreIsDegradedUntilItsFilesAreIndexed(t *testing.T) {
+	fs := &gatedFS{FS: vfs.NewMem(), gate: make(chan struct{})}
+	engine, err := state.Open(state.Options{FS: fs.FS, Directory: "state"})
+	require.NoError(t, err)
+	require.NoError(t, engine.Flush())
+	require.NoError(t, engine.Close())
+
+	engine, err = state.Open(state.Options{FS: fs, Directory: "state"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
+	monitor := &degradationMonitor{store: &Store{engine: engine}}
+	isDegradedWhileIndexing := monitor.isDegraded()
+	close(fs.gate)
+	require.True(t, isDegradedWhileIndexing)
+	require.Eventually(t, func() bool { return !monitor.isDegraded() }, time.Minute, time.Millisecond)
+}
