@@ -85,8 +85,8 @@ type Table struct {
 	// mutex guards the fields below, and the tree's nodes.
 	mutex sync.RWMutex
 	tree  tree
-	// size is the sum of the sizes of all batches.
-	size int
+	// size is the sum of the sizes of all batches. GetSize reads it without the mutex.
+	size atomic.Int64
 }
 
 // New returns an empty table for batches whose sizes add up to capacity, which is below 2 GiB.
@@ -104,7 +104,8 @@ func New(capacity int) (*Table, error) {
 
 // initialize requires empty slots.
 func (t *Table) initialize() {
-	t.size, t.tree.usedBytes = 0, uint32(len(t.slots)*slotBytes)
+	t.size.Store(0)
+	t.tree.usedBytes = uint32(len(t.slots) * slotBytes)
 	t.tree.initialize()
 	t.deletedSpans.Store(new([]deletedSpan))
 	t.region.MarkUsed(int(t.tree.usedBytes))
@@ -123,21 +124,17 @@ func (t *Table) Close() { t.region.Close() }
 func (t *Table) GetCapacity() int { return t.capacity }
 
 // GetSize returns the used part of the capacity.
-func (t *Table) GetSize() int {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.size
-}
+func (t *Table) GetSize() int { return int(t.size.Load()) }
 
 // TryApply copies batch into the table, or returns false if it does not fit.
 func (t *Table) TryApply(batch Batch) bool {
 	size := batch.GetSize()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.size+size > t.capacity {
+	if t.GetSize()+size > t.capacity {
 		return false
 	}
-	t.size += size
+	t.size.Add(int64(size))
 	for _, span := range batch.DeletedSpans {
 		t.deleteSpan(span)
 	}

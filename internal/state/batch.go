@@ -98,6 +98,7 @@ func (b *Batch) Commit() error {
 	if err := b.engine.requests.commitBatch(&b.changes, b.blob); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
+	b.engine.pacer.committedBytes.Add(int64(b.changes.GetSize()))
 	if changesRanges {
 		b.engine.dependencies.changeCount.Add(1)
 	}

@@ -39,8 +39,7 @@ type Engine struct {
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 	dependencies     installDependencies
-	// isCompactionBehind is as of the last flush.
-	isCompactionBehind atomic.Bool
+	pacer            *pacer
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
@@ -55,9 +54,10 @@ type Engine struct {
 func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
 	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
-	e.index = tableindex.New(newIndexOptions(options, e.yieldCPU))
+	e.pacer = &pacer{isDisabled: options.IsDeterministic, isFlushBehind: func() bool { return len(e.memTables.frozen) > 0 }}
+	e.index = tableindex.New(newIndexOptions(options, e.pacer))
 	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
-	e.pebbleOptions = newPebbleOptions(options, e.health, e.yieldCPU)
+	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer)
 	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
 	// That refresh can precede the new list of files, and the index would then keep the old ones open.
 	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }
@@ -146,6 +146,7 @@ func (e *Engine) GetDiskUsage() (capacity, available uint64) {
 // Close releases the engine without flushing it. Every reader, snapshot and batch must have ended.
 func (e *Engine) Close() error {
 	e.cancelLifetime(errors.New("the storage was closed"))
+	defer e.pacer.suspend()()
 	if e.options.Metrics != nil {
 		e.options.Metrics.Unregister(collector{e})
 	}

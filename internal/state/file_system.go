@@ -9,15 +9,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// tableBufferBytes is small because the kernel does not preempt a write.
-const tableBufferBytes = 64 << 10
+const (
+	// tableBufferBytes is small because the kernel does not preempt a write.
+	tableBufferBytes   = 64 << 10
+	bytesPerWorkReport = 2 * blockBytes
+)
 
 // tableFS adapts how Pebble creates SSTs and the files that describe them. Pebble compares its file
 // system with ==, so it is used as a pointer.
 type tableFS struct {
 	vfs.FS
-	health   *healthMonitor
-	yieldCPU func()
+	health *healthMonitor
+	pacer  *pacer
 }
 
 // Create delays the retries of failed flushes and compactions, which Pebble would otherwise repeat
@@ -34,7 +37,7 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, err
 	}
-	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), yieldCPU: fs.yieldCPU}, nil
+	return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), pacer: fs.pacer}, nil
 }
 
 // createMetadataFile creates a manifest, marker or options file. Pebble ends the process if it
@@ -71,12 +74,16 @@ func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }
 // SyncTo, which promises no durability, leaves the buffer alone so that writes stay aligned.
 type bufferedFile struct {
 	vfs.File
-	buffer   *bufio.Writer
-	yieldCPU func()
+	buffer          *bufio.Writer
+	pacer           *pacer
+	unreportedBytes int
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
-	f.yieldCPU()
+	if f.unreportedBytes += len(data); f.unreportedBytes >= bytesPerWorkReport {
+		f.pacer.reportWork(f.unreportedBytes)
+		f.unreportedBytes = 0
+	}
 	return f.buffer.Write(data)
 }
 

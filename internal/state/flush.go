@@ -17,15 +17,33 @@ import (
 // that has become idle, which lets compactions free their space.
 const spanFlushDelay = 30 * time.Second
 
-const keysPerYield = 256
+// Encoding this many keys is about the work of writing bytesPerWorkReport.
+const keysPerWorkReport = 512
 
 // Flush makes every committed batch durable. While the disk is full or failing, it blocks until
 // the disk recovers or the engine is closed.
 func (e *Engine) Flush() error {
+	defer e.pacer.suspend()()
+	return e.FlushPaced()
+}
+
+// FlushPaced is like Flush, but takes as long as the flush of a full memtable may, to spare the CPU.
+func (e *Engine) FlushPaced() error {
 	if err := e.memTables.flushTables(); err != nil {
 		return fmt.Errorf("flush storage: %w", err)
 	}
 	return nil
+}
+
+// IsFlushImminent reports whether the newest memtable is nearly full, so that flushing it now adds
+// no level 0 sublevel that the next commits would not add anyway. It does not block.
+func (e *Engine) IsFlushImminent() bool {
+	newest := e.memTables.getTables()[0]
+	if !newest.tryPin() {
+		return false
+	}
+	defer e.memTables.unpinTable(newest)
+	return newest.GetSize() >= newest.GetCapacity()/16*15
 }
 
 // runFlusher flushes the frozen memtables until the engine's lifetime ends, or ends it on an error.
@@ -70,7 +88,7 @@ func (e *Engine) flushTable(table *memTable) error {
 	case <-e.lifetime.Done():
 		return context.Cause(e.lifetime)
 	}
-	e.updateCompactionBacklog()
+	e.pacer.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels)
 	e.index.Refresh(e.db)
 	e.memTables.removeOldest(table)
 	return nil
@@ -88,8 +106,8 @@ func (e *Engine) encodeTable(table *memTable) (*pebble.Batch, error) {
 		err = errors.Join(err, batch.DeleteRange(span.Start, span.End, nil))
 	}
 	for iterator.Seek(nil); iterator.Key != nil && err == nil; iterator.Next() {
-		if batch.Count()%keysPerYield == 0 {
-			e.yieldCPU()
+		if batch.Count()%keysPerWorkReport == 0 {
+			e.pacer.reportWork(bytesPerWorkReport)
 		}
 		if iterator.Value == nil {
 			err = batch.Delete(iterator.Key, nil)

@@ -25,6 +25,7 @@ const (
 	deterministicMemTableBytes = 8 << 20
 	// pebbleMemTableBytes is small, so that most flushes bypass Pebble's memtable.
 	pebbleMemTableBytes = 256 << 10
+	blockBytes          = 16 << 10
 	// maxOpenFileCount applies to Pebble and to the table index, each.
 	maxOpenFileCount = 16384
 )
@@ -61,10 +62,12 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-func newIndexOptions(options Options, yieldCPU func()) tableindex.Options {
+func newIndexOptions(options Options, pacer *pacer) tableindex.Options {
 	o := tableindex.Options{
 		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 4 * 3, MaxFileCount: maxOpenFileCount,
-		MaxMappedBytes: options.PageCacheBytes, YieldCPU: yieldCPU, Logger: options.Logger,
+		MaxMappedBytes: options.PageCacheBytes, Logger: options.Logger,
+		// Indexing a block is about a third of the work of writing it.
+		YieldCPU: func() { pacer.reportWork(blockBytes / 3) },
 	}
 	if !options.IsDeterministic {
 		o.HashSeed = rand.Uint64()
@@ -73,9 +76,9 @@ func newIndexOptions(options Options, yieldCPU func()) tableindex.Options {
 }
 
 // newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
-func newPebbleOptions(options Options, health *healthMonitor, yieldCPU func()) *pebble.Options {
+func newPebbleOptions(options Options, health *healthMonitor, pacer *pacer) *pebble.Options {
 	o := &pebble.Options{
-		FS:            &tableFS{FS: options.FS, health: health, yieldCPU: yieldCPU},
+		FS:            &tableFS{FS: options.FS, health: health, pacer: pacer},
 		Logger:        pebbleLogger{options.Logger},
 		EventListener: health.newEventListener(),
 		// The newest version with row blocks, which are cheaper to write than columnar ones.
@@ -99,7 +102,7 @@ func newPebbleOptions(options Options, health *healthMonitor, yieldCPU func()) *
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize: 16 << 10,
+		BlockSize: blockBytes,
 		// A lookup reads and verifies the entries between two restart points.
 		BlockRestartInterval: 8,
 		IndexBlockSize:       256 << 10,

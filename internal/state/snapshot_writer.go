@@ -53,6 +53,7 @@ func (e *Engine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWriter, err
 
 // Add validates and stores the next chunk.
 func (w *SnapshotWriter) Add(chunk *wire.SnapshotChunk) error {
+	defer w.engine.pacer.suspend()()
 	if err := w.addChunk(chunk); err != nil {
 		w.Abort()
 		return fmt.Errorf("receive snapshot of range %d: %w", w.state.Range.RangeId, err)
@@ -149,6 +150,7 @@ func (w *SnapshotWriter) finishTable() error {
 // The caller must discard a read or a Snapshot of the replaced ranges that began during the call. It
 // may see their old state without any keys, because Pebble excises before it publishes.
 func (w *SnapshotWriter) Install(replaced []*wire.Descriptor) error {
+	defer w.engine.pacer.suspend()()
 	receivedCount := len(w.paths)
 	err := w.ingestTables(replaced)
 	if errors.Is(err, syscall.ENOSPC) {

@@ -43,6 +43,7 @@ func (e *Engine) CountKeys(start, end []byte, limit int) (count int, err error) 
 // CompactSpan compacts [start, end) down to the bottom level, which frees the space of its
 // deleted keys.
 func (e *Engine) CompactSpan(start, end []byte) error {
+	defer e.pacer.suspend()()
 	if err := e.Flush(); err != nil {
 		return err
 	}
