@@ -29,13 +29,13 @@ func (c *checkpointer) tick() {
 		return
 	}
 	c.dirtyTicks++
-	if s.log.bytesSinceCheckpoint < s.config.CheckpointBytes && c.dirtyTicks < maxCheckpointTicks || s.replicas.isReplaying() {
+	if !c.isDue() || s.replicas.isReplaying() {
 		return
 	}
 	c.isRunning, c.dirtyTicks = true, 0
 	s.log.startSegment(func() {
 		s.runOnWorker(func() error {
-			if err := s.engine.Flush(); err != nil {
+			if err := s.engine.FlushPaced(); err != nil {
 				return err
 			}
 			return s.log.file.ReleaseOldSegments()
@@ -46,6 +46,14 @@ func (c *checkpointer) tick() {
 			}
 		})
 	})
+}
+
+// isDue prefers a moment at which the flush is of a full memtable. A small flush costs the
+// compactions as much as a large one, because it overlaps the same files.
+func (c *checkpointer) isDue() bool {
+	s := c.store
+	return c.dirtyTicks >= maxCheckpointTicks || s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes ||
+		s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes/2 && s.engine.IsFlushImminent()
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that

@@ -36,7 +36,7 @@ type Config struct {
 	// MaxRangeBytes is the size on disk at which a range splits.
 	MaxRangeBytes     uint64
 	DisableLoadSplits bool
-	// CheckpointBytes is how much the log grows between two checkpoints.
+	// CheckpointBytes is the most that the log grows between two checkpoints.
 	CheckpointBytes int
 	// MaxLogMemoryBytes bounds the applied entries that are kept for lagging replicas.
 	MaxLogMemoryBytes int
@@ -54,7 +54,7 @@ func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.WorkerCount = cmp.Or(c.WorkerCount, 32)
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, 4*int(c.getMemTableBytes()))
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.FS == nil {
@@ -67,5 +67,5 @@ func (c Config) getMemTableBytes() int64 {
 	if c.IsDeterministic {
 		return 1 << 20
 	}
-	return min(max(c.MemoryBytes/16, 4<<20), 128<<20)
+	return min(max(c.MemoryBytes/16, 4<<20), 256<<20)
 }
