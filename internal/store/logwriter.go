@@ -122,7 +122,7 @@ func (w *logWriter) runAfterSync(number uint64, callback func()) {
 		callback()
 	case number == w.open.number:
 		w.open.callbacks = append(w.open.callbacks, callback)
-		w.trigger.Schedule()
+		w.scheduleWrite()
 	default:
 		w.other.callbacks = append(w.other.callbacks, callback)
 	}
@@ -132,11 +132,13 @@ func (w *logWriter) tick() {
 	if w.isWriting {
 		w.writeTicks++
 	} else if w.store.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.store.peers.hasUnsavedMarks()) {
-		w.trigger.Schedule()
+		w.scheduleWrite()
 	}
 }
 
 func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
+
+func (w *logWriter) scheduleWrite() { w.trigger.ScheduleAfter(w.store.proposer.getSyncDelay()) }
 
 func (w *logWriter) write() {
 	if w.isWriting {
@@ -193,6 +195,6 @@ func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
 	clear(batch.callbacks)
 	batch.callbacks, batch.advancesMark, batch.startsSegment = batch.callbacks[:0], false, false
 	if len(w.open.callbacks) > 0 {
-		w.trigger.Schedule()
+		w.scheduleWrite()
 	}
 }

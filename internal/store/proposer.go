@@ -18,8 +18,13 @@ const (
 	// each write per second, up to maxPause. The pause ends early after maxArrivalGap without a new
 	// write, because then the callers are probably all waiting.
 	pausePerWriteRate = time.Microsecond
-	maxPause          = 4 * time.Millisecond
+	maxPause          = 5 * time.Millisecond
 	maxArrivalGap     = time.Millisecond
+	// Near maxPause, rounds start at its multiples on the wall clock, and so together on all busy
+	// stores. The log then waits for the others' entries until roundSpread after that start, which
+	// makes one fsync of three. A wrong clock only loses that saving.
+	minAlignedPause = maxPause * 3 / 4
+	roundSpread     = time.Millisecond
 )
 
 // proposer admits writes and starts the rounds in which every led range proposes its queue.
@@ -31,7 +36,7 @@ type proposer struct {
 	queue    []*leadership
 
 	lastRoundAt, lastArrivalAt time.Duration
-	pause                      time.Duration
+	lastRoundPhase, pause      time.Duration
 	// writeCount counts the writes admitted since the last tick.
 	writeCount int
 }
@@ -104,8 +109,27 @@ func (p *proposer) schedule(l *leadership) {
 }
 
 func (p *proposer) getRemainingPause() time.Duration {
-	endsAt := min(p.lastRoundAt+p.pause, p.lastArrivalAt+maxArrivalGap)
+	endsAt := p.lastRoundAt + p.pause
+	if p.isAligned() {
+		endsAt = p.lastRoundAt - p.lastRoundPhase + maxPause
+	}
+	endsAt = min(endsAt, p.lastArrivalAt+maxArrivalGap)
 	return max(endsAt, p.lastRoundAt+p.throttle.getMinPause()) - p.store.loop.Now()
+}
+
+func (p *proposer) isAligned() bool { return p.pause >= minAlignedPause }
+
+// getPhase returns the time since the start of the last aligned round.
+func (p *proposer) getPhase() time.Duration {
+	return time.Duration(uint64(p.store.loop.WallTime().UnixNano()) % uint64(maxPause))
+}
+
+// getSyncDelay returns how long the log should wait for the entries of other stores' rounds.
+func (p *proposer) getSyncDelay() time.Duration {
+	if !p.isAligned() {
+		return 0
+	}
+	return roundSpread - p.getPhase()
 }
 
 func (p *proposer) runRound() {
@@ -113,7 +137,7 @@ func (p *proposer) runRound() {
 		p.trigger.ScheduleAfter(remaining)
 		return
 	}
-	p.lastRoundAt = p.store.loop.Now()
+	p.lastRoundAt, p.lastRoundPhase = p.store.loop.Now(), p.getPhase()
 	queue := p.queue
 	p.queue = nil
 	for _, l := range queue {
