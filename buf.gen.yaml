@@ -15,6 +15,7 @@ plugins:
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.Announcement
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.ReadResponse
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.WriteResponse
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.Command
   - local: bin/tools/protoc-gen-connect-go
     out: gen
     opt: paths=source_relative

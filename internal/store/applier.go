@@ -224,11 +224,13 @@ func (t *applyTask) run(batch *state.Batch) (err error) {
 	if t.absorbed != nil {
 		absorbed = t.absorbed.state // stopped, so the loop no longer changes it
 	}
-	current := t.initial
+	current, decoded := t.initial, wire.CommandFromVTPool()
+	defer decoded.ReturnToVTPool()
 	for index, entry := range t.entries {
 		command, isOwn := t.commands[index], t.commands[index] != nil
 		if !isOwn {
-			if command, err = decodeCommand(entry); err != nil {
+			decoded.ResetVT() // holds only writes, because takeTask decodes an admin command
+			if command, err = decodeCommandInto(decoded, entry); err != nil {
 				return fmt.Errorf("decode entry %s: %w", getEntryPosition(entry), err)
 			}
 		}

@@ -39,6 +39,11 @@ func isAdminEntry(entry *raftpb.Entry) bool {
 // decodeCommand returns the command of entry, or nil for an empty entry. Writes share the
 // entry's memory. A descriptor outlives the entry, so it is copied.
 func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
+	return decodeCommandInto(&wire.Command{}, entry)
+}
+
+// decodeCommandInto is like decodeCommand, but fills the empty command instead of a new one.
+func decodeCommandInto(command *wire.Command, entry *raftpb.Entry) (*wire.Command, error) {
 	data := entry.Data
 	if isConfChange(entry) {
 		change := &raftpb.ConfChangeV2{}
@@ -50,7 +55,6 @@ func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	command := &wire.Command{}
 	if data[0] == adminEntryKind {
 		return command, command.UnmarshalVT(data[1:])
 	}

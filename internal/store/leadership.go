@@ -201,6 +201,7 @@ func (l *leadership) isIdle() bool {
 func (l *leadership) quiesce() {
 	r := l.replica
 	r.isAwake = false
+	l.writes = writeQueue{isScheduled: l.writes.isScheduled} // an idle range keeps no buffers
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != uint64(r.id) && progress.Match == r.log.commit {
 			r.sendEncoded(&wire.RaftMessage{

@@ -74,12 +74,16 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 		return
 	}
 	batch := &writeBatch{call: c, writes: request.Writes, results: make([]*wire.WriteResult, len(request.Writes))}
+	// admitted shares the request's list up to the first refusal.
 	for index, write := range request.Writes {
 		hasSpace := write.IsDelete || !s.disk.isFull
-		if hasSpace && p.limiter.TryAcquire(write.Account, getWriteCost(write)) {
-			batch.admitted = append(batch.admitted, write)
-		} else {
+		switch {
+		case !hasSpace || !p.limiter.TryAcquire(write.Account, getWriteCost(write)):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+		case len(batch.admitted) == index:
+			batch.admitted = request.Writes[: index+1 : index+1]
+		default:
+			batch.admitted = append(batch.admitted, write)
 		}
 	}
 	s.metrics.countShed(len(request.Writes) - len(batch.admitted))

@@ -71,12 +71,12 @@ func (l *leadership) proposeWrites() {
 	q, r := &l.writes, l.replica
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.canPropose() {
 		p := &proposal{index: r.log.getLastIndex() + 1, command: l.newCommand()}
-		l.prefetchPendingWrites()
-		for byteCount := 0; len(q.pending) > 0 && byteCount < maxEntryBytes; {
-			batch := q.pending[0]
-			q.pending[0], q.pending = nil, q.pending[1:]
-			byteCount += l.addToProposal(p, batch)
+		p.command.Writes = make([]*wire.Write, 0, l.prefetchPendingWrites())
+		batchCount := 0
+		for byteCount := 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
+			byteCount += l.addToProposal(p, q.pending[batchCount])
 		}
+		q.pending = slices.Delete(q.pending, 0, batchCount)
 		if len(p.batches) > 0 {
 			q.proposals = append(q.proposals, p)
 			l.finishProposal(r.raft.Propose(encodeCommand(p.command)))
@@ -85,8 +85,8 @@ func (l *leadership) proposeWrites() {
 }
 
 // prefetchPendingWrites overlaps the cache misses of the first writes in the queue, which have left
-// the CPU's cache while they waited for the round.
-func (l *leadership) prefetchPendingWrites() {
+// the CPU's cache while they waited for the round. It returns their number.
+func (l *leadership) prefetchPendingWrites() int {
 	const maxWriteCount, maxBytesPerWrite = 128, 256
 	writes := make([]*wire.Write, 0, maxWriteCount)
 	for _, batch := range l.writes.pending[:min(len(l.writes.pending), maxWriteCount)] {
@@ -99,6 +99,7 @@ func (l *leadership) prefetchPendingWrites() {
 		prefetch.BytesForRead(unsafe.SliceData(write.Key), min(len(write.Key)+len(write.Body), maxBytesPerWrite))
 	}
 	l.replica.store.engine.PrefetchRequests(writes)
+	return len(writes)
 }
 
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers
@@ -145,12 +146,9 @@ func (l *leadership) addToProposal(p *proposal, batch *writeBatch) (byteCount in
 func (l *leadership) finishWrites(position routing.Position, results []*wire.WriteResult) {
 	q, s := &l.writes, l.replica.store
 	p := q.proposals[0]
-	q.proposals[0], q.proposals = nil, q.proposals[1:]
+	q.proposals = slices.Delete(q.proposals, 0, 1)
 	for _, write := range p.command.Writes {
 		delete(q.inFlight, write.RequestHashLow)
-	}
-	if len(q.proposals) == 0 && len(q.pending) == 0 {
-		*q = writeQueue{isScheduled: q.isScheduled} // an idle range keeps no buffers
 	}
 	s.metrics.writes.Add(float64(len(results)))
 	for _, batch := range p.batches {

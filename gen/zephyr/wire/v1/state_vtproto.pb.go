@@ -10,6 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -23,7 +24,7 @@ func (m *Command) CloneVT() *Command {
 	if m == nil {
 		return (*Command)(nil)
 	}
-	r := new(Command)
+	r := CommandFromVTPool()
 	r.WitnessEpoch = m.WitnessEpoch
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.Change = m.Change.CloneVT()
@@ -546,6 +547,36 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Command = sync.Pool{
+	New: func() interface{} {
+		return &Command{}
+	},
+}
+
+func (m *Command) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Witnesses {
+			mm.Reset()
+		}
+		f0 := m.Witnesses[:0]
+		for _, mm := range m.Writes {
+			mm.Reset()
+		}
+		f1 := m.Writes[:0]
+		m.Reset()
+		m.Witnesses = f0
+		m.Writes = f1
+	}
+}
+func (m *Command) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Command.Put(m)
+	}
+}
+func CommandFromVTPool() *Command {
+	return vtprotoPool_Command.Get().(*Command)
+}
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -726,7 +757,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnesses = append(m.Witnesses, &Member{})
+			if len(m.Witnesses) == cap(m.Witnesses) {
+				m.Witnesses = append(m.Witnesses, &Member{})
+			} else {
+				m.Witnesses = m.Witnesses[:len(m.Witnesses)+1]
+				if m.Witnesses[len(m.Witnesses)-1] == nil {
+					m.Witnesses[len(m.Witnesses)-1] = &Member{}
+				}
+			}
 			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -779,7 +817,14 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1379,7 +1424,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Witnesses = append(m.Witnesses, &Member{})
+			if len(m.Witnesses) == cap(m.Witnesses) {
+				m.Witnesses = append(m.Witnesses, &Member{})
+			} else {
+				m.Witnesses = m.Witnesses[:len(m.Witnesses)+1]
+				if m.Witnesses[len(m.Witnesses)-1] == nil {
+					m.Witnesses[len(m.Witnesses)-1] = &Member{}
+				}
+			}
 			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1432,7 +1484,14 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
