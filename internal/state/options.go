@@ -26,6 +26,8 @@ const (
 	// pebbleMemTableBytes is small, so that most flushes bypass Pebble's memtable.
 	pebbleMemTableBytes = 256 << 10
 	blockBytes          = 16 << 10
+	// Each compaction of level 0 rewrites the base level, so a larger one costs more than it saves below.
+	maxBaseLevelBytes = 1 << 30
 	// maxOpenFileCount applies to Pebble and to the table index, each.
 	maxOpenFileCount = 16384
 )
@@ -94,9 +96,9 @@ func newPebbleOptions(options Options, health *healthMonitor, pacer *pacer) *peb
 		L0CompactionThreshold: 10,
 		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
 		// only until random writes cover them.
-		L0CompactionFileThreshold:  96,
+		L0CompactionFileThreshold:  128,
 		L0StopWritesThreshold:      40,
-		LBaseMaxBytes:              8 * options.MemTableBytes,
+		LBaseMaxBytes:              min(8*options.MemTableBytes, maxBaseLevelBytes),
 		MaxOpenFiles:               maxOpenFileCount,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 	}

@@ -58,7 +58,7 @@ var mutants = []mutant{
 	{"acknowledgement-before-sync", simulationPackage, replace("store/scheduler.go", "r.store.log.runAfterSync(r.lastWrite, func() { r.deliverAfterSync(afterSync) })",
 		"r.store.log.runAfterSync(r.lastWrite, func() {})\n\t\tr.deliverAfterSync(afterSync)")},
 	{"vote-request-before-sync", simulationPackage, replace("store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)")},
-	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.Flush(); err != nil", "err := error(nil); err != nil")},
+	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.FlushPaced(); err != nil", "err := error(nil); err != nil")},
 	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
 	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordUnlistedSender(fromStoreID, message.From)\n\t\tif r.isActive() {",
 		"\t\tif r.isActive() {\n\t\t\tr.recordUnlistedSender(fromStoreID, message.From)")},
