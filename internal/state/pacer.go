@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// Background work may proceed at workPerCommittedByte times the rate of commits, which about
-	// matches its write amplification. Each level 0 sublevel above normalSublevelCount adds half.
-	workPerCommittedByte = 4
+	// Background work may proceed at workPerCommittedByte times the rate of commits, which is
+	// about twice what it needs. Each level 0 sublevel above normalSublevelCount adds half.
+	workPerCommittedByte = 6
 	normalSublevelCount  = 6
 	// behindSublevelCount is twice the number of sublevels at which a compaction starts.
 	behindSublevelCount   = 10
@@ -21,7 +21,8 @@ const (
 	commitRateInterval = 250 * time.Millisecond
 
 	// Work may run minSleep ahead of its rate, and make up for at most maxCredit that it did not use.
-	minSleep  = 3 * time.Millisecond
+	// A sleep costs about 100 µs of CPU.
+	minSleep  = 20 * time.Millisecond
 	maxCredit = 10 * time.Millisecond
 )
 
