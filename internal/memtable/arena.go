@@ -38,7 +38,12 @@ func (a *arena) getWord(offset uint32) *uint32 { return (*uint32)(unsafe.Pointer
 
 // prefetchRecord loads the header of record and a key of typical length.
 func (a *arena) prefetchRecord(record uint32) {
-	prefetch.ForRead((*[headerBytes + typicalKeyBytes]byte)(unsafe.Pointer(&a.bytes[record])))
+	prefetch.BytesForRead(&a.bytes[record], headerBytes+typicalKeyBytes)
+}
+
+// prefetchRecordAndVersion also loads the start of the record's first version, which follows it.
+func (a *arena) prefetchRecordAndVersion(record uint32) {
+	prefetch.BytesForRead(&a.bytes[record], 2*(headerBytes+typicalKeyBytes))
 }
 
 // addObject appends a record or a version.

@@ -75,8 +75,8 @@ type Iterator struct {
 	// Key is nil at the end, and Value is nil for a deletion.
 	Key, Value []byte
 	// records[index:count] follow the current one. They are copied from a leaf, which may change.
-	records      [nodeCapacity]uint32
-	index, count int
+	records                       [nodeCapacity]uint32
+	index, count, prefetchedCount int
 }
 
 // Seek moves to the first key at or after key.
@@ -88,16 +88,15 @@ func (i *Iterator) Seek(key []byte) {
 func (i *Iterator) loadRecords(key []byte, isInclusive bool) {
 	i.table.mutex.RLock()
 	defer i.table.mutex.RUnlock()
-	i.index, i.count = 0, copy(i.records[:], i.table.tree.findRecords(key, isInclusive))
+	i.index, i.prefetchedCount, i.count = 0, 0, copy(i.records[:], i.table.tree.findRecords(key, isInclusive))
 }
 
 // Next moves to the following key.
 func (i *Iterator) Next() {
 	for tree := &i.table.tree; i.count > 0; {
-		if i.index%prefetchCount == 0 {
-			for _, record := range i.records[i.index:min(i.index+prefetchCount, i.count)] {
-				tree.getLink(record)
-			}
+		for i.prefetchedCount < min(i.index+prefetchCount, i.count) {
+			tree.prefetchRecordAndVersion(i.records[i.prefetchedCount])
+			i.prefetchedCount++
 		}
 		record := i.records[i.index]
 		if i.Key = tree.getData(record); i.End != nil && bytes.Compare(i.Key, i.End) >= 0 {
