@@ -8,8 +8,8 @@ import (
 
 // Field numbers of wire.Message.
 const (
-	timeoutField         = 2
 	getField             = 4
+	getReplyField        = 5
 	putField             = 6
 	deleteField          = 7
 	readResponseField    = 12
@@ -90,6 +90,9 @@ func resetBody(message *wire.Message) protowire.Number {
 	case *wire.Message_Get:
 		body.Get.Reset()
 		return getField
+	case *wire.Message_GetReply:
+		body.GetReply.Reset()
+		return getReplyField
 	case *wire.Message_Put:
 		metadata := body.Put.UserMetadata
 		if len(metadata) > maxRecycledMapLength {
@@ -122,17 +125,15 @@ func resetBody(message *wire.Message) protowire.Number {
 	}
 }
 
-// findBodyField returns the field number of the body that follows the call ID and the timeout in
-// payload. It returns 0 if payload is malformed, has no body, or has its fields in another order.
+// findBodyField returns the field number of the body in payload, whose other fields are all varints.
+// It returns 0 if payload is malformed or has no body.
 func findBodyField(payload []byte) protowire.Number {
 	for {
 		field, fieldType, tagBytes := protowire.ConsumeTag(payload)
-		switch {
-		case tagBytes < 0 || field > lastBodyField:
-			return 0
-		case field > timeoutField:
+		if fieldType == protowire.BytesType && field <= lastBodyField {
 			return field
-		case fieldType != protowire.VarintType:
+		}
+		if tagBytes < 0 || fieldType != protowire.VarintType {
 			return 0
 		}
 		_, valueBytes := protowire.ConsumeVarint(payload[tagBytes:])

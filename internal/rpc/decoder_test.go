@@ -19,6 +19,10 @@ var recyclableMessages = [][2]*wire.Message{
 		{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Key: "other"}}},
 	},
 	{
+		{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{Value: []byte{1}, IsCacheHit: true}}},
+		{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}},
+	},
+	{
 		{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{
 			Bucket: "b", Key: "k", Account: "a", Size: 1, Checksum: []byte{1}, Location: []byte{2}, UserMetadata: map[string]string{"x": "y"},
 			IfVersion: proto.Uint64(3), IfAbsent: true, ReturnPrevious: true, RequestId: "r", FirstSentAt: &timestamppb.Timestamp{Seconds: 4},
@@ -81,14 +85,13 @@ func TestRecycledMessageKeepsNoField(t *testing.T) {
 	var decoder rpc.Decoder
 	for _, pair := range recyclableMessages {
 		full, sparse := pair[0].CloneVT(), pair[1]
-		full.CallId, full.TimeoutMilliseconds, full.HopCount = 300, 2, 1
+		full.CallId, full.TimeoutMilliseconds, full.HopCount, full.MayBeLost = 300, 2, 1, true
 		first := decodeMessage(t, &decoder, full)
 		decoder.Recycle(first)
 		decodeMessage(t, &decoder, &wire.Message{CallId: 1})
 
 		require.Same(t, first, decodeMessage(t, &decoder, sparse), "%T", sparse.Body)
 		decoder.Recycle(first)
-		full.HopCount = 0
 		require.Same(t, first, decodeMessage(t, &decoder, full), "%T", full.Body)
 	}
 }
