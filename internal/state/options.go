@@ -36,7 +36,7 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// CacheBytes limits the table index to three quarters, and Pebble's block cache to the rest.
+	// CacheBytes limits the table index to seven eighths, and Pebble's block cache to the rest.
 	CacheBytes int64
 	// PageCacheBytes is how much of the SSTs the operating system is expected to keep in memory. They
 	// are read through mappings while they fit.
@@ -66,7 +66,7 @@ func (o Options) applyDefaults() Options {
 
 func newIndexOptions(options Options, pacer *pacer) tableindex.Options {
 	o := tableindex.Options{
-		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 4 * 3, MaxFileCount: maxOpenFileCount,
+		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.CacheBytes / 8 * 7, MaxFileCount: maxOpenFileCount,
 		MaxMappedBytes: options.PageCacheBytes, Logger: options.Logger,
 		// Indexing a block is about a third of the work of writing it.
 		YieldCPU: func() { pacer.reportWork(blockBytes / 3) },
@@ -87,7 +87,7 @@ func newPebbleOptions(options Options, health *healthMonitor, pacer *pacer) *peb
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		// The Raft log is the write-ahead log.
 		DisableWAL:   true,
-		CacheSize:    options.CacheBytes / 4,
+		CacheSize:    options.CacheBytes / 8,
 		MemTableSize: pebbleMemTableBytes,
 		// Pebble has only one of the engine's memtables at a time.
 		MemTableStopWritesThreshold: math.MaxInt32,

@@ -144,9 +144,10 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 	}
 }
 
-// IsReady reports whether the store has joined, has reached its controller and has a working disk.
+// IsReady reports whether the store has joined, has reached its controller, has a working disk and
+// has indexed its SSTs.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.isHealthy() && !s.isStopping && !s.isHalted
+	return s.reporter.hasReachedController && s.isHealthy() && s.engine.IsWarm() && !s.isStopping && !s.isHalted
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
