@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -103,30 +102,28 @@ func (d *segmentDirectory) getPath(id segmentID) string {
 	return d.fs.PathJoin(d.path, id.getFileName())
 }
 
-// readSegment returns the content of a segment, after making it durable: a killed process may
-// have written a frame without syncing it.
-func (d *segmentDirectory) readSegment(id segmentID) (content []byte, err error) {
+// readSegment calls read, and then makes the segment durable: a killed process may have written a
+// frame without syncing it.
+func (d *segmentDirectory) readSegment(id segmentID, read func(*segmentReader) error) (err error) {
 	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, file.SyncData(), file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	content = make([]byte, info.Size())
-	_, err = io.ReadFull(file, content)
-	return content, err
+	return read(&segmentReader{id: id, file: file, fileBytes: info.Size()})
 }
 
-// openSegment returns a writer that continues the segment after frames, its valid prefix.
-func (d *segmentDirectory) openSegment(id segmentID, frames []byte) (*segmentWriter, error) {
+// openSegment returns a writer that continues the segment at end.
+func (d *segmentDirectory) openSegment(id segmentID, end segmentEnd) (*segmentWriter, error) {
 	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	return newSegmentWriter(id, file, frames)
+	return newSegmentWriter(id, file, end)
 }
 
 // allocateSegment names a new segment, and gives it a released file if there is one.
@@ -140,7 +137,7 @@ func (d *segmentDirectory) allocateSegment(number uint64) (segmentID, error) {
 
 // createSegment durably creates an allocated segment, and returns a writer at its start.
 func (d *segmentDirectory) createSegment(id segmentID) (*segmentWriter, error) {
-	writer, err := d.openSegment(id, nil)
+	writer, err := d.openSegment(id, segmentEnd{})
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 )
@@ -46,29 +45,18 @@ func computeChecksum(id segmentID, encodedFrame []byte) uint32 {
 	return crc32.Update(uint32(id.number), castagnoliTable, encodedFrame[lengthOffset:])
 }
 
-// decodeFrame returns the frame at the start of data, if there is a valid one.
-func decodeFrame(data []byte, id segmentID) (frame, bool) {
-	if len(data) < frameHeaderBytes || binary.LittleEndian.Uint64(data) != id.salt {
-		return frame{}, false
+// getFrameBytes returns the size that header announces, or 0 if it is no header of the segment.
+func getFrameBytes(header []byte, id segmentID) int64 {
+	if len(header) < frameHeaderBytes || binary.LittleEndian.Uint64(header) != id.salt {
+		return 0
 	}
-	size := frameHeaderBytes + int(binary.LittleEndian.Uint32(data[lengthOffset:]))
-	if size > len(data) || binary.LittleEndian.Uint32(data[checksumOffset:]) != computeChecksum(id, data[:size]) {
-		return frame{}, false
-	}
-	return frame{sequence: binary.LittleEndian.Uint64(data[sequenceOffset:]), payload: data[frameHeaderBytes:size]}, true
+	return frameHeaderBytes + int64(binary.LittleEndian.Uint32(header[lengthOffset:]))
 }
 
-// containsFrame reports whether a valid frame starts at any offset of data.
-func containsFrame(data []byte, id segmentID) bool {
-	salt := binary.LittleEndian.AppendUint64(nil, id.salt)
-	for {
-		offset := bytes.Index(data, salt)
-		if offset < 0 {
-			return false
-		}
-		if _, isValid := decodeFrame(data[offset:], id); isValid {
-			return true
-		}
-		data = data[offset+1:]
+// decodeFrame reports whether data, whose size is from getFrameBytes, is a valid frame.
+func decodeFrame(data []byte, id segmentID) (frame, bool) {
+	if binary.LittleEndian.Uint32(data[checksumOffset:]) != computeChecksum(id, data) {
+		return frame{}, false
 	}
+	return frame{sequence: binary.LittleEndian.Uint64(data[sequenceOffset:]), payload: data[frameHeaderBytes:]}, true
 }

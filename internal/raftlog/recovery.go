@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -29,18 +30,18 @@ func (l *Log) recoverSegments(fs vfs.FS, path string, groups map[GroupID]*Recove
 		return err
 	}
 	l.directory = directory
-	var lastFrames []byte
+	var lastEnd segmentEnd
 	for index, id := range segments {
-		content, err := directory.readSegment(id)
-		if err != nil {
+		var end segmentEnd
+		err := directory.readSegment(id, func(reader *segmentReader) (err error) {
+			end, err = l.replaySegment(reader, groups)
 			return err
-		}
-		frames, err := l.replaySegment(id, content, groups)
+		})
 		if err != nil {
 			return fmt.Errorf("segment %s: %w", id.getFileName(), err)
 		}
-		if len(frames) > 0 {
-			l.segments, lastFrames = append(l.segments, id), frames
+		if end.offset > 0 {
+			l.segments, lastEnd = append(l.segments, id), end
 			continue
 		}
 		// A crash during the first write to a segment leaves it empty. Its predecessor cannot have
@@ -53,31 +54,37 @@ func (l *Log) recoverSegments(fs vfs.FS, path string, groups map[GroupID]*Recove
 		}
 	}
 	if len(l.segments) > 0 {
-		l.writer, err = directory.openSegment(l.segments[len(l.segments)-1], lastFrames)
+		l.writer, err = directory.openSegment(l.segments[len(l.segments)-1], lastEnd)
 	}
 	return err
 }
 
-// replaySegment applies the frames of content and returns the prefix that they occupy.
-func (l *Log) replaySegment(id segmentID, content []byte, groups map[GroupID]*Recovered) ([]byte, error) {
-	offset := 0
+// replaySegment applies the frames of a segment.
+func (l *Log) replaySegment(reader *segmentReader, groups map[GroupID]*Recovered) (end segmentEnd, err error) {
 	for {
-		frame, isValid := decodeFrame(content[offset:], id)
+		frame, isValid, err := reader.readNextFrame()
+		if err != nil {
+			return end, err
+		}
 		if !isValid {
 			break
 		}
 		if l.state.sequence != 0 && frame.sequence != l.state.sequence+1 {
-			return nil, fmt.Errorf("%w: frame %d follows frame %d", ErrCorrupt, frame.sequence, l.state.sequence)
+			return end, fmt.Errorf("%w: frame %d follows frame %d", ErrCorrupt, frame.sequence, l.state.sequence)
 		}
 		if err := replayRecords(frame.payload, &l.state, groups); err != nil {
-			return nil, fmt.Errorf("frame %d: %w", frame.sequence, err)
+			return end, fmt.Errorf("frame %d: %w", frame.sequence, err)
 		}
 		l.state.sequence = frame.sequence
-		offset += frameHeaderBytes + len(frame.payload)
 	}
 	// A frame is written only after its predecessor is durable, so no frame follows a torn one.
-	if containsFrame(content[offset:], id) {
-		return nil, fmt.Errorf("%w: a valid frame follows the invalid frame at offset %d", ErrCorrupt, offset)
+	hasLaterFrame, err := reader.containsLaterFrame()
+	if err != nil {
+		return end, err
 	}
-	return content[:offset], nil
+	if hasLaterFrame {
+		return end, fmt.Errorf("%w: a valid frame follows the invalid frame at offset %d", ErrCorrupt, reader.offset)
+	}
+	lastBlock, err := reader.readLastBlock()
+	return segmentEnd{offset: reader.offset, lastBlock: bytes.Clone(lastBlock)}, err
 }

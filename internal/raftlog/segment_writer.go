@@ -26,16 +26,22 @@ type segmentWriter struct {
 	bufferOffset int64
 }
 
-// newSegmentWriter continues the segment after frames, its valid prefix. It takes ownership of
-// file.
-func newSegmentWriter(id segmentID, file vfs.File, frames []byte) (*segmentWriter, error) {
+// segmentEnd is where the valid frames of a segment end.
+type segmentEnd struct {
+	offset int64
+	// lastBlock has the bytes before offset that do not fill a block.
+	lastBlock []byte
+}
+
+// newSegmentWriter continues the segment at end. It takes ownership of file and of end.lastBlock.
+func newSegmentWriter(id segmentID, file vfs.File, end segmentEnd) (*segmentWriter, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	w := &segmentWriter{id: id, file: file, fileBytes: info.Size()}
-	w.retainLastBlock(frames)
-	return w, nil
+	return &segmentWriter{
+		id: id, file: file, fileBytes: info.Size(), buffer: end.lastBlock, bufferOffset: end.offset - int64(len(end.lastBlock)),
+	}, nil
 }
 
 // writeFrame appends one frame, without syncing it. After an error the next frame has the same offset.

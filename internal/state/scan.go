@@ -42,8 +42,7 @@ type pageBuilder struct {
 func (p *pageBuilder) addObject(storageKey []byte, keyOffset int, value []byte) {
 	key := storageKey[keyOffset:]
 	p.reserve(len(key) + len(value))
-	items := append(p.items, objectsField<<3|byte(protowire.BytesType))
-	items = binary.AppendUvarint(items, uint64(1+protowire.SizeBytes(len(key))+len(value)))
+	items := binary.AppendUvarint(append(p.items, objectsField<<3|byte(protowire.BytesType)), uint64(1+protowire.SizeBytes(len(key))+len(value)))
 	items = binary.AppendUvarint(append(items, keyField<<3|byte(protowire.BytesType)), uint64(len(key)))
 	keyStart := len(items)
 	p.items = append(append(items, key...), value...)
