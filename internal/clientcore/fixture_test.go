@@ -77,7 +77,9 @@ func (f *fixture) startCache(address string) {
 			return
 		}
 		f.received = append(f.received, receivedRequest{address, request, f.world.Now()})
-		rpc.Reply(conn, request, f.buildReply(address, request))
+		reply := f.buildReply(address, request)
+		reply.MayBeLost = request.MayBeLost
+		rpc.Reply(conn, request, reply)
 	})))
 }
 

@@ -99,6 +99,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 
 // Close sends as much of the pending output as the socket accepts at once.
 func (c *conn) Close() {
+	c.needsStream = true // A datagram would arrive after the peer has seen the end of the stream.
 	c.flush()
 	c.release()
 	c.closeError = nil

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/tls"
@@ -36,7 +37,7 @@ const (
 	// maxSequenceNumber keeps both directions together within the AES-GCM limit of RFC 9001, appendix B.1.
 	maxSequenceNumber = 1 << 27
 
-	// A dialer whose datagrams have gone unanswered for maxDatagramSilence probes before it sends more.
+	// A dialer whose calls have got no datagram in reply for maxDatagramSilence probes before it sends more.
 	maxDatagramSilence = 100 * time.Millisecond
 	probeInterval      = time.Second
 	// lossPenalty is how long an end sends no datagram after it has missed one.
@@ -69,7 +70,7 @@ type datagramPath struct {
 	socket socket
 
 	penaltyEnd time.Duration
-	// unansweredSince is when a dialer first sent after its last receipt, or 0.
+	// unansweredSince is when a dialer first allowed a call with MayBeLost after its last receipt, or 0.
 	unansweredSince time.Duration
 	nextProbeAt     time.Duration
 }
@@ -108,6 +109,8 @@ func (n *datagramNonce) build(header []byte, isFromDialer bool) []byte {
 func (c *conn) TryDatagrams() bool {
 	path, now := &c.datagrams, c.set.loop.now
 	if path.isUsable(now) {
+		// The reply may be a datagram even if the call ends up in the stream.
+		path.unansweredSince = cmp.Or(path.unansweredSince, now)
 		return true
 	}
 	if path.cipher != nil && now >= max(path.nextProbeAt, path.penaltyEnd) {
@@ -169,9 +172,6 @@ func (c *conn) sendDatagram(frames []byte) {
 	source := set.datagramSocket
 	if !c.isInbound {
 		source = path.socket
-		if path.unansweredSince == 0 {
-			path.unansweredSince = set.loop.now
-		}
 	}
 	if !set.outgoing.hasRoom(source) {
 		set.outgoing.send()
@@ -203,7 +203,7 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 		c.set.loop.config.Metrics.missedDatagrams.Add(float64(missedCount))
 		path.penaltyEnd = now + lossPenalty
 	}
-	path.receivedNumber, path.unansweredSince = number, 0
+	path.receivedNumber, path.unansweredSince, path.nextProbeAt = number, 0, 0
 	c.set.counts.reads++
 	if c.isInbound {
 		path.peer = *source

@@ -26,7 +26,7 @@ func (p Partition) getBlockedDirections(peerAddress string) blockedDirections {
 //
 // The effect is that of dropped packets under TCP: a blocked direction is silent, closing
 // included, and when the partition ends the bytes of the connections that are still open arrive
-// late and in order. A connection never loses a message from the middle of its stream.
+// late and in order. A connection never loses a message from the middle of its stream, only datagrams.
 // Handshakes are not blocked, so a one-way partition stays one-way after a reconnection.
 type Faults struct {
 	mutex     sync.Mutex

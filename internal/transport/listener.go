@@ -57,7 +57,8 @@ func Listen(address string, credentials *certs.Credentials) (*Listener, error) {
 func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
 
 // OfferDatagrams binds the listener's port for UDP too, and gives later connections a datagram path.
-// It precedes Serve, and takes the same loops, at most 256. Without TLS it does nothing.
+// It precedes Serve, and takes the same loops. Only the first 256 receive datagrams. Without TLS it
+// does nothing.
 func (l *Listener) OfferDatagrams(loops []*Loop) error {
 	if l.tlsConfig == nil {
 		return nil

@@ -135,13 +135,20 @@ func TestCloseWaitsForWorkAndRefusesCallbacks(t *testing.T) {
 	require.ErrorIs(t, err, ErrLoopClosed)
 }
 
-func TestCloseReleasesFileDescriptors(t *testing.T) {
+func requireNoLeakedDescriptors(t *testing.T, runSession func(t *testing.T)) {
 	countDescriptors := func() int {
 		entries, err := os.ReadDir("/proc/self/fd")
 		require.NoError(t, err)
 		return len(entries)
 	}
-	runSession := func(t *testing.T) {
+	t.Run("initialize the Go runtime", runSession)
+	expected := countDescriptors()
+	t.Run("measure", runSession)
+	require.LessOrEqual(t, countDescriptors(), expected)
+}
+
+func TestCloseReleasesFileDescriptors(t *testing.T) {
+	requireNoLeakedDescriptors(t, func(t *testing.T) {
 		_, address := startServer(t, LoopConfig{}, newRecorder(echoMessage))
 		client, replies := startLoop(t, LoopConfig{}), newRecorder(nil)
 		dialAndSend(client, address, replies, newMessage(1, 1))
@@ -149,9 +156,5 @@ func TestCloseReleasesFileDescriptors(t *testing.T) {
 		for range 20 {
 			dialAndSend(client, address, replies) // Most are still connecting when the loop closes.
 		}
-	}
-	t.Run("initialize the Go runtime", runSession)
-	expected := countDescriptors()
-	t.Run("measure", runSession)
-	require.LessOrEqual(t, countDescriptors(), expected)
+	})
 }
