@@ -16,6 +16,9 @@ func (e *Engine) Prefetch(keys [][]byte) {
 	e.index.Prefetch(keys)
 }
 
+// ReadAhead overlaps the disk reads of the following calls of Get for keys.
+func (e *Engine) ReadAhead(keys [][]byte) { e.index.ReadAhead(keys) }
+
 // IsWarm reports whether reads have reached their full speed after the boot.
 func (e *Engine) IsWarm() bool { return e.index.IsWarm() }
 

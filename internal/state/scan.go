@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -81,7 +82,7 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
 	var indexed cursor
-	if indexed.open(e.memTables, e.openIndexIterator) {
+	if indexed.open(e.memTables, func() flushedSource { return e.openIndexIterator(getMaxItems(scan)) }) {
 		page, err := indexed.readPage(scan, rangeEnd, buffer)
 		if indexed.Close(); err == nil {
 			return page, nil
@@ -96,8 +97,9 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 	return reader.readPage(scan, rangeEnd, buffer)
 }
 
-func (e *Engine) openIndexIterator() flushedSource {
+func (e *Engine) openIndexIterator(expectedKeyCount uint32) flushedSource {
 	if iterator := e.index.NewIterator(); iterator != nil {
+		iterator.SetExpectedKeyCount(int(expectedKeyCount))
 		return iterator
 	}
 	return nil
@@ -122,10 +124,7 @@ func (c *cursor) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 	if bytes.Compare(page.nextKey, end) >= 0 {
 		return nil
 	}
-	maxItems := scan.MaxItems
-	if maxItems == 0 || maxItems > maxPageItems {
-		maxItems = maxPageItems
-	}
+	maxItems := getMaxItems(scan)
 	keyOffset := bytes.IndexByte(scan.Prefix, 0) + 1
 	c.remainingSkips = maxPageSteps
 	for c.startSpan(page.nextKey, end); c.value != nil && page.itemCount < maxItems && len(page.items) < maxPageBytes; {
@@ -151,6 +150,10 @@ func (c *cursor) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 		page.skipTo(c.key)
 	}
 	return c.flushed.Error()
+}
+
+func getMaxItems(scan *wire.Scan) uint32 {
+	return min(cmp.Or(scan.MaxItems, maxPageItems), maxPageItems)
 }
 
 // skipTo records that no item precedes key.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/admission"
@@ -15,7 +16,7 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
-	// A job is the share of one worker, which waits for the disk once per lookup. A worker gets at most
+	// A job is the share of one worker, which starts all its disk reads and then waits for them. A worker gets at most
 	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
 	// would cap the read rate while CPUs are idle.
 	minReadJobCost = 4
@@ -41,6 +42,8 @@ type read struct {
 	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
 	response wire.ReadResponse
 	rangeEnd []byte
+	// knownCount is the number of leading keys that the loop has read.
+	knownCount int
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
 	cost       int
@@ -186,7 +189,7 @@ func (r *reader) runLoopReads() {
 			values = append(values, value)
 		}
 		keyIndex += len(item.request.Keys)
-		if item.response.Values = values; len(values) < len(item.request.Keys) {
+		if item.response.Values, item.knownCount = values, len(values); item.knownCount < len(item.request.Keys) {
 			r.admit(item)
 			continue
 		}
@@ -237,6 +240,15 @@ func (i *read) forEachAdmitted(visit func(index int)) {
 	}
 }
 
+// forEachPending calls visit with the index of each admitted key that the loop has not read.
+func (i *read) forEachPending(visit func(index int)) {
+	i.forEachAdmitted(func(index int) {
+		if index >= i.knownCount {
+			visit(index)
+		}
+	})
+}
+
 func (r *reader) startJobs() {
 	jobCost := max(minReadJobCost, r.limiter.GetTotalCost()/r.store.config.WorkerCount)
 	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
@@ -263,6 +275,9 @@ func (r *reader) startJob(job []*read) {
 		}
 	}
 	r.store.runOnWorker(func() error {
+		if keys := collectPendingKeys(job, now); len(keys) > 1 {
+			r.store.engine.ReadAhead(keys)
+		}
 		for _, item := range job {
 			item.run(r.store.engine, item.call.deadline <= now)
 		}
@@ -279,6 +294,16 @@ func (r *reader) startJob(job []*read) {
 	})
 }
 
+// collectPendingKeys returns the keys that job will look up.
+func collectPendingKeys(job []*read, now time.Duration) (keys [][]byte) {
+	for _, item := range job {
+		if item.request.Scan == nil && item.call.deadline > now {
+			item.forEachPending(func(index int) { keys = append(keys, item.request.Keys[index]) })
+		}
+	}
+	return keys
+}
+
 var errReadExpired = errors.New("the deadline passed in the queue")
 
 // run is the part of a read that runs on a worker.
@@ -289,10 +314,9 @@ func (i *read) run(engine *state.Engine, isExpired bool) {
 	case i.request.Scan != nil:
 		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, i.pageBuffer)
 	default:
-		knownCount := len(i.response.Values) // from runLoopReads
-		i.response.Values = append(i.response.Values, make([][]byte, len(i.request.Keys)-knownCount)...)
-		i.forEachAdmitted(func(index int) {
-			if i.err == nil && index >= knownCount {
+		i.response.Values = append(i.response.Values, make([][]byte, len(i.request.Keys)-i.knownCount)...)
+		i.forEachPending(func(index int) {
+			if i.err == nil {
 				i.response.Values[index], i.err = engine.Get(i.request.Keys[index])
 			}
 		})

@@ -85,6 +85,13 @@ func (f *tableFile) prefetchBytes(offset, length uint32) {
 	}
 }
 
+// readAhead starts to load a part of the file into the page cache. A failure only costs speed.
+func (f *tableFile) readAhead(offset, length uint32) {
+	if f.descriptor != vfs.InvalidFd && !f.isResident.Load() {
+		_ = unix.Fadvise(int(f.descriptor), int64(offset), int64(length), unix.FADV_WILLNEED)
+	}
+}
+
 // readAt reports whether it has filled data. Unless mayBlock is set, it reads only the page cache.
 func (f *tableFile) readAt(data []byte, offset uint32, mayBlock bool) bool {
 	switch {

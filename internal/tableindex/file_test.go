@@ -52,6 +52,8 @@ func TestFilesBeyondThePageCacheAreNotMapped(t *testing.T) {
 	d.writeKeys(rand.New(rand.NewPCG(1, 2)), 0, keyCount)
 	d.index.Refresh(d.DB)
 	require.Zero(t, d.index.GetMappedBytes())
+	d.index.ReadAhead([][]byte{formatKey(0), formatKey(1), formatKey(keyCount)})
+	require.Equal(t, keyCount, d.countKnownKeys(true))
 }
 
 func TestDamagedMappingIsNotServed(t *testing.T) {

@@ -27,7 +27,7 @@ type testDatabase struct {
 func openDatabase(t *testing.T, fs vfs.FS, directory string) *testDatabase {
 	options := &pebble.Options{
 		FS: fs, FormatMajorVersion: pebble.FormatFlushableIngestExcises, DisableWAL: true,
-		DisableAutomaticCompactions: true, L0StopWritesThreshold: 1000,
+		DisableAutomaticCompactions: true, DisableTableStats: true, L0StopWritesThreshold: 1000,
 	}
 	options.TargetFileSizes[0] = 16 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

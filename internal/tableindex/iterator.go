@@ -16,7 +16,9 @@ var errNoIndex = errors.New("a table of the span has no index")
 // a deletion. Both are valid until the next move.
 type Iterator struct {
 	view *view
-	end  []byte
+	// expectedKeyCount sizes the first reads.
+	expectedKeyCount int
+	end              []byte
 	// intervalEnd is where the current interval of view ends, or end if that is lower.
 	intervalEnd []byte
 	// sources has the tables of the interval that have more keys, newest first. The elements beyond
@@ -36,18 +38,21 @@ func (x *Index) NewIterator() *Iterator {
 		return nil
 	}
 	i := iteratorPool.Get().(*Iterator)
-	i.view, i.err = v, nil
+	i.view, i.expectedKeyCount, i.err = v, 0, nil
 	return i
 }
+
+// SetExpectedKeyCount tells Start how many keys the caller will probably visit.
+func (i *Iterator) SetExpectedKeyCount(count int) { i.expectedKeyCount = count }
 
 // Start moves to the first key of [start, end).
 func (i *Iterator) Start(start, end []byte) (key, value []byte) {
 	i.end = end
-	i.openInterval(start)
+	i.openInterval(start, i.expectedKeyCount)
 	return i.findLowestKey()
 }
 
-func (i *Iterator) openInterval(start []byte) {
+func (i *Iterator) openInterval(start []byte, keyCount int) {
 	interval := i.view.findInterval(start)
 	if i.intervalEnd = i.end; interval+1 < len(i.view.starts) && bytes.Compare(i.view.starts[interval+1], i.end) < 0 {
 		i.intervalEnd = i.view.starts[interval+1]
@@ -64,7 +69,7 @@ func (i *Iterator) openInterval(start []byte) {
 		}
 		i.sources[index].reset(t, i.intervalEnd)
 	}
-	i.recordError(seekForward(i.sources, start))
+	i.recordError(seekForward(i.sources, start, keyCount))
 }
 
 // SeekForward moves to the first key at or after target, which is above the current key.
@@ -73,7 +78,7 @@ func (i *Iterator) SeekForward(target []byte) (key, value []byte) {
 	case bytes.Compare(target, i.end) >= 0:
 		return nil, nil
 	case bytes.Compare(target, i.intervalEnd) >= 0:
-		i.openInterval(target)
+		i.openInterval(target, 0)
 	default:
 		i.sourcesAtKey = i.sourcesAtKey[:0]
 		for _, source := range i.sources {
@@ -81,7 +86,7 @@ func (i *Iterator) SeekForward(target []byte) (key, value []byte) {
 				i.sourcesAtKey = append(i.sourcesAtKey, source)
 			}
 		}
-		i.recordError(seekForward(i.sourcesAtKey, target))
+		i.recordError(seekForward(i.sourcesAtKey, target, 0))
 	}
 	return i.findLowestKey()
 }
@@ -118,7 +123,7 @@ func (i *Iterator) findLowestKey() (key, value []byte) {
 		if i.sources = i.sources[:sourceCount]; key != nil || bytes.Equal(i.intervalEnd, i.end) {
 			return key, value
 		}
-		i.openInterval(i.intervalEnd)
+		i.openInterval(i.intervalEnd, 0)
 	}
 	return nil, nil
 }

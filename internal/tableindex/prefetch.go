@@ -43,20 +43,39 @@ func (x *Index) Prefetch(keys [][]byte) {
 	}
 	for index := range lookups {
 		l := &lookups[index]
-		for _, t := range l.tables {
-			if t == nil || l.run != nil {
-				break
-			}
-			for r := range t.findRuns(l.hash) {
-				l.table, l.run = t, r
-				prefetch.ForRead(r)
-				break
-			}
-		}
+		l.table, l.run = findFirstRun(l.tables, l.hash)
+		prefetch.ForRead(l.run)
 	}
 	for _, l := range lookups {
 		if l.run != nil {
 			l.table.file.prefetchBytes(l.run.offset, l.run.length)
 		}
 	}
+}
+
+// ReadAhead starts the disk reads that lookups of keys will need, so that the disk serves them together.
+func (x *Index) ReadAhead(keys [][]byte) {
+	v := x.acquireView()
+	if v == nil {
+		return
+	}
+	defer v.mutex.RUnlock()
+	for _, key := range keys {
+		if t, r := findFirstRun(v.tables[v.findInterval(key)], xxh3.HashSeed(key, x.options.HashSeed)); r != nil {
+			t.file.readAhead(r.offset, r.length)
+		}
+	}
+}
+
+// findFirstRun returns the run that a lookup would read first, or nil.
+func findFirstRun(tables []*table, hash uint64) (*table, *run) {
+	for _, t := range tables {
+		if t == nil {
+			break
+		}
+		for r := range t.findRuns(hash) {
+			return t, r
+		}
+	}
+	return nil, nil
 }

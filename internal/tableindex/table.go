@@ -26,6 +26,8 @@ type table struct {
 	slots   []uint32
 	runMask uint32
 	runs    []run
+	// keysPerRun is the average, and at least 1.
+	keysPerRun int
 	// separators concatenates, for each group of runs, a key that is above all keys of the earlier
 	// groups and at most the first of its own. The first one is empty. separatorOffsets bounds them.
 	separators       []byte

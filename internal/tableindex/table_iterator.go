@@ -8,8 +8,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/prefetch"
 )
 
-// maxReadBytes ends the growth of an iterator's reads, so that its buffer stays in the CPU cache.
-const maxReadBytes = 32 << 10
+// maxReadBytes bounds one read of an iterator.
+const maxReadBytes = 128 << 10
 
 var errUnreadableRun = errors.New("a run cannot be read or has the wrong checksum")
 
@@ -25,6 +25,8 @@ type tableIterator struct {
 	buffer       []byte
 	bufferOffset uint32
 	bufferEndRun int
+	// readRunCount is the number of runs that the next system call should read.
+	readRunCount int
 	// remaining is the part of the run before nextRun that follows the current entry.
 	remaining []byte
 	nextRun   int
@@ -42,7 +44,8 @@ func (i *tableIterator) reset(t *table, end []byte) {
 
 // seekForward moves each iterator to the first key at or after target, which is above their current
 // keys. A binary search misses the CPU cache twice per step, so the searches run in lockstep.
-func seekForward(iterators []*tableIterator, target []byte) (err error) {
+// The caller expects to visit keyCount keys from there.
+func seekForward(iterators []*tableIterator, target []byte, keyCount int) (err error) {
 	for _, i := range iterators {
 		i.lowGroup, i.highGroup = 0, 0
 		if next := (i.nextRun + runsPerGroup - 1) / runsPerGroup; i.table.hasGroupUpTo(next, target) {
@@ -72,6 +75,7 @@ func seekForward(iterators []*tableIterator, target []byte) (err error) {
 	for _, i := range iterators {
 		if i.highGroup > 0 {
 			i.nextRun, i.bufferEndRun, i.remaining, i.buffer = i.lowGroup*runsPerGroup, 0, nil, i.buffer[:0]
+			i.readRunCount = runsPerGroup + keyCount/i.table.keysPerRun
 			i.table.prefetchRun(i.nextRun)
 		}
 	}
@@ -132,16 +136,17 @@ func (i *tableIterator) isRunNeeded(index int) bool {
 	return index < len(i.table.runs) && (index%runsPerGroup != 0 || bytes.Compare(i.table.getSeparator(index/runsPerGroup), i.end) < 0)
 }
 
-// readRuns copies one run from a mapping. A system call costs more than its bytes, so it reads one
-// group after a seek, and then about twice as much each time.
+// readRuns copies one run from a mapping. A system call, and even more a disk read, costs more than
+// its bytes. So it reads all runs that the caller expects to need, and twice as many the next time.
 func (i *tableIterator) readRuns() bool {
 	t := i.table
 	i.bufferOffset, i.bufferEndRun = t.runs[i.nextRun].offset, i.nextRun+1
 	getLength := func() int { return int(t.getRunsEnd(i.bufferEndRun) - i.bufferOffset) }
-	if targetBytes := min(2*len(i.buffer), maxReadBytes); !t.file.isResident.Load() {
-		for (i.bufferEndRun%runsPerGroup != 0 || getLength() < targetBytes) && i.isRunNeeded(i.bufferEndRun) {
+	if !t.file.isResident.Load() {
+		for i.bufferEndRun-i.nextRun < i.readRunCount && getLength() < maxReadBytes && i.isRunNeeded(i.bufferEndRun) {
 			i.bufferEndRun++
 		}
+		i.readRunCount = 2 * (i.bufferEndRun - i.nextRun)
 	}
 	i.buffer = slices.Grow(i.buffer[:0], getLength())[:getLength()]
 	return t.file.readAt(i.buffer, i.bufferOffset, true)
