@@ -19,10 +19,16 @@ const (
 	pingDelay         = 60 * time.Millisecond
 	unresponsiveDelay = 300 * time.Millisecond
 	reconnectDelay    = 2 * time.Second
-	// Pings and failovers add load to a peer that is only slow, so both delays grow with the round
-	// trip of the last ping, up to maxPingRoundTrip. Each message takes 1/pingRoundTripDecay off it.
-	maxPingRoundTrip   = 200 * time.Millisecond
-	pingRoundTripDecay = 32
+	// A handshake with a busy peer can outlast reconnectDelay, and each new one adds to its load.
+	// So the delay doubles after a connection that was silent, up to maxReconnectDoublings times.
+	maxReconnectDoublings = 2
+	// Pings and failovers add load to a peer that is only slow, so both delays are extended by a
+	// multiple of a ping's round trip or of the silence before a reply, up to maxExtraDelay. Each
+	// message takes 1/extraDelayDecay off the extension.
+	pingRoundTripFactor = 3
+	replySilencePercent = 150
+	maxExtraDelay       = 600 * time.Millisecond
+	extraDelayDecay     = 32
 	// redialDelay is the pause between a failed connection and the next attempt.
 	redialDelay = 50 * time.Millisecond
 )
@@ -54,8 +60,10 @@ type Peer struct {
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
 	isPinging bool
-	// pingRoundTrip is at most maxPingRoundTrip, and 0 on a new connection.
-	pingRoundTrip time.Duration
+	// extraDelay extends pingDelay and unresponsiveDelay. It is 0 on a new connection.
+	extraDelay time.Duration
+	// silentConnectionCount counts the connections closed for silence since the last message.
+	silentConnectionCount int
 }
 
 type call struct {
@@ -85,7 +93,7 @@ func (p *Peer) BufferedBytes() int {
 // a caller that avoids the peer still notices its return.
 func (p *Peer) IsResponsive() bool {
 	if p.lastError == nil {
-		return p.silence < unresponsiveDelay+3*p.pingRoundTrip
+		return p.silence < unresponsiveDelay+p.extraDelay
 	}
 	if p.loop.Now() >= p.redialAt {
 		p.sendPing()
@@ -152,13 +160,21 @@ func (p *Peer) sendPing() {
 		p.isPinging = true
 		ping := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
 		sentAt := p.loop.Now()
-		p.Call(ping, 2*reconnectDelay, func(reply *wire.Message) {
-			p.isPinging, p.pingRoundTrip = false, 0
+		p.Call(ping, 2*p.getReconnectDelay(), func(reply *wire.Message) {
+			p.isPinging = false
 			if reply.GetError() == nil {
-				p.pingRoundTrip = min(p.loop.Now()-sentAt, maxPingRoundTrip)
+				p.raiseExtraDelay(pingRoundTripFactor * (p.loop.Now() - sentAt))
 			}
 		})
 	}
+}
+
+func (p *Peer) raiseExtraDelay(delay time.Duration) {
+	p.extraDelay = max(p.extraDelay, min(delay, maxExtraDelay))
+}
+
+func (p *Peer) getReconnectDelay() time.Duration {
+	return reconnectDelay << min(p.silentConnectionCount, maxReconnectDoublings)
 }
 
 func (p *Peer) sweepCalls() {
@@ -168,12 +184,13 @@ func (p *Peer) sweepCalls() {
 	}
 	p.sweeper.ScheduleAfter(sweepInterval)
 	p.silence += sweepInterval
-	if p.silence >= reconnectDelay {
+	if p.silence >= p.getReconnectDelay() {
+		p.silentConnectionCount++
 		p.conn.Close()
 		p.disconnect(errSilent)
 		return
 	}
-	if p.silence >= pingDelay+3*p.pingRoundTrip {
+	if p.silence >= pingDelay+p.extraDelay {
 		p.sendPing()
 	}
 	var expired []uint64
@@ -207,7 +224,7 @@ func (p *Peer) disconnect(err error) {
 func (p *Peer) detachConnection(err error) (failCalls func()) {
 	calls := p.calls
 	p.conn, p.calls, p.silence = nil, map[uint64]call{}, 0
-	p.pingRoundTrip = 0
+	p.extraDelay = 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
 	failure := p.newConnectionError().GetError()
 	return func() {
@@ -226,8 +243,11 @@ type peerHandler struct{ peer *Peer }
 
 func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	p := h.peer
-	p.lastError, p.silence = nil, 0
-	p.pingRoundTrip -= p.pingRoundTrip / pingRoundTripDecay
+	p.extraDelay -= p.extraDelay / extraDelayDecay
+	if message.Body != nil { // The reply to a ping has no body.
+		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
+	}
+	p.lastError, p.silence, p.silentConnectionCount = nil, 0, 0
 	if message.CallId != 0 {
 		p.finishCall(message.CallId, message)
 	} else if p.OnMessage != nil {

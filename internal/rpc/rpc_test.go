@@ -102,6 +102,38 @@ func TestSlowPeerIsNotPingedForEveryCall(t *testing.T) {
 	require.False(t, f.peer.IsResponsive())
 }
 
+func TestSlowRepliesOnAFastPathAreNotPinged(t *testing.T) {
+	f := newFixture()
+	pingCount := 0
+	f.server = f.StartProcess("slow")
+	f.server.Listen(simloop.HandlerFunc(func(conn event.Conn, message *wire.Message) {
+		if message.GetPing() != nil {
+			pingCount++
+			rpc.Reply(conn, message, &wire.Message{})
+			return
+		}
+		f.server.After(100*time.Millisecond, func() {
+			rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}})
+		})
+	}))
+	f.peer = rpc.NewPeer(f.client, "slow")
+	for range 100 {
+		f.call(time.Second)
+		f.RunFor(time.Second)
+	}
+	require.Len(t, f.codes, 100)
+	require.Less(t, pingCount, 10)
+}
+
+func TestPeerThatAnswersAfterTheReconnectDelayIsReached(t *testing.T) {
+	f := newFixture()
+	f.SetLinkDelay("server", "client", 3*time.Second)
+	f.call(time.Minute)
+	f.RunFor(2500 * time.Millisecond)
+	require.True(t, f.RunUntil(f.peer.IsResponsive, time.Minute))
+	require.Equal(t, 1, f.disconnectCount)
+}
+
 func TestOwnPauseDoesNotCountAgainstPeer(t *testing.T) {
 	f := newFixture()
 	f.isUnresponsive = true
