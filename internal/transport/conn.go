@@ -25,6 +25,9 @@ const (
 	maxClientReadBytes = 32 << 10
 	// maxHeldBytes is the output from which a write costs mostly by the byte, so waiting saves little.
 	maxHeldBytes = 16 << 10
+	// Linux delays acknowledgements by itself only after a write that follows a read within 40 ms.
+	// maxInteractiveGap is below that by the time for which input may have waited.
+	maxInteractiveGap = 30 * time.Millisecond
 	// maxRetainedBytes is the largest output buffer that is kept for reuse.
 	maxRetainedBytes = 1 << 20
 )
@@ -39,7 +42,8 @@ type conn struct {
 	// interest is the event mask that socket has in the poller.
 	interest uint32
 	// roundTrip is the shortest round trip that the kernel measured during the handshake.
-	roundTrip time.Duration
+	roundTrip  time.Duration
+	lastReadAt time.Duration
 
 	role      event.Role
 	isInbound bool
@@ -151,6 +155,7 @@ func (c *conn) receive() {
 		buffer = buffer[:maxClientReadBytes]
 	}
 	count, err := c.socket.receive(buffer)
+	c.lastReadAt = c.set.loop.now
 	c.set.counts.reads++
 	c.set.counts.receivedBytes += count
 	switch {
@@ -252,6 +257,9 @@ func (c *conn) writeOutput() (err error) {
 		return nil
 	}
 	count, err := c.socket.send(data)
+	if c.set.loop.now-c.lastReadAt > maxInteractiveGap {
+		c.socket.delayAcknowledgements()
+	}
 	c.set.loop.pacer.recordWrite(c.roundTrip)
 	c.set.counts.writes++
 	c.set.counts.sentBytes += count

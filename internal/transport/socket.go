@@ -63,6 +63,12 @@ func (s socket) send(data []byte) (int, error) {
 	return int(count), nil
 }
 
+// delayAcknowledgements lets the acknowledgement of the next input wait for output to travel with.
+// The kernel clears the option when an acknowledgement has waited in vain.
+func (s socket) delayAcknowledgements() {
+	_ = unix.SetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}
+
 // getMinRoundTrip returns the shortest round trip so far, or 0 if the kernel reports none.
 func (s socket) getMinRoundTrip() time.Duration {
 	info, err := unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
