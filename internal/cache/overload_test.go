@@ -73,6 +73,21 @@ func TestDelayOnTheCacheSideDoesNotLowerStoreLimits(t *testing.T) {
 	require.Equal(t, len(calls), h.countSuccesses(calls))
 }
 
+// The loop of a cache that is short of CPU delays the replies of witnesses and stores alike.
+func TestDelayBeyondTheHedgeDelayDoesNotLowerStoreLimits(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	h.world.SetLatency(simloop.Interval{Min: 100 * time.Millisecond, Max: 102 * time.Millisecond})
+	var calls []*call
+	for range 4000 {
+		for range 5 {
+			calls = append(calls, h.startGet(fmt.Sprint("cold", len(calls))))
+		}
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, len(calls), h.countSuccesses(calls))
+}
+
 func TestFallbackReadsAreLimited(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.witnesses[0].Crash(true)

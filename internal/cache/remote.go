@@ -38,7 +38,7 @@ func (r *remote) recordCall(now time.Duration) {
 func (r *remote) recordReply(sentAt, now time.Duration) {
 	r.pendingCount--
 	r.activeAt = now
-	r.latency += (min(now-sentAt, maxHedgeDelay) - r.latency) / latencySmoothing
+	r.latency += (min(now-sentAt, checkTimeout) - r.latency) / latencySmoothing
 }
 
 // getHedgeDelay returns how long to wait for this node before asking another.
