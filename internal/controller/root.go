@@ -36,6 +36,7 @@ type rootController struct {
 	pairedAt      time.Duration
 	total         *wire.CellUsage
 	exportTargets map[uint32][]*wire.CellUsage
+	exportGate    exportGate
 }
 
 type cellSummary struct {
@@ -167,6 +168,7 @@ func (c *rootController) pairCells() {
 	}
 	c.pairedAt = now
 	c.total, c.exportTargets = placement.PairCells(usages, c.config.Policy)
+	c.exportGate.filterTargets(c.exportTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
 }
 
 func (c *rootController) publishMetrics() {

@@ -15,6 +15,8 @@ import (
 
 const (
 	maxExportTargets = 8
+	// overloadExcess is the excess over the mean that noise and drift do not explain.
+	overloadExcess = 0.5
 	// maxIdleLevel is the part of the policy's minimum means up to which a fleet is idle and empty.
 	maxIdleLevel = 0.25
 	// nominalReplicationFactor converts a cell's figures, which count each range once, to usage.
@@ -129,6 +131,22 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 		}
 	}
 	return total, targets
+}
+
+// FindOverloadedCells returns the cells that are more than overloadExcess above the mean in a
+// dimension that can cause an export. total is from PairCells.
+func FindOverloadedCells(cells []*wire.CellUsage, total *wire.CellUsage, policy Policy) map[uint32]bool {
+	f, isOverloaded := newFleet(total, policy.applyDefaults()), map[uint32]bool{}
+	for _, cell := range cells {
+		usage := decodeUsage(cell)
+		b := f.newBin(&usage)
+		for d := range dimensionCount {
+			if f.getExcess(&b, d) > max(overloadExcess, f.tolerance[d]) {
+				isOverloaded[cell.Cell] = true
+			}
+		}
+	}
+	return isOverloaded
 }
 
 // exportTarget is a cell that this one offers ranges to.
