@@ -26,6 +26,12 @@ type cacheConn struct {
 	avoidUntil time.Duration
 
 	batch batch
+
+	congestion congestionEstimator
+	// held lists the attempts that wait because of congestion. It is empty while inFlightCount is 0.
+	held []*Operation
+	// lastSentAt is the iteration of the latest write, which further attempts can still join.
+	lastSentAt time.Duration
 }
 
 type attempt struct {
@@ -44,9 +50,36 @@ func (c *cacheConn) isAvoided() bool { return c.loop.Now() < c.avoidUntil }
 
 func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.operations) == 0 }
 
-// sendAttempt sends o now. onReply is called for it exactly once, after sendAttempt has returned.
+// sendAttempt sends o, at once unless the connection is congested. onReply is called for it exactly
+// once, after sendAttempt has returned.
 func (c *cacheConn) sendAttempt(o *Operation) {
+	now, releaseAt := c.loop.Now(), c.lastSentAt+c.congestion.getSendInterval()
+	if now >= releaseAt || c.inFlightCount == 0 || c.lastSentAt == now || o.deadline < now+2*maxSendInterval {
+		c.releaseHeldAttempts()
+		c.callPeer(o)
+		return
+	}
+	if c.held = append(c.held, o); len(c.held) == 1 {
+		sentAt := c.lastSentAt
+		c.loop.After(releaseAt-now, func() {
+			if c.lastSentAt == sentAt {
+				c.releaseHeldAttempts()
+			}
+		})
+	}
+}
+
+func (c *cacheConn) releaseHeldAttempts() {
+	for _, o := range c.held {
+		c.callPeer(o)
+	}
+	clear(c.held)
+	c.held = c.held[:0]
+}
+
+func (c *cacheConn) callPeer(o *Operation) {
 	o.sentAt = c.loop.Now()
+	c.lastSentAt = o.sentAt
 	if o.isCanceled {
 		c.loop.Post(func() { c.onReply(c, o, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
 		return
@@ -78,12 +111,19 @@ func (c *cacheConn) finishAttempt(a *attempt, reply *wire.Message) {
 	if o := a.operation; o != nil {
 		a.operation = nil
 		c.inFlightCount--
+		if reply.GetGetReply() != nil {
+			c.congestion.recordLatency(c.loop.Now()-o.sentAt, c.loop.Now())
+		}
+		if c.inFlightCount == 0 {
+			c.releaseHeldAttempts()
+		}
 		c.onReply(c, o, reply)
 	}
 }
 
 // abandonAttempts fails the attempts in flight. Their replies, should they arrive, are ignored.
 func (c *cacheConn) abandonAttempts() {
+	c.releaseHeldAttempts()
 	reply := rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache %s is not responding", c.peer.Address())
 	for _, a := range c.attempts {
 		c.finishAttempt(a, reply)

@@ -157,7 +157,7 @@ func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message
 		if o.cutOffCache != nil && o.cutOffCache != cache {
 			o.cutOffCache.avoidUntil = c.loop.Now() + cutOffAvoidance
 		}
-		c.getRetryBudget(o.cell).recordSuccess()
+		c.getRetryBudget(o.cell).recordSuccess(c.loop.Now())
 		c.finishOperation(o, reply, nil)
 	case failure == nil:
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,

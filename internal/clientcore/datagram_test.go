@@ -100,8 +100,8 @@ func TestBudgetBoundsRepeats(t *testing.T) {
 	}
 	f.world.RunFor(maxAttemptTimeout - time.Millisecond)
 	require.NotEmpty(t, f.received)
-	// Each repeat that succeeds pays for a part of another.
-	require.LessOrEqual(t, float64(len(f.received)), (maxRetryTokens+retryTokensPerSecond)/(1-retryTokensPerSuccess))
+	// Each repeat that succeeds pays for a part of another. The first call to each of the 3 caches uses the stream.
+	require.LessOrEqual(t, float64(len(f.received)), 3+(idleRetryTokens+1)/(1-retryTokensPerSuccess))
 
 	f.world.EnableDatagrams(simloop.DatagramFaults{})
 	f.waitForResults(callCount)

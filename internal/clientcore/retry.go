@@ -20,16 +20,19 @@ const (
 	overdueLatencyFactor = 8
 	minOverdueAge        = 40 * time.Millisecond
 
-	// The retry budget allows a burst, then a share of the successes plus a low fixed rate.
+	// Each success adds to the retry budget, which returns to idleRetryTokens with the time constant
+	// retryTokenLifetime. Both the burst and the rate of retries thus follow the client's own traffic.
+	// A fixed allowance would be multiplied by the number of clients.
 	maxRetryTokens        = 100
+	idleRetryTokens       = 5
 	retryTokensPerSuccess = 0.1
-	retryTokensPerSecond  = 10
+	retryTokenLifetime    = 5 * time.Second
 )
 
 // retryBudget is a token bucket that keeps retries from multiplying the load on an overloaded cell.
 type retryBudget struct {
-	tokens     float64
-	refilledAt time.Duration
+	tokens    float64
+	updatedAt time.Duration
 }
 
 // getRetryBudget returns the budget of cell. With one budget for all, the successes in healthy cells
@@ -37,17 +40,24 @@ type retryBudget struct {
 func (c *Client) getRetryBudget(cell uint32) *retryBudget {
 	budget := c.retryBudgets[cell]
 	if budget == nil {
-		budget = &retryBudget{tokens: maxRetryTokens}
+		budget = &retryBudget{tokens: idleRetryTokens}
 		c.retryBudgets[cell] = budget
 	}
 	return budget
 }
 
-func (b *retryBudget) recordSuccess() { b.tokens = min(b.tokens+retryTokensPerSuccess, maxRetryTokens) }
+func (b *retryBudget) advanceTime(now time.Duration) {
+	b.tokens += (idleRetryTokens - b.tokens) * min(1, float64(now-b.updatedAt)/float64(retryTokenLifetime))
+	b.updatedAt = now
+}
+
+func (b *retryBudget) recordSuccess(now time.Duration) {
+	b.advanceTime(now)
+	b.tokens = min(b.tokens+retryTokensPerSuccess, maxRetryTokens)
+}
 
 func (b *retryBudget) tryAcquire(now time.Duration) bool {
-	b.tokens = min(b.tokens+(now-b.refilledAt).Seconds()*retryTokensPerSecond, maxRetryTokens)
-	b.refilledAt = now
+	b.advanceTime(now)
 	if b.tokens < 1 {
 		return false
 	}

@@ -77,9 +77,18 @@ func (r *router) pickCache(o *Operation) *cacheConn {
 // findResponsiveCache returns a responsive cache of any cell, or nil. keyHash chooses where the
 // search starts, so that the load of a silent cell spreads over all others.
 func (r *router) findResponsiveCache(keyHash uint64) *cacheConn {
-	addresses := slices.Collect(r.getKnownAddresses())
+	cells := r.spans.Cells()
+	for offset := range uint64(len(cells)) {
+		if cache := r.findResponsiveAddress(cells[(keyHash+offset)%uint64(len(cells))].CacheAddresses, keyHash>>32); cache != nil {
+			return cache
+		}
+	}
+	return r.findResponsiveAddress(r.seeds, keyHash)
+}
+
+func (r *router) findResponsiveAddress(addresses []string, startIndex uint64) *cacheConn {
 	for offset := range uint64(len(addresses)) {
-		if cache := r.getCache(addresses[(keyHash+offset)%uint64(len(addresses))]); cache.peer.IsResponsive() {
+		if cache := r.getCache(addresses[(startIndex+offset)%uint64(len(addresses))]); cache.peer.IsResponsive() {
 			return cache
 		}
 	}
@@ -142,6 +151,7 @@ func (r *router) removeUnlistedCaches() {
 
 func (r *router) close() {
 	for _, cache := range r.caches {
+		cache.releaseHeldAttempts()
 		cache.peer.Close()
 	}
 }
