@@ -71,8 +71,8 @@ type applyTask struct {
 	initial  *wire.RangeState
 	absorbed *replica
 
-	outcomes    []state.Outcome
-	deleteCount int
+	outcomes                []state.Outcome
+	writeCount, deleteCount int
 }
 
 func newApplier(s *Store) *applier {
@@ -239,6 +239,7 @@ func (t *applyTask) run(batch *state.Batch) (err error) {
 			return fmt.Errorf("entry %s: %w", getEntryPosition(entry), err)
 		}
 		t.outcomes, current = append(t.outcomes, outcome), outcome.State
+		t.writeCount += len(command.GetWrites())
 		for _, write := range command.GetWrites() {
 			if write.IsDelete {
 				t.deleteCount++
@@ -252,6 +253,7 @@ func (t *applyTask) finish() {
 	r := t.replica
 	previous := r.descriptor()
 	r.state, r.apply.isRunning = t.outcomes[len(t.outcomes)-1].State, false
+	r.store.proposer.rounds.recordApplied(t.writeCount)
 	r.store.compactor.countDeletes(r, t.deleteCount)
 	if isAdminEntry(t.entries[0]) {
 		r.finishAdminEntry(t.entries[0], t.commands[0], previous, t.outcomes[0], t.absorbed)

@@ -138,7 +138,9 @@ func (w *logWriter) tick() {
 
 func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
 
-func (w *logWriter) scheduleWrite() { w.trigger.ScheduleAfter(w.store.proposer.getSyncDelay()) }
+func (w *logWriter) scheduleWrite() {
+	w.trigger.ScheduleAfter(w.store.proposer.rounds.getSyncDelay(w.store.loop.WallTime()))
+}
 
 func (w *logWriter) write() {
 	if w.isWriting {

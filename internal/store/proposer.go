@@ -9,36 +9,18 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-const (
-	// writeCapacity bounds the cost of the writes that are queued or in flight on a store. One
-	// account's part lasts 260 ms at 200,000 writes per second, which covers a garbage collection.
-	writeCapacity = 64 << 10
-	// A round costs an fsync on three stores, a message per peer and witness, and a Raft entry per
-	// range, whatever its size. So a busy store leaves a pause between rounds: pausePerWriteRate for
-	// each write per second, up to maxPause. The pause ends early after maxArrivalGap without a new
-	// write, because then the callers are probably all waiting.
-	pausePerWriteRate = time.Microsecond
-	maxPause          = 5 * time.Millisecond
-	maxArrivalGap     = time.Millisecond
-	// Near maxPause, rounds start at its multiples on the wall clock, and so together on all busy
-	// stores. The log then waits for the others' entries until roundSpread after that start, which
-	// makes one fsync of three. A wrong clock only loses that saving.
-	minAlignedPause = maxPause * 3 / 4
-	roundSpread     = time.Millisecond
-)
+// writeCapacity bounds the cost of the writes that are queued or in flight on a store. One account's
+// part lasts 260 ms at 200,000 writes per second, which covers a garbage collection.
+const writeCapacity = 64 << 10
 
 // proposer admits writes and starts the rounds in which every led range proposes its queue.
 type proposer struct {
 	store    *Store
 	limiter  *admission.FairLimiter
 	throttle *writeThrottle
+	rounds   roundTimer
 	trigger  *event.Trigger
 	queue    []*leadership
-
-	lastRoundAt, lastArrivalAt time.Duration
-	lastRoundPhase, pause      time.Duration
-	// writeCount counts the writes admitted since the last tick.
-	writeCount int
 }
 
 func newProposer(s *Store) *proposer {
@@ -48,8 +30,7 @@ func newProposer(s *Store) *proposer {
 }
 
 func (p *proposer) tick() {
-	rate := p.writeCount * int(time.Second/tickInterval)
-	p.pause, p.writeCount = (p.pause+min(time.Duration(rate)*pausePerWriteRate, maxPause))/2, 0
+	p.rounds.tick()
 	liveBytes, insertedBytes := p.store.engine.GetRequestMemoryUse()
 	p.throttle.tick(p.store.loop.Now(), liveBytes, insertedBytes)
 	p.limiter.SetCapacity(p.throttle.getCapacity())
@@ -91,8 +72,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 		batch.reply(0, 0)
 		return
 	}
-	p.writeCount += len(batch.admitted)
-	p.lastArrivalAt = s.loop.Now()
+	p.rounds.recordArrival(s.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
 	r.leader.enqueueWrites(batch)
 }
 
@@ -113,27 +93,7 @@ func (p *proposer) schedule(l *leadership) {
 }
 
 func (p *proposer) getRemainingPause() time.Duration {
-	endsAt := p.lastRoundAt + p.pause
-	if p.isAligned() {
-		endsAt = p.lastRoundAt - p.lastRoundPhase + maxPause
-	}
-	endsAt = min(endsAt, p.lastArrivalAt+maxArrivalGap)
-	return max(endsAt, p.lastRoundAt+p.throttle.getMinPause()) - p.store.loop.Now()
-}
-
-func (p *proposer) isAligned() bool { return p.pause >= minAlignedPause }
-
-// getPhase returns the time since the start of the last aligned round.
-func (p *proposer) getPhase() time.Duration {
-	return time.Duration(uint64(p.store.loop.WallTime().UnixNano()) % uint64(maxPause))
-}
-
-// getSyncDelay returns how long the log should wait for the entries of other stores' rounds.
-func (p *proposer) getSyncDelay() time.Duration {
-	if !p.isAligned() {
-		return 0
-	}
-	return roundSpread - p.getPhase()
+	return max(p.rounds.getNextStart(), p.rounds.lastStart+p.throttle.getMinPause()) - p.store.loop.Now()
 }
 
 func (p *proposer) runRound() {
@@ -141,7 +101,7 @@ func (p *proposer) runRound() {
 		p.trigger.ScheduleAfter(remaining)
 		return
 	}
-	p.lastRoundAt, p.lastRoundPhase = p.store.loop.Now(), p.getPhase()
+	p.rounds.startRound(p.store.loop.Now(), p.store.loop.WallTime())
 	queue := p.queue
 	p.queue = nil
 	for _, l := range queue {
