@@ -55,6 +55,8 @@ type memTableQueue struct {
 	// frozen passes the tables to the flusher, and unused back from their last reader.
 	frozen chan *memTable
 	unused chan *memTableMemory
+	// retainedCount counts the flushed tables that readers still pin.
+	retainedCount atomic.Int32
 }
 
 func newMemTableQueue(lifetime context.Context, logger *slog.Logger, capacity int) (*memTableQueue, error) {
@@ -111,6 +113,7 @@ func (q *memTableQueue) unpinTable(t *memTable) {
 	if t.pinCount.Add(-1) > 0 {
 		return
 	}
+	q.retainedCount.Add(-1)
 	if t.GetCapacity() == q.capacity {
 		select {
 		case q.unused <- t.memTableMemory:
@@ -200,6 +203,7 @@ func (q *memTableQueue) removeOldest(t *memTable) {
 	tables := q.getTables()
 	q.tables.Store(new(tables[:len(tables)-1]))
 	q.mutex.Unlock()
+	q.retainedCount.Add(1)
 	q.unpinTable(t)
 	close(t.flushed)
 }

@@ -38,6 +38,10 @@ func (e *Engine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 	return &Snapshot{reader: reader, state: state, nextKey: state.Range.StartKey, nextBlobKey: encodeLocalKey(kindRequestBlob)}, nil
 }
 
+// CountRetainedMemTables returns how many flushed memtables stay allocated because snapshots or other
+// readers still use them.
+func (e *Engine) CountRetainedMemTables() int { return int(e.memTables.retainedCount.Load()) }
+
 // State returns the replica's state in this view.
 func (s *Snapshot) State() *wire.RangeState { return s.state }
 

@@ -242,3 +242,16 @@ func TestSnapshotWriterRefusesInvalidInput(t *testing.T) {
 	_, err = s.NewSnapshot(9)
 	require.ErrorContains(t, err, "no replica of range 9")
 }
+
+func TestSnapshotRetainsItsMemTableUntilItIsClosed(t *testing.T) {
+	s := openStore(t, Options{Directory: t.TempDir(), IsDeterministic: true})
+	defer func() { require.NoError(t, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	snapshot, err := s.NewSnapshot(1)
+	require.NoError(t, err)
+	require.Zero(t, s.CountRetainedMemTables())
+	require.NoError(t, s.Flush())
+	require.Equal(t, 1, s.CountRetainedMemTables())
+	snapshot.Close()
+	require.Zero(t, s.CountRetainedMemTables())
+}

@@ -15,6 +15,9 @@ import (
 
 const (
 	maxOutgoingSnapshots = 4
+	// A transfer keeps the memtables of its view. While this many have outlived their flush, the next
+	// one waits for a running one to end.
+	maxRetainedMemTables = 3
 	maxQueuedSnapshots   = 256
 	// snapshotBytesPerSecond is shared by all transfers from a store.
 	snapshotBytesPerSecond = 128 << 20
@@ -77,8 +80,12 @@ func (r *replica) reportSnapshot(replicaID uint32, status raft.SnapshotStatus) {
 	}
 }
 
+func canStartTransfer(runningCount, retainedMemTableCount int) bool {
+	return runningCount == 0 || runningCount < maxOutgoingSnapshots && retainedMemTableCount < maxRetainedMemTables
+}
+
 func (s *snapshotSender) startTransfers() {
-	for len(s.queued) > 0 && len(s.running) < maxOutgoingSnapshots {
+	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.store.engine.CountRetainedMemTables()) {
 		transfer := s.queued[0]
 		s.queued = slices.Delete(s.queued, 0, 1)
 		if transfer.replica.isStopped || !s.store.peers.isLive(transfer.target.Store.Id) {
