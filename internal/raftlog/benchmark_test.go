@@ -47,7 +47,7 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func benchmarkSegments(b *testing.B, batchBytes int) {
-	log, _, err := Open(vfs.Default, b.TempDir())
+	log, _, err := Open(vfs.Default, b.TempDir(), Retention{})
 	require.NoError(b, err)
 	var batch Batch
 	measureWrites(b, batchBytes, func(index uint64, data []byte, isSegmentStart bool) {

@@ -27,7 +27,7 @@ var testGroup = GroupID{RangeID: 7, ReplicaID: 2}
 
 func openLog(t testing.TB, fs vfs.FS) (*Log, map[GroupID]*Recovered) {
 	t.Helper()
-	log, groups, err := Open(fs, testDirectory)
+	log, groups, err := Open(fs, testDirectory, Retention{})
 	require.NoError(t, err)
 	return log, groups
 }
@@ -267,7 +267,7 @@ func TestDamageIsReported(t *testing.T) {
 		fs := vfs.NewMem()
 		writeSampleLog(t, fs)
 		damages[name](fs, listFiles(t, fs, ".v1"))
-		_, _, err := Open(fs, testDirectory)
+		_, _, err := Open(fs, testDirectory, Retention{})
 		require.ErrorIs(t, err, ErrCorrupt, name)
 	}
 }
@@ -277,7 +277,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	writeSampleLog(t, fs)
 	path := listFiles(t, fs, ".v1")[2]
 	require.NoError(t, fs.Rename(path, strings.TrimSuffix(path, "1")+"2"))
-	_, _, err := Open(fs, testDirectory)
+	_, _, err := Open(fs, testDirectory, Retention{})
 	require.ErrorContains(t, err, "format version 2, expected 1")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
@@ -381,7 +381,7 @@ func FuzzRecovery(f *testing.F) {
 			copy(content[start:], replacement)
 			return content
 		})
-		_, groups, err := Open(fs, testDirectory)
+		_, groups, err := Open(fs, testDirectory, Retention{})
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 			return
@@ -401,7 +401,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add(slices.Concat(batch.storeRecords, batch.groupRecords))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		groups := map[GroupID]*Recovered{}
-		if replayRecords(records, &storeState{peerMarks: map[uint32]*wire.Mark{}}, groups) != nil {
+		if replayRecords(records, &storeState{peerMarks: map[uint32]*wire.Mark{}}, &recoveredGroups{byID: groups}) != nil {
 			return
 		}
 		for _, group := range groups {

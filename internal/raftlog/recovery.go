@@ -15,16 +15,17 @@ import (
 var ErrCorrupt = errors.New("corrupt Raft log")
 
 // Open creates or recovers the log in directory, and returns the state of its groups.
-func Open(fs vfs.FS, directory string) (*Log, map[GroupID]*Recovered, error) {
+func Open(fs vfs.FS, directory string, retention Retention) (*Log, map[GroupID]*Recovered, error) {
 	log := &Log{state: storeState{peerMarks: map[uint32]*wire.Mark{}}}
-	groups := map[GroupID]*Recovered{}
+	groups := &recoveredGroups{byID: map[GroupID]*Recovered{}, trimmer: trimmer{Retention: retention, trimmedIndexes: map[GroupID]uint64{}}}
 	if err := log.recoverSegments(fs, directory, groups); err != nil {
 		return nil, nil, fmt.Errorf("open Raft log in %s: %w", directory, err)
 	}
-	return log, groups, nil
+	groups.trimmer.removeTrimmedEntries(groups.byID)
+	return log, groups.byID, nil
 }
 
-func (l *Log) recoverSegments(fs vfs.FS, path string, groups map[GroupID]*Recovered) error {
+func (l *Log) recoverSegments(fs vfs.FS, path string, groups *recoveredGroups) error {
 	directory, segments, err := openDirectory(fs, path)
 	if err != nil {
 		return err
@@ -60,7 +61,7 @@ func (l *Log) recoverSegments(fs vfs.FS, path string, groups map[GroupID]*Recove
 }
 
 // replaySegment applies the frames of a segment.
-func (l *Log) replaySegment(reader *segmentReader, groups map[GroupID]*Recovered) (end segmentEnd, err error) {
+func (l *Log) replaySegment(reader *segmentReader, groups *recoveredGroups) (end segmentEnd, err error) {
 	for {
 		frame, isValid, err := reader.readNextFrame()
 		if err != nil {

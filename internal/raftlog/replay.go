@@ -20,6 +20,12 @@ type Recovered struct {
 	Entries []*raftpb.Entry
 }
 
+// recoveredGroups is the state of all groups while the log is replayed.
+type recoveredGroups struct {
+	byID    map[GroupID]*Recovered
+	trimmer trimmer
+}
+
 func (r *Recovered) containsPosition(position routing.Position) bool {
 	if position.Index() <= r.Base.Index() {
 		return position == r.Base
@@ -66,7 +72,7 @@ func (d *decoder) setError(err error) {
 
 // replayRecords applies the encoded records to store and groups. groups may be nil if there are
 // no group records.
-func replayRecords(records []byte, store *storeState, groups map[GroupID]*Recovered) error {
+func replayRecords(records []byte, store *storeState, groups *recoveredGroups) error {
 	d := &decoder{remaining: records}
 	for len(d.remaining) > 0 {
 		switch recordType := recordType(d.readField()); recordType {
@@ -86,27 +92,27 @@ func replayRecords(records []byte, store *storeState, groups map[GroupID]*Recove
 	return d.err
 }
 
-func replayGroupRecord(d *decoder, recordType recordType, groups map[GroupID]*Recovered) {
+func replayGroupRecord(d *decoder, recordType recordType, groups *recoveredGroups) {
 	id := GroupID{RangeID: d.readField(), ReplicaID: uint32(d.readField())}
-	group := groups[id]
+	group := groups.byID[id]
 	if group == nil {
 		group = &Recovered{}
 	}
 	switch recordType {
 	case recordHardState:
 		group.Term, group.Vote, group.Commit = d.readField(), d.readField(), d.readField()
-		groups[id] = group
+		groups.byID[id] = group
 	case recordReset, recordRebase:
 		if base := routing.Position(d.readField()); recordType == recordReset || !group.containsPosition(base) {
 			group.Base, group.Entries = base, nil
 		}
-		groups[id] = group
+		groups.byID[id] = group
 	default:
-		replayAppend(d, id, group)
+		replayAppend(d, id, group, &groups.trimmer)
 	}
 }
 
-func replayAppend(d *decoder, id GroupID, group *Recovered) {
+func replayAppend(d *decoder, id GroupID, group *Recovered, trimmer *trimmer) {
 	firstIndex, entryCount := d.readField(), d.readField()
 	baseIndex := group.Base.Index()
 	if lastIndex := baseIndex + uint64(len(group.Entries)); group.Base != 0 && firstIndex > lastIndex+1 {
@@ -122,6 +128,7 @@ func replayAppend(d *decoder, id GroupID, group *Recovered) {
 		}
 		if group.Base != 0 && entry.GetIndex() > baseIndex {
 			group.Entries = append(group.Entries[:entry.GetIndex()-baseIndex-1], entry)
+			trimmer.addEntry(id, entry)
 		}
 	}
 }

@@ -71,27 +71,40 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	}
 
 	d := &disk{}
-	if d.log, d.groups, err = raftlog.Open(fs, fs.PathJoin(directory, "log")); err != nil {
-		return nil, err
-	}
 	d.engine, err = state.Open(state.Options{
 		FS: fs, Directory: fs.PathJoin(directory, "state"),
 		CacheBytes: config.MemoryBytes / 2, PageCacheBytes: config.MemoryBytes, MemTableBytes: config.getMemTableBytes(),
 		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
-		return nil, errors.Join(err, d.log.Close())
+		return nil, err
 	}
-	if err := d.load(config.Identity.Get().NodeId, wallTime); err != nil {
-		return nil, errors.Join(err, d.engine.Close(), d.log.Close())
+	if err := d.load(config, fs.PathJoin(directory, "log"), wallTime); err != nil {
+		return nil, errors.Join(err, d.engine.Close())
 	}
 	return d, nil
 }
 
-func (d *disk) load(storeID uint32, wallTime time.Time) (err error) {
+// load reads the state machine before the log, so that it need not keep all applied entries.
+func (d *disk) load(config Config, logDirectory string, wallTime time.Time) (err error) {
 	if d.ranges, d.tombstones, err = d.engine.Load(); err != nil {
 		return err
 	}
+	storeID := config.Identity.Get().NodeId
+	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes}
+	for _, rangeState := range d.ranges {
+		retention.AppliedIndexes[getGroupID(rangeState.Range, storeID)] = routing.Position(rangeState.AppliedPosition).Index()
+	}
+	if d.log, d.groups, err = raftlog.Open(config.FS, logDirectory, retention); err != nil {
+		return err
+	}
+	if err := d.resumeLog(storeID, wallTime); err != nil {
+		return errors.Join(err, d.log.Close())
+	}
+	return nil
+}
+
+func (d *disk) resumeLog(storeID uint32, wallTime time.Time) (err error) {
 	for _, rangeState := range d.ranges {
 		applied := routing.Position(rangeState.AppliedPosition)
 		if group := d.groups[getGroupID(rangeState.Range, storeID)]; group != nil && applied.Index() < group.Base.Index() {

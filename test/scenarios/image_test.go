@@ -38,7 +38,7 @@ func (s *scenario) getDirectory(image vfs.FS, name string) string {
 }
 
 func (s *scenario) readLog(image vfs.FS) map[raftlog.GroupID]*raftlog.Recovered {
-	log, groups, err := raftlog.Open(image, s.getDirectory(image, "log"))
+	log, groups, err := raftlog.Open(image, s.getDirectory(image, "log"), raftlog.Retention{})
 	require.NoError(s.t, err)
 	require.NoError(s.t, log.Close())
 	return groups
