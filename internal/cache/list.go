@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// A page ends early once it has crossed maxRangesPerPage ranges or holds keys.MaxPageBytes.
-	maxRangesPerPage = 16
+	// A page ends early once it has crossed maxRangesPerPage ranges, or holds keys.MaxPageBytes or
+	// sufficientItemCount at the end of a range. Each further range adds two round trips to its latency.
+	maxRangesPerPage    = 16
+	sufficientItemCount = 128
 
 	// A scan costs a seek and its items, in units of one Get.
 	listBaseCost     = 4
@@ -29,6 +31,7 @@ type list struct {
 	body *zephyrv1.ListRequest
 	// items is an encoded zephyr.v1.ListResponse with everything before scan.StartKey.
 	items      []byte
+	itemCount  uint32
 	rangeCount int
 }
 
@@ -82,12 +85,13 @@ func (l *list) serveCandidate(routing.Position) {
 	page := l.candidate.page
 	l.appendItems(page.Items)
 	l.rangeCount++
+	l.itemCount += page.ItemCount
 	// A resume key inside the range means that the store has reached its limit on work per page.
 	isRangeFinished := bytes.Compare(page.ResumeKey, l.target.route.Range.EndKey) >= 0
 	switch {
 	case !bytes.HasPrefix(page.ResumeKey, l.scan.Prefix):
 		l.finishPage("")
-	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.rangeCount == maxRangesPerPage || len(l.items) >= keys.MaxPageBytes:
+	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.isSufficient():
 		l.finishPage(pagetoken.Encode(l.body, page.ResumeKey))
 	default:
 		// A hedged fetch may still refer to the old scan, so it is replaced and not modified.
@@ -96,6 +100,10 @@ func (l *list) serveCandidate(routing.Position) {
 		l.attempt++
 		l.startAttempt()
 	}
+}
+
+func (l *list) isSufficient() bool {
+	return l.rangeCount == maxRangesPerPage || l.itemCount >= sufficientItemCount || len(l.items) >= keys.MaxPageBytes
 }
 
 // forwardTo implements task. The other cell completes the page.

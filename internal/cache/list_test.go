@@ -105,3 +105,18 @@ func TestListCrossesBoundedNumberOfRangesPerPage(t *testing.T) {
 	require.Equal(t, []string{"z"}, items)
 	require.Empty(t, token)
 }
+
+func TestListWithSufficientItemsEndsWithItsRange(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.splitAt("b", 1)
+	for i := range sufficientItemCount {
+		h.commitPut(fmt.Sprintf("a%03d", i))
+	}
+	h.commitPut("z")
+	items, token := h.listPage(&zephyrv1.ListRequest{})
+	require.Len(t, items, sufficientItemCount)
+
+	items, token = h.listPage(&zephyrv1.ListRequest{PageToken: token})
+	require.Equal(t, []string{"z"}, items)
+	require.Empty(t, token)
+}

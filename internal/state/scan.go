@@ -19,6 +19,8 @@ const (
 	maxPageBytes = keys.MaxPageBytes
 	// maxPageSteps bounds the deleted keys that one page passes.
 	maxPageSteps = 16 << 10
+	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
+	maxPagePrefixes = 256
 	// writeAheadBytes is the distance at which a page prefetches its buffer.
 	writeAheadBytes = 2 << 10
 )
@@ -32,8 +34,9 @@ const (
 
 // pageBuilder encodes a zephyr.v1.ListResponse without decoding the stored values.
 type pageBuilder struct {
-	items     []byte
-	itemCount uint32
+	items       []byte
+	itemCount   uint32
+	prefixCount int
 	// nextKey is the lowest key that the items do not cover, unless lastObjectKey is set.
 	nextKey []byte
 	// lastObjectKey is the key of the last item, without its bucket, if that is an object.
@@ -54,6 +57,10 @@ func (p *pageBuilder) addObject(storageKey []byte, keyOffset int, value []byte) 
 	}
 }
 
+func (p *pageBuilder) hasWorkLeft() bool {
+	return len(p.items) < maxPageBytes && p.prefixCount < maxPagePrefixes
+}
+
 // reserve lets a page grow in at most two steps, because each copies it into untouched memory.
 func (p *pageBuilder) reserve(itemBytes int) {
 	const headerBytes, smallPageBytes = 16, 32 << 10
@@ -70,6 +77,7 @@ func (p *pageBuilder) addCommonPrefix(storagePrefix []byte, keyOffset int) {
 	p.items = protowire.AppendTag(p.items, commonPrefixesField, protowire.BytesType)
 	p.items = protowire.AppendBytes(p.items, storagePrefix[keyOffset:])
 	p.itemCount++
+	p.prefixCount++
 	p.nextKey, p.lastObjectKey = keys.GetPrefixEnd(storagePrefix), nil
 }
 
@@ -127,7 +135,7 @@ func (c *cursor) fillPage(page *pageBuilder, scan *wire.Scan, end, prefixEnd []b
 	maxItems := getMaxItems(scan)
 	keyOffset := bytes.IndexByte(scan.Prefix, 0) + 1
 	c.remainingSkips = maxPageSteps
-	for c.startSpan(page.nextKey, end); c.value != nil && page.itemCount < maxItems && len(page.items) < maxPageBytes; {
+	for c.startSpan(page.nextKey, end); c.value != nil && page.itemCount < maxItems && page.hasWorkLeft(); {
 		if commonPrefix := findCommonPrefix(c.key, scan); commonPrefix != nil {
 			page.addCommonPrefix(commonPrefix, keyOffset)
 			c.seekForward(page.nextKey)

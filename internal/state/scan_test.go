@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -185,6 +187,18 @@ func TestScanBoundsPageBytes(t *testing.T) {
 	require.Len(t, pages, 200*9000/maxPageBytes+1)
 	require.Less(t, len(pages[0].Items), maxPageBytes+10_000)
 	require.Len(t, listing.Objects, 200)
+}
+
+func TestScanBoundsCommonPrefixes(t *testing.T) {
+	const prefixCount = 2*maxPagePrefixes + 1
+	s, scan := newStore(t), newBucketScan(1000)
+	scan.Delimiter = []byte("/")
+	for index := range prefixCount {
+		s.applyWrites(1, &wire.Write{Key: fmt.Appendf(bytes.Clone(scan.Prefix), "%04d/a", index)})
+	}
+	pages, listing := s.scanPages(scan, []string{keys.UserEnd})
+	require.Len(t, pages, 3)
+	require.Len(t, listing.CommonPrefixes, prefixCount)
 }
 
 func TestScanRefusesPrefixWithoutBucket(t *testing.T) {
