@@ -138,6 +138,10 @@ func (c *datagramClient) requireDatagramEcho() {
 	c.requireEchoes(message)
 }
 
+func sendEmptyReply(conn event.Conn, message *wire.Message) {
+	conn.Send(&wire.Message{CallId: message.CallId, MayBeLost: message.MayBeLost})
+}
+
 func getMissedDatagramCount(loop *Loop) float64 {
 	return testutil.ToFloat64(loop.config.Metrics.missedDatagrams)
 }
@@ -198,9 +202,7 @@ func TestOnlySmallOutputThatMayBeLostIsADatagram(t *testing.T) {
 
 func TestInvalidDatagramsDeliverNothing(t *testing.T) {
 	client, network, server := dialThroughRelay(t)
-	client.requireDatagramEcho()
-	receiveValue(t, server.messages)
-
+	server.loops[0].Run(func() { server.respond = sendEmptyReply }) // An echo would equal a reflection.
 	network.setFilter(func(datagram []byte, _ bool, forward, reflect func([]byte)) {
 		for index := range datagram {
 			damaged := slices.Clone(datagram)
@@ -215,12 +217,14 @@ func TestInvalidDatagramsDeliverNothing(t *testing.T) {
 		forward(datagram)
 	})
 	for range 3 {
-		client.requireDatagramEcho()
+		require.EqualValues(t, 1, client.sendOnPath(client.newCall(10, true)))
+		client.requireEchoes(&wire.Message{CallId: client.lastCallID})
 		require.Equal(t, client.lastCallID, receiveValue(t, server.messages).CallId)
 		client.requireSilence(t)
 		server.requireSilence(t)
 	}
 	require.Zero(t, getMissedDatagramCount(client.loop)+getMissedDatagramCount(server.loops[0]))
+	server.loops[0].Run(func() { server.respond = echoMessage })
 	client.requireStreamEcho()
 }
 
@@ -326,11 +330,7 @@ func TestBlockedDatagramsLeaveTheStream(t *testing.T) {
 // The replies to a batch of writes are datagrams, although the batch is too large for one.
 func TestDialerNoticesLostRepliesToCallsInTheStream(t *testing.T) {
 	client, network, server := dialThroughRelay(t)
-	server.loops[0].Run(func() {
-		server.respond = func(conn event.Conn, message *wire.Message) {
-			conn.Send(&wire.Message{CallId: message.CallId, MayBeLost: message.MayBeLost})
-		}
-	})
+	server.loops[0].Run(func() { server.respond = sendEmptyReply })
 	network.setFilter(dropDatagram)
 	require.Zero(t, client.sendOnPath(client.newCall(2*maxDatagramBytes, true)))
 	client.waitForPath(false)

@@ -169,12 +169,16 @@ func (c *Client) NewWrite(operation Operation) *Write {
 // AttemptWrite sends write. The first definite answer sets its outcome, and all later ones must
 // repeat it. done receives nil for a definite answer.
 func (c *Client) AttemptWrite(write *Write, done func(failure *wire.Error)) {
+	write.attemptCount++
 	c.call(write.request, func(reply *wire.Message) {
 		outcome, previous := OutcomeSuccess, c.decodeValue(reply.GetWriteReply().GetPrevious())
 		switch failure := reply.GetError(); {
 		case failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION:
 			outcome = OutcomeConditionFailed
 		case failure != nil:
+			if failure.Code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+				write.shedCount++
+			}
 			done(failure)
 			return
 		case write.Value != Absent:

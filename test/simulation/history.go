@@ -48,7 +48,12 @@ type Operation struct {
 	// source names the client and the kind of call.
 	source     string
 	start, end instant
+	// shedCount of a write's attemptCount attempts ended with RESOURCE_EXHAUSTED.
+	attemptCount, shedCount int
 }
+
+// isShed reports whether every attempt was refused with the promise that it changed nothing.
+func (o *Operation) isShed() bool { return o.shedCount > 0 && o.shedCount == o.attemptCount }
 
 // instant orders events strictly, even within one virtual nanosecond.
 type instant struct {
@@ -126,7 +131,9 @@ func (h *History) applyOperation(state register, operation *Operation) (isLegal 
 func (h *History) Check() error {
 	byKey := map[string][]*Operation{}
 	for _, operation := range h.operations {
-		byKey[operation.Key] = append(byKey[operation.Key], operation)
+		if !operation.isShed() {
+			byKey[operation.Key] = append(byKey[operation.Key], operation)
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		if err := h.checkKey(byKey[key]); err != nil {

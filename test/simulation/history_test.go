@@ -23,6 +23,8 @@ func TestHistoryCheck(t *testing.T) {
 		"sequential":           {[]Operation{read(Absent), put(1), swap(1, 2, OutcomeSuccess), read(2), put(Absent), read(Absent)}, true},
 		"unknown applies late": {[]Operation{write(2, OutcomeUnknown), put(1), read(1), read(2)}, true},
 		"unknown never":        {[]Operation{put(1), write(Absent, OutcomeUnknown), read(1)}, true},
+		"shed write applies":   {[]Operation{{IsWrite: true, Value: 1, attemptCount: 1, shedCount: 1}, read(1)}, false},
+		"one attempt is shed":  {[]Operation{{IsWrite: true, Value: 1, attemptCount: 2, shedCount: 1}, read(1)}, true},
 		"stale read":           {[]Operation{put(1), put(2), read(1)}, false},
 		"read goes back":       {[]Operation{put(1), write(2, OutcomeUnknown), read(2), read(1)}, false},
 		"delete applies twice": {[]Operation{put(1), write(Absent, OutcomeUnknown), read(Absent), put(2), read(Absent)}, false},

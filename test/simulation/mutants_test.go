@@ -118,6 +118,9 @@ var mutants = []mutant{
 
 	{"own-acknowledgement-passes-gate", "internal/store", replace("store/scheduler.go", "raftpb.MsgAppResp && !message.GetReject()",
 		"raftpb.MsgAppResp && !message.GetReject() && message.GetFrom() != uint64(r.id)")},
+	{"repeated-write-is-reported-as-shed", "internal/clientcore", replace("clientcore/retry.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
+	{"datagram-is-accepted-twice", "internal/transport", replace("transport/datagram.go", "number <= path.receivedNumber", "number < path.receivedNumber")},
+	{"nonce-omits-direction", "internal/transport", replace("transport/datagram.go", "n[0] = 1", "n[0] = 0")},
 	{"positions-order-by-index", "internal/routing", slices.Concat(
 		replace("routing/position.go", "Position(term<<indexBits | index)", "Position(index<<(64-indexBits) | term)"),
 		replace("routing/position.go", "uint64(p) >> indexBits", "uint64(p) & (1<<(64-indexBits) - 1)"),

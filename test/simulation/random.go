@@ -33,7 +33,11 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
 	options.Store.DisableLoopReads = seed%2 == 0
 	options.Log = log
+	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
 	c := NewCluster(seed, options)
+	if datagramFaults != nil {
+		c.EnableDatagrams(*datagramFaults)
+	}
 	defer func() {
 		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}
 		if cause := recover(); cause != nil {
@@ -100,6 +104,22 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Controller.Policy.MinStoreLoad = pick[float64](random, 0, 100)
 	options.Cache.MaxEntries = pick[int64](random, 0, 0, 0, 2, 4, -1)
 	return options
+}
+
+// chooseDatagramFaults returns nil for a run without datagrams. It may lower the request limit in
+// options, so that a cache sheds one copy of a repeated write and applies the other.
+func chooseDatagramFaults(random *rand.Rand, options *Options) *simloop.DatagramFaults {
+	if isChosen(random, 50) {
+		return nil
+	}
+	// One LIST exceeds this limit. With two cells, a page that is forwarded back would shed itself.
+	if options.CellCount == 1 {
+		options.Cache.MaxInFlightCost = pick(random, 0, 0, 4)
+	}
+	return &simloop.DatagramFaults{
+		LossProbability: pick(random, 0.01, 0.1, 0.3),
+		ExtraDelay:      simloop.Interval{Max: pick(random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)},
+	}
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
