@@ -429,7 +429,7 @@ func TestKeyLimitClosesTheConnection(t *testing.T) {
 
 	client.loop.Run(func() { client.conn.sendDatagram(encodeFrame(t, client.newCall(10, true))) })
 	require.ErrorIs(t, receiveValue(t, client.closeErrors), errDatagramKeyExhausted)
-	receiveValue(t, server.closeErrors)
+	require.ErrorIs(t, receiveValue(t, server.closeErrors), io.EOF)
 	require.False(t, client.tryDatagrams())
 	server.requireSilence(t)
 }
