@@ -78,7 +78,7 @@ func TestDamagedMappingIsNotServed(t *testing.T) {
 func TestEvictionEndsTheUseOfAMapping(t *testing.T) {
 	d := openMappedDatabase(t)
 	for _, table := range d.index.tables {
-		file := &table.file
+		file := table.file
 		file.checkResidency()
 		require.True(t, file.isResident.Load())
 		require.NoError(t, unix.Madvise(file.mapping, unix.MADV_DONTNEED))

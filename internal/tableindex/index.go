@@ -39,7 +39,8 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// MaxMemoryBytes and MaxFileCount stop the indexing of further files. Upper levels come first.
+	// MaxMemoryBytes first takes the hash slots from the lowest files, which leaves a third of their
+	// index. Then it stops the indexing of further files, as MaxFileCount does. Upper levels come first.
 	MaxMemoryBytes int64
 	MaxFileCount   int
 	// MaxMappedBytes is the size of all files up to which the page cache is expected to keep them, so
@@ -166,7 +167,7 @@ func (x *Index) IsWarm() bool { return x.isWarm.Load() }
 func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*table, isComplete bool) {
 	tables, isComplete = map[uint64]*table{}, true
 	backlog := map[uint64]bool{}
-	var memoryBytes, mappedBytes, fileBytes, newFileBytes, backlogBytes int64
+	var orderedBytes, mappedBytes, fileBytes, newFileBytes, backlogBytes int64
 	for _, file := range files {
 		fileBytes += int64(file.Size)
 	}
@@ -176,7 +177,7 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 		if _, isCollected := tables[number]; isCollected {
 			continue
 		}
-		if memoryBytes >= x.options.MaxMemoryBytes || len(tables) >= x.options.MaxFileCount {
+		if orderedBytes >= x.options.MaxMemoryBytes || len(tables) >= x.options.MaxFileCount {
 			backlog[number] = true
 			continue
 		}
@@ -193,13 +194,31 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 			continue
 		}
 		if tables[number] = t; t != nil {
-			memoryBytes, mappedBytes = memoryBytes+t.getMemoryBytes(), mappedBytes+t.file.getResidentBytes()
+			orderedBytes, mappedBytes = orderedBytes+t.getOrderedBytes(), mappedBytes+t.file.getResidentBytes()
 		}
 	}
 	x.backlog = backlog
-	x.memoryBytes.Store(memoryBytes)
+	x.memoryBytes.Store(orderedBytes + limitSlots(files, tables, x.options.MaxMemoryBytes-orderedBytes))
 	x.mappedBytes.Store(mappedBytes)
 	return tables, isComplete
+}
+
+// limitSlots replaces the tables whose slots exceed maxBytes, in the order of files, by copies without
+// slots. It returns the size of the remaining slots.
+func limitSlots(files []pebble.SSTableInfo, tables map[uint64]*table, maxBytes int64) (slotBytes int64) {
+	isCounted := map[uint64]bool{}
+	for _, file := range files {
+		number := uint64(file.BackingSSTNum)
+		switch t := tables[number]; {
+		case t == nil || t.slots == nil || isCounted[number]:
+		case slotBytes+t.getSlotBytes() <= maxBytes:
+			slotBytes, isCounted[number] = slotBytes+t.getSlotBytes(), true
+		default:
+			tables[number] = new(*t)
+			tables[number].slots = nil
+		}
+	}
+	return slotBytes
 }
 
 // GetMemoryBytes returns the size of the index.
@@ -235,7 +254,7 @@ func (x *Index) replaceView(v *view, tables map[uint64]*table) {
 		old.mutex.Lock()
 	}
 	for number, t := range x.tables {
-		if t != nil && tables[number] != t {
+		if t != nil && tables[number] == nil {
 			t.file.close()
 		}
 	}

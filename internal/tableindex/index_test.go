@@ -154,6 +154,25 @@ func TestMemoryLimitPrefersUpperLevels(t *testing.T) {
 	require.InDelta(t, 35, d.countKnownKeys(true), 15)
 }
 
+func TestTablesWithoutSlotsStillAnswer(t *testing.T) {
+	d, random := openDatabase(t, vfs.Default, t.TempDir()), rand.New(rand.NewPCG(1, 2))
+	for range 3 {
+		d.writeKeys(random, 0, keyCount)
+	}
+	d.index.Refresh(d.DB)
+	limit := d.index.GetMemoryBytes() / 2
+	d.index.options.MaxMemoryBytes = limit
+	d.index.Refresh(d.DB)
+	require.LessOrEqual(t, d.index.GetMemoryBytes(), limit)
+
+	keys := [][]byte{formatKey(0), formatKey(keyCount / 2)}
+	d.index.Prefetch(keys)
+	d.index.ReadAhead(keys)
+	require.Less(t, d.countKnownKeys(false), keyCount)
+	require.Equal(t, keyCount, d.countKnownKeys(true))
+	require.NoError(t, d.checkIteration(random, 0, keyCount))
+}
+
 func TestDamageAfterIndexingIsNotServed(t *testing.T) {
 	fs := vfs.NewMem()
 	d := openDatabase(t, fs, "data")
@@ -168,4 +187,8 @@ func TestDamageAfterIndexingIsNotServed(t *testing.T) {
 	}
 	require.Less(t, d.countKnownKeys(true), keyCount)
 	require.ErrorIs(t, d.checkIteration(rand.New(rand.NewPCG(1, 2)), 0, keyCount), errUnreadableRun)
+	for _, table := range d.index.tables {
+		table.slots = nil
+	}
+	require.Less(t, d.countKnownKeys(true), keyCount)
 }

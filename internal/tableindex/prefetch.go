@@ -36,7 +36,8 @@ func (x *Index) Prefetch(keys [][]byte) {
 	}
 	for _, l := range lookups {
 		for _, t := range l.tables {
-			if t != nil {
+			if t != nil && t.slots != nil {
+				prefetch.ForRead(t.file)
 				prefetch.ForRead(&t.slots[t.getHomeSlot(l.hash)])
 			}
 		}
@@ -70,7 +71,7 @@ func (x *Index) ReadAhead(keys [][]byte) {
 // findFirstRun returns the run that a lookup would read first, or nil.
 func findFirstRun(tables []*table, hash uint64) (*table, *run) {
 	for _, t := range tables {
-		if t == nil {
+		if t == nil || t.slots == nil {
 			break
 		}
 		for r := range t.findRuns(hash) {

@@ -23,6 +23,7 @@ type run struct {
 type table struct {
 	// slots is an open-addressing table with at least one empty slot, which is 0. The bits of
 	// runMask hold the index of the key's run plus 1, and the others come from the key's hash.
+	// It is nil if memory is short. A lookup then seeks, and needs a read even for an absent key.
 	slots   []uint32
 	runMask uint32
 	runs    []run
@@ -32,12 +33,16 @@ type table struct {
 	// groups and at most the first of its own. The first one is empty. separatorOffsets bounds them.
 	separators       []byte
 	separatorOffsets []uint32
-	file             tableFile
+	file             *tableFile
 }
 
-func (t *table) getMemoryBytes() int64 {
-	const wordBytes = 4
-	return int64((len(t.slots)+len(t.separatorOffsets))*wordBytes + len(t.runs)*int(unsafe.Sizeof(run{})) + len(t.separators))
+const wordBytes = 4
+
+func (t *table) getSlotBytes() int64 { return int64(len(t.slots) * wordBytes) }
+
+// getOrderedBytes returns the memory of all but the slots.
+func (t *table) getOrderedBytes() int64 {
+	return int64(len(t.separatorOffsets)*wordBytes + len(t.runs)*int(unsafe.Sizeof(run{})) + len(t.separators))
 }
 
 // getRunsEnd returns the file offset after the first runCount runs.
@@ -105,12 +110,30 @@ func (t *table) findRuns(hash uint64) iter.Seq[*run] {
 
 // findKey returns a copy of the table's value of key, which is nil for a deletion.
 func (t *table) findKey(key []byte, hash uint64, mayBlock bool) (value []byte, exists, isKnown bool) {
+	if t.slots == nil {
+		return t.seekKey(key, mayBlock)
+	}
 	for r := range t.findRuns(hash) {
 		if value, exists, isKnown = t.searchRun(*r, key, mayBlock); exists || !isKnown {
 			return value, exists, isKnown
 		}
 	}
 	return nil, false, true
+}
+
+var tableIteratorPool = sync.Pool{New: func() any { return new(tableIterator) }}
+
+func (t *table) seekKey(key []byte, mayBlock bool) (value []byte, exists, isKnown bool) {
+	if !mayBlock {
+		return nil, false, false
+	}
+	iterator := tableIteratorPool.Get().(*tableIterator)
+	defer tableIteratorPool.Put(iterator)
+	iterator.reset(t, slices.Concat(key, []byte{0}))
+	if err := seekForward([]*tableIterator{iterator}, key, 0); err != nil || iterator.key == nil {
+		return nil, false, err == nil
+	}
+	return bytes.Clone(iterator.value), true, true
 }
 
 func (t *table) searchRun(r run, key []byte, mayBlock bool) (value []byte, exists, isKnown bool) {

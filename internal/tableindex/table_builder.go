@@ -69,7 +69,7 @@ func (b *tableBuilder) buildTable(file vfs.File, yieldCPU func()) (*table, error
 	t := &table{
 		slots: make([]uint32, len(b.hashes)*4/3+1), runMask: 1<<bits.Len(uint(len(b.runs))) - 1, runs: slices.Clone(b.runs),
 		keysPerRun: len(b.hashes) / len(b.runs), separators: slices.Clone(b.separators), separatorOffsets: slices.Clone(b.separatorOffsets),
-		file: tableFile{File: file, descriptor: file.Fd(), misses: b.misses},
+		file: &tableFile{File: file, descriptor: file.Fd(), misses: b.misses},
 	}
 	keyIndex := 0
 	for runIndex, end := range b.runEnds {
