@@ -260,6 +260,17 @@ func TestBytesFollowDiskSpace(t *testing.T) {
 	require.Zero(t, usage[7].RangeCount)
 }
 
+func TestStoreWithUnknownDiskKeepsItsReplicas(t *testing.T) {
+	c := newModelCell(1, 4, 1)
+	for index := range uint32(40) {
+		c.addRange(Load{SizeBytes: 256 * mebibyte}, 1+index%4, 1+(index+1)%4, 1+(index+2)%4)
+	}
+	for index := range 3 {
+		c.Stores[index].CapacityBytes, c.Stores[index].AvailableBytes = 100<<30, 90<<30
+	}
+	require.Empty(t, Plan(&c.Summary))
+}
+
 func TestWitnessesChangeOnlyWhenNeeded(t *testing.T) {
 	c := newModelCell(1, 3, 1)
 	r := c.addRange(Load{}, 1, 2, 3)

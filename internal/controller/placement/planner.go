@@ -77,9 +77,13 @@ func newPlanner(summary *Summary) *planner {
 		p.usage.capacityBytes += store.getUsableBytes()
 	}
 	p.total = cmp.Or(p.Total, p.usage.encode(p.Cell))
+	// Beside known disks, an unknown one would count as full, and lose all its replicas.
+	hasUnknownDisk := slices.ContainsFunc(p.stores, func(store *node) bool { return store.CapacityBytes == 0 })
 	var total bin
 	for _, store := range p.stores {
-		store.share = newShare(1, float64(store.getUsableBytes())*float64(p.usage.storeCount)/float64(p.usage.capacityBytes))
+		if store.share = newShare(1, 1); !hasUnknownDisk {
+			store.share[storedBytes] = float64(store.getUsableBytes()) * float64(p.usage.storeCount) / float64(p.usage.capacityBytes)
+		}
 		total.usage.add(store.usage, 1)
 		total.share.add(store.share, 1)
 	}
