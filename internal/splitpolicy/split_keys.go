@@ -10,7 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-// Loads are relative to the threshold of Config.
+// Loads are relative to the load at which a range is hot.
 const (
 	// partLoad is the most load that a new range should have.
 	partLoad = 0.5

@@ -7,7 +7,6 @@
 package splitpolicy
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +15,15 @@ import (
 )
 
 const (
+	// The load of a range is the sum of its rates, each divided by its constant. Reads count with the
+	// cost that RecordRead is given. The range is hot at a load of 1, or at twice the mean load of a
+	// store's leaders if that is more: a smaller range fits on one store whole.
+	hotWritesPerSecond = 30_000
+	hotReadsPerSecond  = 60_000
+	// minHotDuration is how long a range must be continuously hot before it splits. It is slightly less
+	// than two evaluation intervals.
+	minHotDuration = 900 * time.Millisecond
+
 	// minSampleCount is the fewest samples from which split keys are chosen.
 	minSampleCount = 64
 	// minReportedRate is the rate per second below which a decaying rate becomes 0.
@@ -29,48 +37,20 @@ const (
 	maxHalvingDuration = 2 * time.Second
 )
 
-// Config holds the thresholds. The load of a range is writes/MaxWritesPerSecond plus
-// reads/MaxReadsPerSecond. The range is hot at a load of 1, or at twice the mean load of a store's
-// leaders if that is more: a smaller range fits on one store whole. A zero field selects the default.
-type Config struct {
-	MaxWritesPerSecond float64
-	// MaxReadsPerSecond is in units of the cost that RecordRead is given.
-	MaxReadsPerSecond float64
-	// MinHotDuration is how long a range must be continuously hot before it splits.
-	MinHotDuration time.Duration
-	// Total is the recent usage of all stores, or nil if it is unknown.
-	Total *wire.CellUsage
-}
-
-// DefaultConfig returns the default thresholds.
-func DefaultConfig() Config {
-	// The duration is slightly less than two evaluation intervals.
-	return Config{MaxWritesPerSecond: 30_000, MaxReadsPerSecond: 60_000, MinHotDuration: 900 * time.Millisecond}
-}
-
-func (c Config) applyDefaults() Config {
-	defaults := DefaultConfig()
-	return Config{
-		MaxWritesPerSecond: cmp.Or(c.MaxWritesPerSecond, defaults.MaxWritesPerSecond),
-		MaxReadsPerSecond:  cmp.Or(c.MaxReadsPerSecond, defaults.MaxReadsPerSecond),
-		MinHotDuration:     cmp.Or(c.MinHotDuration, defaults.MinHotDuration),
-		Total:              c.Total,
-	}
-}
-
-// IsHot reports whether the leader of a range with the given rates looks for split keys.
-func (c Config) IsHot(readsPerSecond, writesPerSecond float64) bool {
-	readLoad, writeLoad := c.applyDefaults().getLoads(readsPerSecond, writesPerSecond)
+// IsHot reports whether the leader of a range with the given rates looks for split keys. total is the
+// recent usage of all stores, or nil if it is unknown.
+func IsHot(readsPerSecond, writesPerSecond float64, total *wire.CellUsage) bool {
+	readLoad, writeLoad := getLoads(readsPerSecond, writesPerSecond, total)
 	return readLoad+writeLoad >= 1
 }
 
 // getLoads converts the rates of a range to fractions of the load at which it is hot.
-func (c Config) getLoads(readsPerSecond, writesPerSecond float64) (readLoad, writeLoad float64) {
-	readLoad, writeLoad = readsPerSecond/c.MaxReadsPerSecond, writesPerSecond/c.MaxWritesPerSecond
+func getLoads(readsPerSecond, writesPerSecond float64, total *wire.CellUsage) (readLoad, writeLoad float64) {
+	readLoad, writeLoad = readsPerSecond/hotReadsPerSecond, writesPerSecond/hotWritesPerSecond
 	threshold := 1.0
-	if storeCount := c.Total.GetStoreCount(); storeCount > 0 {
-		// Total lags by a second or two, so it may not include this range's load yet.
-		totalLoad := max(c.Total.ReadsPerSecond/c.MaxReadsPerSecond+c.Total.WritesPerSecond/c.MaxWritesPerSecond, readLoad+writeLoad)
+	if storeCount := total.GetStoreCount(); storeCount > 0 {
+		// total lags by a second or two, so it may not include this range's load yet.
+		totalLoad := max(total.ReadsPerSecond/hotReadsPerSecond+total.WritesPerSecond/hotWritesPerSecond, readLoad+writeLoad)
 		threshold = max(threshold, totalLoad/float64(storeCount)/partLoad)
 	}
 	return readLoad / threshold, writeLoad / threshold
@@ -113,18 +93,17 @@ func (t *Tracker) RecordWrite(key []byte) { t.writes.recordOperation(key, 1) }
 func (t *Tracker) RecordRead(key []byte, cost int) { t.reads.recordOperation(key, cost) }
 
 // Evaluate ends an interval of length elapsed. The leader calls it about every 500 ms, while the
-// range is active and until both rates are 0.
-func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, config Config) Decision {
+// range is active and until both rates are 0. total is as in IsHot.
+func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wire.CellUsage) Decision {
 	var decision Decision
 	if elapsed > 0 {
-		config = config.applyDefaults()
-		readLoad, writeLoad := config.getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed))
+		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), total)
 		var units []loadUnit
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {
 			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
 			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(units), isFinished
-		} else if units, isFinished = t.sampleHeat(elapsed, d, config, readLoad, writeLoad); sumLoad(units) > partLoad {
+		} else if units, isFinished = t.sampleHeat(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
 			decision.SplitKeys = chooseSplitKeys(d, units)
 		}
 		decision.LoadShares = getLoadShares(units, decision.SplitKeys)
@@ -138,19 +117,17 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, config Con
 
 // sampleHeat returns the load of a range that has been hot for long enough, and isFinished unless
 // the next evaluation needs the samples.
-func (t *Tracker) sampleHeat(
-	elapsed time.Duration, d *wire.Descriptor, config Config, readLoad, writeLoad float64,
-) (units []loadUnit, isFinished bool) {
+func (t *Tracker) sampleHeat(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (units []loadUnit, isFinished bool) {
 	if readLoad+writeLoad < 1 || routing.IsSystem(d) || d.FrozenFor != nil {
 		return nil, true
 	}
 	t.hotDuration += elapsed
 	readKeys, writeKeys := t.reads.ensureSampler(1).keys, t.writes.ensureSampler(1).keys
-	if t.hotDuration < config.MinHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
+	if t.hotDuration < minHotDuration || len(readKeys)+len(writeKeys) < minSampleCount {
 		return nil, false
 	}
 	units = slices.DeleteFunc(buildLoadUnits(d, readKeys, readLoad, writeKeys, writeLoad), loadUnit.isSweep)
-	if isSingleStream(units) && t.hotDuration < streamDurationFactor*config.MinHotDuration {
+	if isSingleStream(units) && t.hotDuration < streamDurationFactor*minHotDuration {
 		return nil, false
 	}
 	return units, true

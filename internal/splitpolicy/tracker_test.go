@@ -35,7 +35,7 @@ type simulatedRange struct {
 type simulation struct {
 	t          *testing.T
 	random     *rand.Rand
-	config     Config
+	total      *wire.CellUsage
 	ranges     []*simulatedRange
 	now        time.Duration
 	splitTimes []time.Duration
@@ -71,7 +71,7 @@ func (s *simulation) runFor(duration time.Duration, sources ...source) {
 func (s *simulation) evaluateRanges() {
 	var ranges []*simulatedRange
 	for _, r := range s.ranges {
-		if r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.config); len(r.decision.SplitKeys) == 0 {
+		if r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.total); len(r.decision.SplitKeys) == 0 {
 			ranges = append(ranges, r)
 			continue
 		}
@@ -164,10 +164,10 @@ func TestRandomFloodSplitsOnceIntoEvenParts(t *testing.T) {
 func TestRandomFloodSplitsIntoOnePartPerStore(t *testing.T) {
 	for _, storeCount := range []int{3, 6} {
 		s := newSimulation(t)
-		s.config.Total = &wire.CellUsage{StoreCount: uint32(storeCount)} // from before the flood
+		s.total = &wire.CellUsage{StoreCount: uint32(storeCount)} // from before the flood
 		flood := s.newRandomFlood(func(float64) string { return "2027/01/07/" })
 		s.runFor(time.Second, flood)
-		s.config.Total.WritesPerSecond = float64(flood.ratePerSecond)
+		s.total.WritesPerSecond = float64(flood.ratePerSecond)
 		s.runFor(2*time.Second, flood)
 		require.Equal(t, []time.Duration{time.Second}, s.splitTimes)
 		loaded := slices.DeleteFunc(s.ranges, func(r *simulatedRange) bool { return r.decision.WritesPerSecond == 0 })
@@ -180,7 +180,7 @@ func TestRandomFloodSplitsIntoOnePartPerStore(t *testing.T) {
 
 func TestRangeThatFitsOnOneStoreDoesNotSplit(t *testing.T) {
 	s := newSimulation(t)
-	s.config.Total = &wire.CellUsage{StoreCount: 3, WritesPerSecond: 400_000}
+	s.total = &wire.CellUsage{StoreCount: 3, WritesPerSecond: 400_000}
 	s.runFor(2*time.Second, s.newRandomFlood(func(float64) string { return "" }))
 	require.Empty(t, s.splitTimes)
 }
@@ -301,20 +301,20 @@ func TestSystemAndFrozenRangesDoNotSplit(t *testing.T) {
 			for index := range 30_000 {
 				tracker.RecordWrite(fmt.Appendf(bytes.Clone(d.StartKey), "%d", index*7919%1000))
 			}
-			require.Empty(t, tracker.Evaluate(evaluationInterval, d, Config{}).SplitKeys)
+			require.Empty(t, tracker.Evaluate(evaluationInterval, d, nil).SplitKeys)
 		}
 	}
 }
 
-func TestLowThresholdSplitsAtCharacterBoundaries(t *testing.T) {
+func TestSplitKeysEndAtCharacterBoundaries(t *testing.T) {
 	d := newSimulation(t).ranges[0].descriptor
 	var tracker Tracker
 	var decision Decision
 	for range 2 {
 		for index := range 100 {
-			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 2)
+			tracker.RecordRead(keys.Encode("bucket", string(rune(0x4e00+index*7919%5000))), 1143)
 		}
-		decision = tracker.Evaluate(evaluationInterval, d, Config{MaxReadsPerSecond: 105})
+		decision = tracker.Evaluate(evaluationInterval, d, nil)
 	}
 	require.Len(t, decision.SplitKeys, 9)
 	for _, key := range decision.SplitKeys {

@@ -36,8 +36,9 @@ type rangeLoad struct {
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
 type loadMonitor struct {
-	store  *Store
-	policy splitpolicy.Config
+	store *Store
+	// totalUsage is the recent usage of all stores, or nil if it is unknown.
+	totalUsage *wire.CellUsage
 
 	active          []*leadership
 	staleSizes      []*leadership
@@ -49,7 +50,7 @@ type loadMonitor struct {
 }
 
 func newLoadMonitor(s *Store) *loadMonitor {
-	return &loadMonitor{store: s, policy: splitpolicy.DefaultConfig(), lastEvaluatedAt: s.loop.Now(), inherited: map[uint64]rangeLoad{}}
+	return &loadMonitor{store: s, lastEvaluatedAt: s.loop.Now(), inherited: map[uint64]rangeLoad{}}
 }
 
 func (m *loadMonitor) startTracking(l *leadership) {
@@ -134,7 +135,7 @@ func (m *loadMonitor) tick() {
 
 func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	d := l.replica.descriptor()
-	decision := l.load.tracker.Evaluate(elapsed, d, m.policy)
+	decision := l.load.tracker.Evaluate(elapsed, d, m.totalUsage)
 	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
 	m.store.reporter.markLoadChanged(d.RangeId)
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {

@@ -109,7 +109,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 		s.adoptIdentity()
 	}
 	s.peers.learnRoster(response.Roster)
-	s.load.policy.Total = cmp.Or(response.Total, s.load.policy.Total)
+	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	if r.hasReachedController && response.IsFullyReplicated && !r.hasRemovedQuarantine {
 		r.hasRemovedQuarantine = true

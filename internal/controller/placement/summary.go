@@ -45,7 +45,7 @@ type Load struct {
 // IsHot reports whether the load makes the range's leader look for split keys. total is the
 // usage of all stores, or nil.
 func (l Load) IsHot(total *wire.CellUsage) bool {
-	return splitpolicy.Config{Total: total}.IsHot(l.Reads, l.Writes)
+	return splitpolicy.IsHot(l.Reads, l.Writes, total)
 }
 
 // Placement names the nodes of a range.
