@@ -44,3 +44,20 @@ func TestWriteThrottleDelaysAFewCallersInsteadOfRefusingThem(t *testing.T) {
 	require.Equal(t, minWriteCapacity, throttle.getCapacity())
 	require.Equal(t, 150*time.Millisecond, throttle.getMinPause())
 }
+
+func TestWriteThrottleRecoversWhenRecordsExpire(t *testing.T) {
+	throttle := newWriteThrottle(0)
+	for tick := 1; tick < 100; tick++ {
+		throttle.tick(time.Duration(tick)*tickInterval, minRecordLimit*dedup.RecordBytes, int64(tick)*minRecordLimit*dedup.RecordBytes)
+	}
+	for tick := 100; tick < 300; tick++ {
+		throttle.tick(time.Duration(tick)*tickInterval, 0, 100*minRecordLimit*dedup.RecordBytes)
+	}
+	require.Equal(t, writeCapacity, throttle.getCapacity())
+	require.Zero(t, throttle.getMinPause())
+}
+
+func TestWriteThrottleCountsTheBurstTowardsItsLimit(t *testing.T) {
+	peakCount, _ := simulateThrottle(0, 100_000)
+	require.InEpsilon(t, minRecordLimit, peakCount, 0.1)
+}
