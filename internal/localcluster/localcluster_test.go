@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"net"
 	"net/netip"
 	"os/exec"
 	"strconv"
@@ -27,6 +28,19 @@ func TestAllocatorsNeverShareAPort(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAllocatorSkipsAPortThatIsInUseForUDP(t *testing.T) {
+	var allocator portAllocator
+	defer allocator.close()
+	_, err := allocator.allocate()
+	require.NoError(t, err)
+	udp, err := net.ListenPacket("udp", formatAddress(allocator.freePorts[0]))
+	require.NoError(t, err)
+	defer udp.Close()
+	address, err := allocator.allocate()
+	require.NoError(t, err)
+	require.NotEqual(t, udp.LocalAddr().String(), address)
 }
 
 func TestResumedLayoutKeepsAddressesAndGrows(t *testing.T) {

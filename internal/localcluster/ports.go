@@ -44,10 +44,21 @@ func (a *portAllocator) allocate() (string, error) {
 		}
 		address := formatAddress(a.freePorts[0])
 		a.freePorts = a.freePorts[1:]
-		if listener, err := net.Listen("tcp", address); err == nil {
-			return address, listener.Close()
+		if isFree(address) {
+			return address, nil
 		}
 	}
+}
+
+// isFree checks UDP too, which a cache binds beside TCP.
+func isFree(address string) bool {
+	tcp, err := net.Listen("tcp", address)
+	if err != nil {
+		return false
+	}
+	defer tcp.Close()
+	udp, err := net.ListenPacket("udp", address)
+	return err == nil && udp.Close() == nil
 }
 
 // addBlock locks a random block that has no port from lowestExcluded to highestExcluded.
