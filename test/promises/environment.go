@@ -13,6 +13,7 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
@@ -50,24 +51,33 @@ type environment struct {
 }
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
+// Without TLS the native clients would send no datagrams.
 func startEnvironment(ctx context.Context, binaryPath string, runReport *report) (*environment, error) {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: filepath.Join(runReport.directory, "cluster"),
-		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, EnableFaults: true, ExtraArguments: nodeArguments,
+		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true, ExtraArguments: nodeArguments,
 		OnExit: func(_ localcluster.Node, err error) { runReport.addFindings(newFinding(promiseNoCrash, "%v", err)) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	e := &environment{cluster: cluster, report: runReport, httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}}
+	credentials, err := certs.Load(cluster.CertificateDirectory(), certs.RoleAdmin)
+	if err != nil {
+		return nil, errors.Join(err, cluster.Stop())
+	}
+	e := &environment{cluster: cluster, report: runReport, httpClient: &http.Client{
+		Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), MaxIdleConnsPerHost: 256},
+	}}
 	for _, node := range cluster.Nodes() {
 		if node.Role == localcluster.RoleCache {
 			e.httpEndpoints = append(e.httpEndpoints, httpEndpoint{name: node.Name, address: node.HTTPAddress, client: e.httpClient})
-			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClient, "http://"+node.HTTPAddress))
+			e.admins = append(e.admins, zephyrv1connect.NewAdminServiceClient(e.httpClient, "https://"+node.HTTPAddress))
 		}
 	}
 	for range nativeCount {
-		native, err := client.Dial(ctx, client.Config{Endpoints: cluster.Endpoints(), Logger: slog.New(slog.DiscardHandler)})
+		native, err := client.Dial(ctx, client.Config{
+			Endpoints: cluster.Endpoints(), CertificateDirectory: cluster.CertificateDirectory(), Logger: slog.New(slog.DiscardHandler),
+		})
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}

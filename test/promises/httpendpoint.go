@@ -43,7 +43,7 @@ type jsonResponse struct {
 func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[string]any) (decoded jsonResponse) {
 	body, _ := json.Marshal(fields) // The values are strings, numbers and maps.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost,
-		"http://"+e.address+"/zephyr.v1.MetadataService/"+method, bytes.NewReader(body))
+		"https://"+e.address+"/zephyr.v1.MetadataService/"+method, bytes.NewReader(body))
 	if err != nil {
 		return jsonResponse{Code: "malformed request", Message: err.Error()}
 	}

@@ -2,9 +2,11 @@ package promises
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,7 +68,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
-	for _, name := range storageMetrics {
+	for _, name := range slices.Concat(slices.Collect(maps.Values(requiredMetrics))...) {
 		assert.Positive(t, runReport.getCount(groupProbes, "scrapes with "+name), "scrapes in which %s is positive", name)
 	}
 	assert.Positive(t, runReport.getCount(groupProbes, "refused without a majority"))

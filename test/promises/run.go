@@ -80,7 +80,7 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 	workers.Go(func() { e.splitRandomly(ctx, splitRandom, lanes) })
 	workers.Go(func() { e.auditRandomKeys(ctx, auditRandom) })
 	workers.Go(func() { e.countEvents(ctx) })
-	workers.Go(func() { e.sampleStorage(ctx) })
+	workers.Go(func() { e.sampleMetrics(ctx) })
 	return func() {
 		cancel()
 		workers.Wait()
