@@ -27,7 +27,7 @@ const (
 	pebbleMemTableBytes = 256 << 10
 	blockBytes          = 16 << 10
 	// Each compaction of level 0 rewrites the base level, so a larger one costs more than it saves below.
-	maxBaseLevelBytes = 1 << 30
+	maxBaseLevelBytes = 768 << 20
 	// maxOpenFileCount applies to Pebble and to the table index, each.
 	maxOpenFileCount = 16384
 )
@@ -92,8 +92,8 @@ func newPebbleOptions(options Options, health *healthMonitor, pacer *pacer) *peb
 		// Pebble has only one of the engine's memtables at a time.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		// Pebble compacts at half this many sublevels, and then rewrites most of the base level. A
-		// sublevel costs a point read only one probe.
-		L0CompactionThreshold: 10,
+		// sublevel costs a point read only one probe, and a scan one seek.
+		L0CompactionThreshold: 8,
 		// Ascending keys fill L0 with files that do not overlap. They can move down without a rewrite
 		// only until random writes cover them.
 		L0CompactionFileThreshold:  128,

@@ -12,8 +12,8 @@ const (
 	// Background work may proceed at workPerCommittedByte times the rate of commits, which is
 	// about twice what it needs. Each level 0 sublevel above normalSublevelCount adds half.
 	workPerCommittedByte = 6
-	normalSublevelCount  = 6
-	// behindSublevelCount is twice the number of sublevels at which a compaction starts.
+	normalSublevelCount  = 5
+	// behindSublevelCount is well above the number of sublevels at which a compaction starts.
 	behindSublevelCount   = 10
 	minWorkBytesPerSecond = 32 << 20
 	// Below idleBytesPerSecond of commits there is no steady load over which to spread the work.
