@@ -1,6 +1,7 @@
 // Command pipeline measures the server CPU of cached point reads in a closed loop, as
 // valkey-benchmark does for GET: each connection sends a pipeline of requests, and waits for all
-// replies before it sends the next. docs/comparisons.md has the results.
+// replies before it sends the next. Like that program it speaks the protocol directly, without a
+// client library, so that the server is the bottleneck. docs/comparisons.md has the results.
 package main
 
 import (
@@ -11,21 +12,19 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/certs"
 	"github.com/zephyrline/zephyr/internal/clientcore"
+	"github.com/zephyrline/zephyr/internal/event"
 	"github.com/zephyrline/zephyr/internal/localcluster"
 	"github.com/zephyrline/zephyr/internal/transport"
 )
 
 const (
-	bucket         = "pipeline"
-	keyCount       = 10_000
-	locationBytes  = 60 // With its version and time, an object then has about 80 bytes.
-	requestTimeout = 30 * time.Second
+	bucket        = "pipeline"
+	keyCount      = 10_000
+	locationBytes = 60 // With its version and time, an object then has about 80 bytes.
 )
 
 var (
@@ -66,13 +65,16 @@ func runBenchmark(ctx context.Context) (err error) {
 		return err
 	}
 	defer g.loop.Close()
-	if err := errors.Join(g.runPipelines(keyCount, g.sendPut), g.runPipelines(2*keyCount, g.sendGet)); err != nil {
+	if err := g.runPipelines(keyCount, g.buildPut); err != nil {
+		return err
+	}
+	if err := g.runPipelines(2*keyCount, g.buildGet); err != nil {
 		return err
 	}
 
 	g.sentCount, g.hitCount = 0, 0
 	startedAt, cpuBefore := time.Now(), cluster.GetCPUTime()
-	if err := g.runPipelines(*requestCount, g.sendGet); err != nil {
+	if err := g.runPipelines(*requestCount, g.buildGet); err != nil {
 		return err
 	}
 	cpuTime, count := cluster.GetCPUTime()-cpuBefore, float64(g.sentCount)
@@ -83,13 +85,24 @@ func runBenchmark(ctx context.Context) (err error) {
 
 // generator belongs to its loop while runPipelines runs.
 type generator struct {
-	loop                *transport.Loop
-	clients             []*clientcore.Client
-	keys                []string
-	sentCount, hitCount int
+	loop    *transport.Loop
+	clients []*client
+	keys    []string
+	get     *wire.Message // reused for every Get
+
+	// buildRequest builds the requests of the current run, which ends at a sentCount of sentLimit.
+	buildRequest                   func(key string) *wire.Message
+	sentCount, sentLimit, hitCount int
+	// results receives one result per client and run.
+	results chan error
 }
 
-type sendFunc func(client *clientcore.Client, key string, done func(*wire.Error))
+// client is one connection, and its handler.
+type client struct {
+	*generator
+	conn         event.Conn
+	pendingCount int
+}
 
 func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generator, error) {
 	credentials, err := certs.Load(cluster.CertificateDirectory(), certs.RoleClient)
@@ -100,7 +113,10 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	if err != nil {
 		return nil, err
 	}
-	g := &generator{}
+	g := &generator{
+		get:     &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: bucket}}},
+		results: make(chan error, 2**connectionCount),
+	}
 	for index := range keyCount {
 		g.keys = append(g.keys, fmt.Sprintf("key:%012d", index))
 	}
@@ -109,60 +125,69 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	}
 	g.loop.Run(func() {
 		for range *connectionCount {
-			g.clients = append(g.clients, clientcore.New(g.loop, clientcore.Config{CacheAddresses: addresses, MaxBatchDelay: -1}))
+			c := &client{generator: g}
+			c.conn = g.loop.Dial(addresses[0], c)
+			g.clients = append(g.clients, c)
 		}
 	})
 	return g, nil
 }
 
-func (g *generator) sendPut(client *clientcore.Client, key string, done func(*wire.Error)) {
-	request := &zephyrv1.PutRequest{Bucket: bucket, Key: key, Location: make([]byte, locationBytes)}
-	client.Put(request, requestTimeout, func(_ *wire.WriteReply, failure *wire.Error) { done(failure) })
+func (g *generator) buildPut(key string) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: bucket, Key: key, Location: make([]byte, locationBytes)}}}
 }
 
-func (g *generator) sendGet(client *clientcore.Client, key string, done func(*wire.Error)) {
-	client.Get(&zephyrv1.GetRequest{Bucket: bucket, Key: key}, requestTimeout, func(reply *wire.GetReply, failure *wire.Error) {
-		if reply.GetIsCacheHit() {
-			g.hitCount++
-		}
-		if failure == nil && len(reply.Value) == 0 {
-			failure = &wire.Error{Code: wire.Code_CODE_NOT_FOUND, Message: key}
-		}
-		done(failure)
-	})
+func (g *generator) buildGet(key string) *wire.Message {
+	g.get.GetGet().Key = key
+	return g.get
 }
 
 // runPipelines sends at least count requests, which cycle through the keys.
-func (g *generator) runPipelines(count int, send sendFunc) error {
-	var group errgroup.Group
-	limit := g.sentCount + count
-	for _, client := range g.clients {
-		result := make(chan error, 1)
-		g.loop.Post(func() { g.sendPipeline(client, limit, send, result) })
-		group.Go(func() error { return <-result })
+func (g *generator) runPipelines(count int, buildRequest func(key string) *wire.Message) error {
+	g.loop.Post(func() {
+		g.buildRequest, g.sentLimit = buildRequest, g.sentCount+count
+		for _, c := range g.clients {
+			c.sendPipeline()
+		}
+	})
+	for range g.clients {
+		if err := <-g.results; err != nil {
+			return err
+		}
 	}
-	return group.Wait()
+	return nil
 }
 
-// sendPipeline repeats until sentCount reaches limit or a request fails, and then sends one result.
-func (g *generator) sendPipeline(client *clientcore.Client, limit int, send sendFunc, result chan<- error) {
-	var err error
-	pendingCount := *depth
-	done := func(failure *wire.Error) {
-		if failure != nil {
-			err = fmt.Errorf("%s: %s", failure.Code, failure.Message)
-		}
-		if pendingCount--; pendingCount > 0 {
-			return
-		}
-		if err == nil && g.sentCount < limit {
-			g.sendPipeline(client, limit, send, result)
-		} else {
-			result <- err
-		}
-	}
-	for range *depth {
-		send(client, g.keys[g.sentCount%keyCount], done)
-		g.sentCount++
+func (c *client) sendPipeline() {
+	for c.pendingCount < *depth {
+		request := c.buildRequest(c.keys[c.sentCount%keyCount])
+		c.pendingCount++
+		c.sentCount++
+		request.CallId = uint64(c.sentCount)
+		c.conn.Send(request)
 	}
 }
+
+// HandleMessage implements event.Handler.
+func (c *client) HandleMessage(conn event.Conn, reply *wire.Message) {
+	if reply.GetWriteReply() == nil && len(reply.GetGetReply().GetValue()) < locationBytes {
+		conn.Close()
+		c.results <- fmt.Errorf("unexpected reply: %v", reply)
+		return
+	}
+	if reply.GetGetReply().GetIsCacheHit() {
+		c.hitCount++
+	}
+	c.loop.RecycleMessage(reply)
+	if c.pendingCount--; c.pendingCount > 0 {
+		return
+	}
+	if c.sentCount < c.sentLimit {
+		c.sendPipeline()
+	} else {
+		c.results <- nil
+	}
+}
+
+// HandleClose implements event.Handler.
+func (c *client) HandleClose(_ event.Conn, err error) { c.results <- err }
