@@ -2,7 +2,6 @@ package cache
 
 import (
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,29 +37,29 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	emitCounter := func(description *prometheus.Desc, selectCounter func(*stats) *atomic.Uint64, labels ...string) {
+	emitCounter := func(description *prometheus.Desc, selectCounter func(*stats) *counter, labels ...string) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(c.sumCounter(selectCounter)), labels...)
 	}
 	for kind, kindName := range requestKindNames {
 		for code := range codeCount {
-			emitCounter(requestsMetric, func(s *stats) *atomic.Uint64 { return &s.replies[kind][code] }, kindName, formatCode(code))
+			emitCounter(requestsMetric, func(s *stats) *counter { return &s.replies[kind][code] }, kindName, formatCode(code))
 		}
 		metrics <- c.buildHistogram(requestKind(kind))
 	}
-	emitCounter(hitsMetric, func(s *stats) *atomic.Uint64 { return &s.lookups[cacheHit] })
+	emitCounter(hitsMetric, func(s *stats) *counter { return &s.lookups[cacheHit] })
 	for cause := missAbsent; int(cause) < len(missCauseNames); cause++ {
-		emitCounter(missesMetric, func(s *stats) *atomic.Uint64 { return &s.lookups[cause] }, missCauseNames[cause])
+		emitCounter(missesMetric, func(s *stats) *counter { return &s.lookups[cause] }, missCauseNames[cause])
 	}
 	for reason, name := range fallbackReasonNames {
-		emitCounter(fallbacksMetric, func(s *stats) *atomic.Uint64 { return &s.fallbacks[reason] }, name)
+		emitCounter(fallbacksMetric, func(s *stats) *counter { return &s.fallbacks[reason] }, name)
 	}
 	for reason, labels := range shedReasons {
-		emitCounter(shedMetric, func(s *stats) *atomic.Uint64 { return &s.shed[reason] }, labels.name)
+		emitCounter(shedMetric, func(s *stats) *counter { return &s.shed[reason] }, labels.name)
 	}
-	emitCounter(retriesMetric, func(s *stats) *atomic.Uint64 { return &s.retries })
-	emitCounter(forwardsMetric, func(s *stats) *atomic.Uint64 { return &s.forwards })
-	emitCounter(joinedMetric, func(s *stats) *atomic.Uint64 { return &s.joinedFills })
-	emitCounter(hedgesMetric, func(s *stats) *atomic.Uint64 { return &s.hedgedFetches })
+	emitCounter(retriesMetric, func(s *stats) *counter { return &s.retries })
+	emitCounter(forwardsMetric, func(s *stats) *counter { return &s.forwards })
+	emitCounter(joinedMetric, func(s *stats) *counter { return &s.joinedFills })
+	emitCounter(hedgesMetric, func(s *stats) *counter { return &s.hedgedFetches })
 
 	if c.cache.entries != nil {
 		usage := c.cache.entries.GetUsage()
@@ -70,7 +69,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (c collector) sumCounter(selectCounter func(*stats) *atomic.Uint64) uint64 {
+func (c collector) sumCounter(selectCounter func(*stats) *counter) uint64 {
 	var sum uint64
 	for _, w := range c.cache.workers {
 		sum += selectCounter(&w.stats).Load()
@@ -82,12 +81,12 @@ func (c collector) buildHistogram(kind requestKind) prometheus.Metric {
 	var count uint64
 	buckets := map[float64]uint64{}
 	for i := range latencyBucketCount {
-		count += c.sumCounter(func(s *stats) *atomic.Uint64 { return &s.latencies[kind].buckets[i] })
+		count += c.sumCounter(func(s *stats) *counter { return &s.latencies[kind].buckets[i] })
 		if i < latencyBucketCount-1 {
 			buckets[(firstLatencyBound << i).Seconds()] = count
 		}
 	}
-	sum := time.Duration(c.sumCounter(func(s *stats) *atomic.Uint64 { return &s.latencies[kind].sumNanoseconds }))
+	sum := time.Duration(c.sumCounter(func(s *stats) *counter { return &s.latencies[kind].sumNanoseconds }))
 	return prometheus.MustNewConstHistogram(durationMetric, count, sum.Seconds(), buckets, requestKindNames[kind])
 }
 

@@ -77,15 +77,27 @@ var shedReasons = [...]struct{ name, message string }{
 // codeCount is the number of codes that a client can receive, success included.
 const codeCount = wire.Code_CODE_PERMISSION_DENIED + 1
 
-// stats holds one worker's counters. Only that worker writes them, so they are never contended.
-type stats struct {
-	replies   [len(requestKindNames)][codeCount]atomic.Uint64
-	latencies [len(requestKindNames)]latencyHistogram
-	lookups   [len(missCauseNames)]atomic.Uint64
-	fallbacks [len(fallbackReasonNames)]atomic.Uint64
-	shed      [len(shedReasons)]atomic.Uint64
+// counter has one writer and any number of readers.
+type counter struct{ value uint64 }
 
-	retries, forwards, joinedFills, hedgedFetches atomic.Uint64
+// Add is not atomic: a locked instruction would wait until the reply that was just encoded has
+// reached its buffer, which is rarely in the CPU's cache. The Go memory model guarantees that a
+// racing read of one machine word returns a value that was written.
+//
+//go:norace
+func (c *counter) Add(delta uint64) { c.value += delta }
+
+func (c *counter) Load() uint64 { return atomic.LoadUint64(&c.value) }
+
+// stats holds one worker's counters. Only that worker writes them.
+type stats struct {
+	replies   [len(requestKindNames)][codeCount]counter
+	latencies [len(requestKindNames)]latencyHistogram
+	lookups   [len(missCauseNames)]counter
+	fallbacks [len(fallbackReasonNames)]counter
+	shed      [len(shedReasons)]counter
+
+	retries, forwards, joinedFills, hedgedFetches counter
 }
 
 func (s *stats) countReply(kind requestKind, code wire.Code) {
@@ -102,8 +114,8 @@ const (
 
 // latencyHistogram counts latencies under firstLatencyBound<<i in bucket i. The last is unbounded.
 type latencyHistogram struct {
-	buckets        [latencyBucketCount]atomic.Uint64
-	sumNanoseconds atomic.Uint64
+	buckets        [latencyBucketCount]counter
+	sumNanoseconds counter
 }
 
 func (h *latencyHistogram) observe(latency time.Duration) {
@@ -127,7 +139,7 @@ func sumTotals(workers []*worker) totals {
 	return t
 }
 
-func sumCounters(counters []atomic.Uint64) uint64 {
+func sumCounters(counters []counter) uint64 {
 	var sum uint64
 	for i := range counters {
 		sum += counters[i].Load()
