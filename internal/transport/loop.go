@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -137,8 +138,9 @@ func (l *Loop) WallTime() time.Time { return l.wallTime }
 // ReadClocks implements event.Loop.
 func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 	var bootTime unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &bootTime); err != nil {
-		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", err))
+	// unix.ClockGettime counts as a blocking call, which wakes the runtime's monitor thread.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&bootTime)), 0); errno != 0 {
+		panic(fmt.Sprintf("read CLOCK_BOOTTIME: %v", errno))
 	}
 	return time.Duration(bootTime.Nano()), time.Now().Round(0)
 }
