@@ -43,35 +43,34 @@ type decodedMessage struct {
 	buffer  []byte
 }
 
-// Decode returns the message that payload encodes. It takes ownership of payload.
+// TakeBuffer returns an empty recycled buffer for a payload of size bytes that starts with prefix, or nil.
+func (d *Decoder) TakeBuffer(prefix []byte, size int) (buffer []byte) {
+	if spare := &d.spares[findBodyField(prefix)]; cap(spare.buffer) >= size {
+		buffer, spare.buffer = spare.buffer[:0], nil
+	}
+	return buffer
+}
+
+// Decode returns the message that payload encodes. It takes ownership of payload, up to its capacity.
 func (d *Decoder) Decode(payload []byte) (*wire.Message, error) {
-	return d.decodeInto(d.takeSpare(payload).message, payload)
+	spare := &d.spares[findBodyField(payload)]
+	message := spare.message
+	if spare.message = nil; message == nil {
+		message = &wire.Message{}
+	}
+	d.latest = decodedMessage{message, payload}
+	return message, message.UnmarshalVTUnsafe(payload)
 }
 
 // DecodeCopy is like Decode, but the caller keeps payload.
 func (d *Decoder) DecodeCopy(payload []byte) (*wire.Message, error) {
-	spare := d.takeSpare(payload)
-	return d.decodeInto(spare.message, append(spare.buffer[:0], payload...))
+	return d.Decode(append(d.TakeBuffer(payload, len(payload)), payload...))
 }
 
-func (d *Decoder) takeSpare(payload []byte) (spare decodedMessage) {
-	field := findBodyField(payload)
-	spare, d.spares[field] = d.spares[field], decodedMessage{}
-	if spare.message == nil {
-		spare.message = &wire.Message{}
-	}
-	return spare
-}
-
-func (d *Decoder) decodeInto(message *wire.Message, buffer []byte) (*wire.Message, error) {
-	d.latest = decodedMessage{message, buffer}
-	return message, message.UnmarshalVTUnsafe(buffer)
-}
-
-// Recycle empties message for reuse and returns its encoding, which will be overwritten. It does
+// Recycle empties message for reuse and returns its encoding, which may be overwritten. It does
 // nothing unless message is the last one decoded and its type is one that [resetBody] knows.
 func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
-	if message != d.latest.message || len(d.latest.buffer) > maxRecycledBytes {
+	if message != d.latest.message || cap(d.latest.buffer) > maxRecycledBytes {
 		return nil
 	}
 	field := resetBody(message)
@@ -79,8 +78,12 @@ func (d *Decoder) Recycle(message *wire.Message) (buffer []byte) {
 		return nil
 	}
 	*message = wire.Message{Body: message.Body}
-	d.spares[field], d.latest = d.latest, decodedMessage{}
-	return d.spares[field].buffer
+	spare, buffer := &d.spares[field], d.latest.buffer
+	if spare.message = message; cap(buffer) > cap(spare.buffer) {
+		spare.buffer = buffer
+	}
+	d.latest = decodedMessage{}
+	return buffer
 }
 
 // resetBody empties the body of message and returns its field number, or returns 0 for a type that

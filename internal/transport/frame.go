@@ -36,7 +36,7 @@ func appendFrame(buffer []byte, message *wire.Message, pool *bufferPool) ([]byte
 type frameDecoder struct {
 	header       [frameHeaderBytes]byte
 	headerLength int
-	// payload is what has arrived of the current message. Unless it is from the pool, its capacity is
+	// payload is what has arrived of the current message. Unless it is recycled, its capacity is
 	// at most growthFactor times its length, so a peer cannot reserve memory by announcing a large frame.
 	payload []byte
 }
@@ -54,28 +54,23 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decod
 		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxMessageBytes)
 	}
 	data = data[copied:]
-	consumed := min(int(size)-len(d.payload), len(data))
-	if consumed == int(size) && size < minPooledBytes {
-		message, err = messages.DecodeCopy(data[:consumed])
-	} else if d.appendPayload(data[:consumed], int(size), pool); len(d.payload) == int(size) {
-		message, err = messages.Decode(d.payload)
-	} else {
+	length := min(int(size), len(d.payload)+len(data))
+	if d.payload == nil && length > 0 {
+		if d.payload = messages.TakeBuffer(data[:length], int(size)); d.payload == nil {
+			d.payload = pool.take(int(size))
+		}
+	}
+	if length > cap(d.payload) {
+		d.payload = append(make([]byte, 0, min(growthFactor*length, int(size))), d.payload...)
+	}
+	consumed := length - len(d.payload)
+	d.payload = append(d.payload, data[:consumed]...)
+	if length < int(size) {
 		return nil, nil, nil
 	}
-	*d = frameDecoder{}
-	if err != nil {
+	message, err = messages.Decode(d.payload)
+	if *d = (frameDecoder{}); err != nil {
 		return nil, nil, fmt.Errorf("malformed frame of %d bytes: %w", size, err)
 	}
 	return message, data[consumed:], nil
-}
-
-// appendPayload appends part to the payload of a frame of the given size.
-func (d *frameDecoder) appendPayload(part []byte, size int, pool *bufferPool) {
-	if d.payload == nil {
-		d.payload = pool.take(size)
-	}
-	if length := len(d.payload) + len(part); length > cap(d.payload) {
-		d.payload = append(make([]byte, 0, min(growthFactor*length, size)), d.payload...)
-	}
-	d.payload = append(d.payload, part...)
 }

@@ -70,3 +70,17 @@ func FuzzFrameDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestSplitFrameReusesRecycledBuffer(t *testing.T) {
+	request := &wire.CheckRequest{KeyHashes: make([]uint64, minPooledBytes/4)}
+	frame := encodeFrame(t, &wire.Message{Body: &wire.Message_CheckRequest{CheckRequest: request}})
+	decoder, pool, messages := &frameDecoder{}, &bufferPool{}, &rpc.Decoder{}
+	require.Zero(t, testing.AllocsPerRun(3, func() {
+		_, _, _ = decoder.decode(frame[:100], pool, messages)
+		message, _, _ := decoder.decode(frame[100:], pool, messages)
+		if !message.GetCheckRequest().EqualVT(request) {
+			t.Errorf("decoded %d key hashes; expected %d", len(message.GetCheckRequest().GetKeyHashes()), len(request.KeyHashes))
+		}
+		messages.Recycle(message)
+	}))
+}
