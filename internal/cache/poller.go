@@ -11,6 +11,8 @@ const (
 	tickInterval = 2 * time.Millisecond
 	// maxPollInterval bounds how long an operation takes to notice a new leader.
 	maxPollInterval = 24 * time.Millisecond
+	// firstPollLatenessFactor delays the first poll of a read on a loop whose ticks are late.
+	firstPollLatenessFactor = 3
 )
 
 // poller stands in for the timers of all operations of a loop. It polls each operation at an
@@ -25,6 +27,8 @@ type poller struct {
 	onTick      func(scheduledAt, now time.Duration)
 	scheduledAt time.Duration
 	isScheduled bool
+	// lateness is how long after its time the last tick ran.
+	lateness time.Duration
 }
 
 type pollEntry struct {
@@ -40,7 +44,8 @@ func newPoller(loop event.Loop, onTick func(scheduledAt, now time.Duration)) *po
 
 func (p *poller) add(o *operation) {
 	o.pollIndex = len(p.entries)
-	firstPollDelay := tickInterval
+	// A read takes at least two iterations. If these are long, an earlier poll would only make them longer.
+	firstPollDelay := min(max(tickInterval, firstPollLatenessFactor*p.lateness), maxPollInterval)
 	if o.isWrite() {
 		firstPollDelay = maxPollInterval // It is never hedged, and usually takes several ticks.
 	}
@@ -75,7 +80,7 @@ func (p *poller) remove(o *operation) {
 
 func (p *poller) pollOperations() {
 	now := p.loop.Now()
-	p.isScheduled = false
+	p.isScheduled, p.lateness = false, now-p.scheduledAt-tickInterval
 	p.onTick(p.scheduledAt, now)
 	for i := range p.entries {
 		if entry := &p.entries[i]; entry.dueAt <= now {

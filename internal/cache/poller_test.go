@@ -1,0 +1,21 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFirstPollFollowsTheLatenessOfTheLoop(t *testing.T) {
+	loop := &instantLoop{}
+	for lateness, expected := range map[time.Duration]time.Duration{
+		0: tickInterval, 3 * time.Millisecond: 9 * time.Millisecond, time.Minute: maxPollInterval,
+	} {
+		p := newPoller(loop, func(_, _ time.Duration) {})
+		p.scheduledAt = loop.Now() - tickInterval - lateness
+		p.pollOperations()
+		p.add(&operation{operationState: operationState{request: request{deadline: time.Hour}}})
+		require.Equal(t, expected, p.entries[0].dueAt, "lateness %v", lateness)
+	}
+}
