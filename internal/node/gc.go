@@ -25,8 +25,12 @@ const (
 // for a minimum, so GOGC is set after each cycle. See journal/gc-pacing.md.
 func paceGarbageCollection(memoryBytes int64) {
 	if os.Getenv("GOGC") == "" {
-		adjustGCPercent(uint64(min(memoryBytes/headroomDivisor, maxHeadroomBytes)))
+		adjustGCPercent(getHeadroomBytes(memoryBytes))
 	}
+}
+
+func getHeadroomBytes(memoryBytes int64) uint64 {
+	return uint64(min(memoryBytes/headroomDivisor, maxHeadroomBytes))
 }
 
 func adjustGCPercent(headroomBytes uint64) {

@@ -99,6 +99,9 @@ func Start(config Config) (*Node, error) {
 		metrics: newRegistry(), routes: http.NewServeMux(), adminRoutes: http.NewServeMux(),
 		fatalErrors: make(chan error, 1),
 	}}
+	if len(config.LoopCPUs) > 0 { // The node has CPUs of its own, so a few more resident megabytes do not matter.
+		backHeapWithHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
+	}
 	paceGarbageCollection(config.MemoryBytes)
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
 	for _, step := range []func() error{n.openPorts, n.startLoops, n.offerDatagrams, n.openService} {
