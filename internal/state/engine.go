@@ -62,6 +62,7 @@ func Open(options Options) (*Engine, error) {
 	// That refresh can precede the new list of files, and the index would then keep the old ones open.
 	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }
 	if err := e.openStorage(); err != nil {
+		e.index.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
 	}
 	e.background.Go(e.runFlusher)

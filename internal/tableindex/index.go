@@ -71,11 +71,15 @@ type Index struct {
 	tables map[uint64]*table
 	// backlog has the files that the last refresh listed and left out. It is nil before the first.
 	backlog map[uint64]bool
+	// droppedSlots are freed once the view that may use them has been replaced.
+	droppedSlots [][]uint32
 }
 
 // New returns an index that answers nothing until its first refresh.
 func New(options Options) *Index {
-	return &Index{options: options, changes: make(chan struct{}, 1), builder: tableBuilder{hashSeed: options.HashSeed, misses: &missLimiter{}}}
+	// During a refresh, the old and the new tables both exist.
+	builder := tableBuilder{hashSeed: options.HashSeed, misses: &missLimiter{}, arena: newArena(int(max(2*options.MaxMemoryBytes, 1)))}
+	return &Index{options: options, changes: make(chan struct{}, 1), builder: builder}
 }
 
 // Get returns a copy of the value of key, or nil if there is none. It reflects the files of the last
@@ -198,14 +202,14 @@ func (x *Index) collectTables(files []pebble.SSTableInfo) (tables map[uint64]*ta
 		}
 	}
 	x.backlog = backlog
-	x.memoryBytes.Store(orderedBytes + limitSlots(files, tables, x.options.MaxMemoryBytes-orderedBytes))
+	x.memoryBytes.Store(orderedBytes + x.limitSlots(files, tables, x.options.MaxMemoryBytes-orderedBytes))
 	x.mappedBytes.Store(mappedBytes)
 	return tables, isComplete
 }
 
 // limitSlots replaces the tables whose slots exceed maxBytes, in the order of files, by copies without
 // slots. It returns the size of the remaining slots.
-func limitSlots(files []pebble.SSTableInfo, tables map[uint64]*table, maxBytes int64) (slotBytes int64) {
+func (x *Index) limitSlots(files []pebble.SSTableInfo, tables map[uint64]*table, maxBytes int64) (slotBytes int64) {
 	isCounted := map[uint64]bool{}
 	for _, file := range files {
 		number := uint64(file.BackingSSTNum)
@@ -215,7 +219,7 @@ func limitSlots(files []pebble.SSTableInfo, tables map[uint64]*table, maxBytes i
 			slotBytes, isCounted[number] = slotBytes+t.getSlotBytes(), true
 		default:
 			tables[number] = new(*t)
-			tables[number].slots = nil
+			tables[number].slots, x.droppedSlots = nil, append(x.droppedSlots, t.slots)
 		}
 	}
 	return slotBytes
@@ -248,17 +252,20 @@ func (x *Index) indexFile(number uint64, isMapped bool, yieldCPU func()) *table 
 	return nil
 }
 
-// replaceView publishes v, and closes the files that it does not use once their lookups have ended.
+// replaceView publishes v, and releases what it does not use once the lookups in the old view have ended.
 func (x *Index) replaceView(v *view, tables map[uint64]*table) {
 	if old := x.view.Swap(v); old != nil {
 		old.mutex.Lock()
 	}
 	for number, t := range x.tables {
 		if t != nil && tables[number] == nil {
-			t.file.close()
+			x.builder.releaseTable(t)
 		}
 	}
-	x.tables = tables
+	for _, slots := range x.droppedSlots {
+		freeArray(&x.builder.arena, slots)
+	}
+	x.tables, x.droppedSlots = tables, nil
 }
 
 // Close releases the files. Run must have returned.
@@ -266,4 +273,5 @@ func (x *Index) Close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.replaceView(nil, nil)
+	x.builder.arena.close()
 }

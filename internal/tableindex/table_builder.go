@@ -23,6 +23,7 @@ var errUnsupportedTable = errors.New("the table has range deletions or several v
 type tableBuilder struct {
 	hashSeed uint64
 	misses   *missLimiter
+	arena    arena
 	// window holds the bytes of the file from windowOffset on.
 	window       []byte
 	windowOffset uint64
@@ -67,8 +68,9 @@ func (b *tableBuilder) buildTable(file vfs.File, yieldCPU func()) (*table, error
 		return nil, errUnsupportedTable
 	}
 	t := &table{
-		slots: make([]uint32, len(b.hashes)*4/3+1), runMask: 1<<bits.Len(uint(len(b.runs))) - 1, runs: slices.Clone(b.runs),
-		keysPerRun: len(b.hashes) / len(b.runs), separators: slices.Clone(b.separators), separatorOffsets: slices.Clone(b.separatorOffsets),
+		slots: allocateArray[uint32](&b.arena, len(b.hashes)*4/3+1), runMask: 1<<bits.Len(uint(len(b.runs))) - 1,
+		runs: cloneArray(&b.arena, b.runs), keysPerRun: len(b.hashes) / len(b.runs),
+		separators: cloneArray(&b.arena, b.separators), separatorOffsets: cloneArray(&b.arena, b.separatorOffsets),
 		file: &tableFile{File: file, descriptor: file.Fd(), misses: b.misses},
 	}
 	keyIndex := 0
@@ -78,6 +80,15 @@ func (b *tableBuilder) buildTable(file vfs.File, yieldCPU func()) (*table, error
 		}
 	}
 	return t, nil
+}
+
+// releaseTable requires that nothing reads t any more.
+func (b *tableBuilder) releaseTable(t *table) {
+	t.file.close()
+	freeArray(&b.arena, t.slots)
+	freeArray(&b.arena, t.runs)
+	freeArray(&b.arena, t.separators)
+	freeArray(&b.arena, t.separatorOffsets)
 }
 
 // readBlock returns the block with its trailer. It is valid until the next call.
