@@ -26,7 +26,7 @@ guest at a load average of 70 to 120:
 
 The estimate was 100 ns. In the engine benchmark's profile most of the table's time is in `findSlot`,
 which reads about one cache line, so the likely cause is a cache and TLB miss under nested paging.
-Huge pages and prefetching for a whole batch are untried. The table costs about 0.4 µs per operation
+Huge pages are untried, and [write-path.md](write-path.md) adds prefetching. The table costs about 0.4 µs per operation
 of `workloads/main.json` (16% writes, one lookup and three insertions each).
 
 In the harness of [state-engine.md](state-engine.md), whose caches are cold, a lookup takes 0.6 µs and
@@ -42,7 +42,8 @@ the same preload ran at 29,000 keys/s in under 400 MB per store. That run had a 
 The first version lowered the capacity to 32 writes, and 256 sequential writers then got errors. Now it refuses nothing below 1,024
 writes in flight, and lengthens the pause between rounds instead.
 
-The budget counts 72 bytes per record, so writes with `return_previous` on large objects can still exceed it.
+The budget counts 72 bytes per record, plus its previous value. The throttle never goes below about 6,500 writes/s, so
+previous values of kilobytes can still exceed the budget of a small store.
 
 ## Design notes
 - A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A

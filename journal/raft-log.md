@@ -25,7 +25,7 @@ writes at 64 KiB (198 to 208 against 197 to 221). That did not justify bypassing
 the crash tests depend.
 
 ## Choice
-Recycled append-only segments. The remaining lever is fewer, larger batches.
+Recycled append-only segments. The remaining lever is fewer, larger batches ([write-path.md](write-path.md)).
 
 ## Design notes
 - Padding each frame to 4 KiB was rejected on paper: the store rolls segments by payload bytes, so

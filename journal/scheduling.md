@@ -53,6 +53,7 @@ processes at niceness 4 stood in for them, for 3 s each, where the p99 was other
 | 2, `SCHED_IDLE` | 6.0, 13.7, 5.8 |
 
 So flushes, compactions and index builds yield between blocks, unless they are behind. That costs nothing on an idle CPU.
+[write-path.md](write-path.md) also spreads them over time.
 
 ## The Go runtime
 A pinned loop waits in a raw system call and so keeps its processor. Before, the runtime took it away in each wait, and its monitor

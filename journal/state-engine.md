@@ -102,6 +102,8 @@ reported 764 MB with no compaction due. It did let Pebble start several compacti
 Flushes and compactions keep the normal thread priority. A starved thread would hold a Go processor,
 and every stop-the-world pause would wait for it. Not tried.
 
+[write-path.md](write-path.md) has the present memtable size and thresholds.
+
 ## Flood of ascending keys
 With 200,000 keys/s for 14 s, the longest commit took 31 ms before and 49 ms after these changes (the very first; then 17 ms). So this did not
 reproduce the stalls of 300 to 500 ms in [docs/scaling.md](../docs/scaling.md). In the mixed runs, single reads of the old
