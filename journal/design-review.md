@@ -54,3 +54,34 @@ Left as it is:
 - **An outgoing snapshot pins its memtables with their flush buffers**, for up to four snapshots, and `--memory` does not count that. One buffer for all flushes would halve it, but needs a second count for the readers that use Pebble.
 - **The cursor asks whether its source is Pebble**, because a nil value means a deletion from the index and a stop from Pebble.
 - **`tableindex` decodes Pebble's row blocks itself.** It refuses any other format, so a Pebble upgrade can cost speed but no answer.
+
+## Datagrams, placement and the split policy
+A model that wrote none of them read the datagram path, `splitpolicy` and `controller/placement` whole. It also read `client`, `httpapi`, `admin` and `node`, a Get and a Put in the cache, and the store's reader, proposer and write queue. Of `bench`, `localcluster` and `cmd` it read a few files, and the examples got only tool checks.
+
+The datagram path's assumptions hold in the sources of Linux and Go: a socket that sets `SO_REUSEPORT` after its bind becomes index 0 of the group, the BPF program sees the UDP payload, and a TLS peer without ALPN names negotiates none. The review found no wrong answer, reused nonce or leaked descriptor.
+
+| Finding | Change |
+| --- | --- |
+| A dialer's silence timer started only when it sent a datagram. With batches too large for one and small replies, it never noticed that UDP had become blocked, and every reply was lost. | The timer starts with the first call that allows a datagram in reply. |
+| After a reply that took the stream, the next probe could be a second away. | Any accepted datagram allows the next probe. |
+| A closing connection sent its held replies as a datagram, after the FIN. | They take the stream. |
+| The promise check ran in plaintext, and so without datagrams. | It uses TLS, and fails unless a cache sent datagrams. It passed 3 minutes with 155,002 operations and 36 faults. |
+| The simulation accepted a write that applied although every attempt was shed. | That is a violation. Half of the seeds lose and reorder datagrams, and seeds 1 to 3,000 pass. |
+| A live store that had not reported its disk counted as having one byte, so the planner moved its replicas away. A store reports none before its first measurement, and when `statfs` fails. | While a disk is unknown, the stores of its cell have equal shares. |
+| `splitpolicy.Config` had three thresholds, of which one test set one, and also carried the cluster's usage. | The thresholds are constants, and the usage is a parameter. |
+| A local cluster checked that a port was free only for TCP. | It checks UDP too. |
+
+**The write throttle's test** is as strict as before `a8b1bff`, which changed its inputs from records to bytes and no assertion. It detected 8 of 11 mutants. It missed a throttle that never recovers, one that does not count the burst, and one without the minimum limit. Two more tests detect these.
+
+What did not work:
+- **The simulation does not detect a repeated write that is reported as shed**, in 600 seeds, even with caches that admit 4 requests. Every later attempt must be shed too. A unit test of the client detects that mutant.
+- **That limit of 4 stalled 3 of 300 seeds with two cells.** One LIST exceeds it, so a page that was forwarded back to its first cache shed itself. Only seeds with one cell have the limit. In the product this takes a limit near 66, the cost of a full page.
+- **The first test of reflected datagrams passed without the direction in the nonce.** Its server echoed, and an echo equals a reflection.
+- **A suspected cycle** between transfer pairs, which ignore leader counts, and single transfers did not occur: 6,000 random cells with steady load all stopped.
+
+Left as it is:
+- **Repeats draw on the retry budget**, which is 5 for an idle client. If a datagram with more calls is lost, the others wait up to 900 ms.
+- **Datagrams have no limit per client and iteration**, unlike the stream's 32 KiB. The cache's fair limiter still applies.
+- **`planner` has 58 methods**, the most of any type. They share one model of the cell for one call, and each remedy has its own file.
+- **`readHandle.prefetch` assumes that a read is the start of a `get`.** For a LIST it only prefetches the wrong bytes.
+- **Duplicates, dead code and switches.** The longest 70 pairs outside `gen/` are mostly schemas, constants, imports and test setup. `deadcode` reports only `ProcessGroup`. The `Disable` and `Enable` fields serve a flag or a test.
