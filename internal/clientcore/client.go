@@ -145,6 +145,7 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+	c.detectLoss(cache, o, reply)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
 	failure := reply.GetError()
@@ -179,7 +180,7 @@ func (c *Client) failOverUnresponsiveCaches() {
 	}
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
 	for _, cache := range c.router.caches {
-		c.repeatOverdueAttempts(cache)
+		c.repeatOverdueAttempts(cache, 0)
 		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() && c.router.findResponsiveCache(0) != nil {
 			cache.abandonAttempts()
 		}

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -9,17 +10,23 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/rpc"
 	"github.com/zephyrline/zephyr/internal/simloop"
+)
+
+const (
+	datagramWarmUpCount = 30
+	// warmRetryTokens has the successes of the warm-up, and the token that a second of waiting adds.
+	warmRetryTokens = idleRetryTokens + datagramWarmUpCount*retryTokensPerSuccess + 1
 )
 
 // newDatagramFixture returns a client that is connected to all caches of cell 1, and so sends datagrams.
 func newDatagramFixture(t *testing.T, faults simloop.DatagramFaults) *fixture {
 	f := newFixture(t, Config{})
-	const warmUpCount = 30
-	for index := range warmUpCount {
+	for index := range datagramWarmUpCount {
 		f.startGet("clips", index)
 	}
-	f.waitForResults(warmUpCount)
+	f.waitForResults(datagramWarmUpCount)
 	require.Len(t, f.takeCounts(), 3)
 	f.successCount = 0
 	f.world.EnableDatagrams(faults)
@@ -92,20 +99,86 @@ func TestLateDatagramEndsNoOtherCall(t *testing.T) {
 	require.Greater(t, len(f.received), callCount, "no call was repeated")
 }
 
+// delayWriteReplies delays the replies to writes, except those that isExempt selects.
+func (f *fixture) delayWriteReplies(delay time.Duration, isExempt func(reply *wire.Message) bool) {
+	f.world.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.Message.GetWriteReply() == nil || isExempt(packet.Message) {
+			return true
+		}
+		packet.DeliverAfter(delay)
+		return false
+	})
+}
+
 func TestBudgetBoundsRepeats(t *testing.T) {
-	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
 	const callCount = 20 * maxRetryTokens
-	for index := range callCount {
-		f.startPut(index, 0)
+	for _, lossCount := range []int{0, 1, 20} {
+		t.Run(fmt.Sprintf("slow cache with %d lost replies", lossCount), func(t *testing.T) {
+			f, remainingLossCount := newDatagramFixture(t, simloop.DatagramFaults{}), lossCount
+			// To the client, the first copy is lost if the reply to the second arrives first.
+			f.delayWriteReplies(maxAttemptTimeout/2, func(reply *wire.Message) bool {
+				if !reply.MayBeLost {
+					remainingLossCount--
+				}
+				return !reply.MayBeLost && remainingLossCount >= 0
+			})
+			for index := range callCount {
+				f.startPut(index, 0)
+			}
+			f.waitForResults(callCount)
+			require.Empty(t, f.failures)
+			f.world.RunFor(time.Second)
+			repeatCount := len(f.received) - callCount
+			require.GreaterOrEqual(t, repeatCount, idleRetryTokens)
+			require.LessOrEqual(t, float64(repeatCount), warmRetryTokens+float64(lossCount)*(repeatsPerLoss+retryTokensPerSuccess))
+		})
+	}
+}
+
+func TestShedRepeatExemptsNoOtherFromTheBudget(t *testing.T) {
+	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
+	f.failAttempts(wire.Code_CODE_RESOURCE_EXHAUSTED)
+	for index := range maxRetryTokens {
+		f.startGet("clips", index)
 	}
 	f.world.RunFor(maxAttemptTimeout - time.Millisecond)
 	require.NotEmpty(t, f.received)
-	// Each repeat that succeeds pays for a part of another. The first call to each of the 3 caches uses the stream.
-	require.LessOrEqual(t, float64(len(f.received)), 3+(idleRetryTokens+1)/(1-retryTokensPerSuccess))
+	require.LessOrEqual(t, float64(len(f.received)), warmRetryTokens)
+}
 
-	f.world.EnableDatagrams(simloop.DatagramFaults{})
-	f.waitForResults(callCount)
-	require.Empty(t, f.failures)
+func TestCallThatWasNeverADatagramProvesNoLoss(t *testing.T) {
+	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
+	f.respond = func(string) *wire.Message {
+		if f.received[len(f.received)-1].message.GetList() == nil {
+			return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "scripted")
+		}
+		return nil
+	}
+	for index := range maxRetryTokens {
+		f.startPut(index, 0)
+	}
+	const listCount = 10
+	f.world.RunFor(minOverdueAge + failoverCheckInterval)
+	for range listCount {
+		f.client.List(&zephyrv1.ListRequest{Bucket: "clips"}, 0, recordResult[wire.ListReply](f))
+	}
+	f.world.RunFor(maxAttemptTimeout / 2)
+	require.LessOrEqual(t, float64(len(f.failures)), warmRetryTokens+listCount*retryTokensPerSuccess)
+}
+
+func TestProvenLossIsRepairedBeyondTheBudget(t *testing.T) {
+	const callCount = 20 * idleRetryTokens
+	for name, losesRequests := range map[string]bool{"request": true, "reply": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newDatagramFixture(t, simloop.DatagramFaults{})
+			f.loseDatagrams(losesRequests)
+			for range callCount {
+				f.startPut(1, 0) // One key has one cache.
+			}
+			f.world.RunFor(minOverdueAge + failoverCheckInterval + 20*oneWayLatency)
+			require.Equal(t, callCount, f.successCount)
+		})
+	}
 }
 
 func TestCanceledCallIsNotRepeated(t *testing.T) {

@@ -32,7 +32,9 @@ type Operation struct {
 	cutOffCache *cacheConn
 	// isOutcomeUnknown is set once an attempt of a write may have been applied.
 	isOutcomeUnknown bool
-	isCanceled       bool
+	// isRepeated is set while the current attempt has a second copy in the stream.
+	isRepeated bool
+	isCanceled bool
 }
 
 // Cancel prevents further attempts and the callback. The client no longer reads the request.

@@ -19,6 +19,9 @@ const (
 	// earliest after minOverdueAge.
 	overdueLatencyFactor = 8
 	minOverdueAge        = 40 * time.Millisecond
+	// Each call that is proven lost exempts repeatsPerLoss further repeats from the budget. The repeats
+	// thus double per round trip while they find losses, and stop when they find none.
+	repeatsPerLoss = 2
 
 	// Each success adds to the retry budget, which returns to idleRetryTokens with the time constant
 	// retryTokenLifetime. Both the burst and the rate of retries thus follow the client's own traffic.
@@ -132,8 +135,8 @@ func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown
 }
 
 // repeatOverdueAttempts sends the attempts whose datagram may have been lost again, over the stream.
-// One that the budget does not cover waits for its timeout.
-func (c *Client) repeatOverdueAttempts(cache *cacheConn) {
+// The first exemptCount of them are outside the budget. One that neither covers waits for its timeout.
+func (c *Client) repeatOverdueAttempts(cache *cacheConn, exemptCount int) {
 	if cache.inFlightCount == 0 {
 		return
 	}
@@ -141,11 +144,25 @@ func (c *Client) repeatOverdueAttempts(cache *cacheConn) {
 	overdueAge := max(minOverdueAge, overdueLatencyFactor*cache.batch.meanLatency)
 	for _, a := range cache.attempts {
 		o := a.operation
-		if o != nil && o.message.MayBeLost && !o.isCanceled && now-o.sentAt >= overdueAge && c.getRetryBudget(o.cell).tryAcquire(now) {
+		if o == nil || !o.message.MayBeLost || o.isCanceled || now-o.sentAt < overdueAge {
+			continue
+		}
+		if exemptCount--; exemptCount >= 0 || c.getRetryBudget(o.cell).tryAcquire(now) {
 			o.isOutcomeUnknown = o.firstSentAt != nil // One copy may be shed and the other applied.
+			o.isRepeated = true
 			cache.peer.RepeatCall(&o.message)
 		}
 	}
+}
+
+// detectLoss ends the repeat of o, if any. A reply has the MayBeLost of the copy that it answers, and a
+// cache that is only slow answers the first copy first. So a success without it proves a loss, which
+// has probably hit other calls too.
+func (c *Client) detectLoss(cache *cacheConn, o *Operation, reply *wire.Message) {
+	if o.isRepeated && !reply.MayBeLost && reply.GetError() == nil {
+		c.repeatOverdueAttempts(cache, repeatsPerLoss)
+	}
+	o.isRepeated = false
 }
 
 func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error) {
