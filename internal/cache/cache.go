@@ -29,6 +29,9 @@ import (
 const (
 	defaultMemoryBytes     = 1 << 30
 	defaultMaxInFlightCost = 32 << 10
+	// submitRunLength consecutive submitted requests go to one loop, so that they share its wake-ups
+	// and its messages to witnesses and stores. journal/http-interfaces.md has the measurements.
+	submitRunLength = 256
 )
 
 // Config configures a Cache. A zero value means the default.
@@ -105,7 +108,7 @@ func (c *Cache) IsReady() bool { return c.membership.isServing() }
 // Submit handles a Get, Put, Delete or List that did not arrive on a connection. It takes ownership
 // of request, and calls done exactly once, on a loop, with a reply that done may keep.
 func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
-	w := c.workers[c.submitCount.Add(1)%uint64(len(c.workers))]
+	w := c.workers[c.submitCount.Add(1)/submitRunLength%uint64(len(c.workers))]
 	w.loop.Post(func() { w.handleRequest(&callbackReplier{done}, request) })
 }
 

@@ -172,3 +172,24 @@ func TestMetricsCountOutcomes(t *testing.T) {
 		require.Equal(t, expected, sums[name], name)
 	}
 }
+
+type postCountingLoop struct {
+	event.Loop
+	postCount int
+}
+
+func (l *postCountingLoop) Post(func()) { l.postCount++ }
+
+func TestSubmittedRequestsGoToEachLoopInRuns(t *testing.T) {
+	var first, second postCountingLoop
+	c := &Cache{workers: []*worker{{loop: &first}, {loop: &second}}}
+	submitGets := func(count int) {
+		for range count {
+			c.Submit(newGet("key"), nil)
+		}
+	}
+	submitGets(10)
+	require.Equal(t, [2]int{10, 0}, [2]int{first.postCount, second.postCount})
+	submitGets(2*submitRunLength - 10)
+	require.Equal(t, [2]int{submitRunLength, submitRunLength}, [2]int{first.postCount, second.postCount})
+}
