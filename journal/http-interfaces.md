@@ -35,6 +35,26 @@ Whole cluster, `workloads/operations.json`, one run each, server CPU per call in
 | List, small | 4,762 | 2,706 | 4,760 | 2,569 |
 | List, large | 35,124 | 8,750 | 37,328 | 9,541 |
 
+## A second pass
+
+After the read-path work, the worst gaps were a small Get through gRPC or JSON (1.7 to 1.9 times the Go client's CPU) and a large
+page through JSON (2.1 times). All figures are from local runs on a shared host with 6 to 20% steal.
+
+**Runs of requests on one loop.** `Submit` gave each request to the next loop in turn, so at a light load each one woke a parked loop, and
+under a heavy one the witness checks were spread over all loops. Now 256 consecutive requests go to one loop. Server CPU per small Get in µs, on 8 CPUs,
+two runs each in the order old, new, new, old:
+
+| Gets/s | gRPC before | gRPC after | JSON before | JSON after |
+| --- | --- | --- | --- | --- |
+| 2,000 | 1,995, 2,045 | 1,830, 1,825 | 1,822, 1,735 | 1,590, 1,648 |
+| 8,000 | 624, 629 | 585, 596 | 590, 576 | 550, 544 |
+
+**Escaping eight bytes at a time.** Transcoding a page of 32 objects of 8 KiB took 528, 454 and 396 µs, and then 136, 219 and 149, in
+alternating microbenchmarks. A page of 100 small objects stayed at 50 to 75 µs.
+
+The remaining gap has no single cause. In a cache that serves gRPC Gets, the event loops have 25% of the samples, the handler 19%, the Go scheduler and its monitor thread
+21%, and the goroutines of `net/http`'s HTTP/2 server the rest. Closing it needs an HTTP/2 server on the event loop.
+
 ## Not done
 
 - Compression above a size threshold: the largest pages are where it costs most. A deployment whose

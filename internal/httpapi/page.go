@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"time"
@@ -186,16 +188,35 @@ func (w *jsonWriter) writeString(text []byte) {
 	if !utf8.Valid(text) {
 		w.err = fmt.Errorf("the page has invalid UTF-8 in %q", text)
 	}
-	buffer, start := w.buffer, 0
-	buffer = append(buffer, '"')
-	for index, character := range text {
-		if character < ' ' {
-			buffer = append(append(buffer, text[start:index]...), '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
-			start = index + 1
-		} else if character == '"' || character == '\\' {
-			buffer = append(append(buffer, text[start:index]...), '\\')
-			start = index
+	w.buffer = append(w.buffer, '"')
+	for {
+		index := findEscapeIndex(text)
+		if w.buffer = append(w.buffer, text[:index]...); index == len(text) {
+			break
+		}
+		if character := text[index]; character < ' ' {
+			w.buffer = append(w.buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
+		} else {
+			w.buffer = append(w.buffer, '\\', character)
+		}
+		text = text[index+1:]
+	}
+	w.buffer = append(w.buffer, '"')
+}
+
+// findEscapeIndex returns the index of the first byte that a JSON string must escape, or len(text).
+func findEscapeIndex(text []byte) (index int) {
+	const ones = 0x0101010101010101
+	for ; index+8 <= len(text); index += 8 {
+		word := binary.LittleEndian.Uint64(text[index:])
+		// A subtraction sets the high bit of the first ASCII byte that is below its operand.
+		borrows := (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+		if matches := borrows &^ word & (0x80 * ones); matches != 0 {
+			return index + bits.TrailingZeros64(matches)/8
 		}
 	}
-	w.buffer = append(append(buffer, text[start:]...), '"')
+	for index < len(text) && text[index] >= ' ' && text[index] != '"' && text[index] != '\\' {
+		index++
+	}
+	return index
 }

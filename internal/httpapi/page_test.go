@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +60,18 @@ func TestMalformedPageIsAnError(t *testing.T) {
 	} {
 		_, err := appendPageJSON(nil, newEncodedPage(&wire.ListReply{Items: []byte(items)}))
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestEachSpecialCharacterIsEscapedAtEachIndex(t *testing.T) {
+	for character := range rune(0x100) {
+		for index := range 20 {
+			expected := strings.Repeat("a", index) + string(character) + strings.Repeat("b", 19-index)
+			var writer jsonWriter
+			writer.writeString([]byte(expected))
+			var actual string
+			require.NoError(t, json.Unmarshal(writer.buffer, &actual))
+			require.Equal(t, expected, actual)
+		}
 	}
 }
