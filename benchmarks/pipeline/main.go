@@ -25,6 +25,7 @@ const (
 	bucket        = "pipeline"
 	keyCount      = 10_000
 	locationBytes = 60 // With its version and time, an object then has about 80 bytes.
+	runTimeout    = 2 * time.Minute
 )
 
 var (
@@ -32,6 +33,7 @@ var (
 	connectionCount = flag.Int("connections", 16, "number of clients")
 	depth           = flag.Int("depth", 1, "requests in one pipeline")
 	requestCount    = flag.Int("requests", 200_000, "measured requests of all clients together")
+	useDatagrams    = flag.Bool("datagrams", true, "allow datagrams, as the Go client does; false keeps all requests on TCP")
 )
 
 func main() {
@@ -150,9 +152,15 @@ func (g *generator) runPipelines(count int, buildRequest func(key string) *wire.
 			c.sendPipeline()
 		}
 	})
+	timeout := time.After(runTimeout)
 	for range g.clients {
-		if err := <-g.results; err != nil {
-			return err
+		select {
+		case err := <-g.results:
+			if err != nil {
+				return err
+			}
+		case <-timeout:
+			return fmt.Errorf("%d requests did not finish within %v; a lost datagram is not repeated", count, runTimeout)
 		}
 	}
 	return nil
@@ -163,7 +171,7 @@ func (c *client) sendPipeline() {
 		request := c.buildRequest(c.keys[c.sentCount%keyCount])
 		c.pendingCount++
 		c.sentCount++
-		request.CallId = uint64(c.sentCount)
+		request.CallId, request.MayBeLost = uint64(c.sentCount), *useDatagrams && c.conn.TryDatagrams()
 		c.conn.Send(request)
 	}
 }
