@@ -20,8 +20,9 @@ const (
 	// An arrival that is later than the timeout divided by sendDelayDivisor is unsent too. An
 	// overloaded generator would otherwise send only requests that are about to time out.
 	sendDelayDivisor = 5
-	// maxArrivalsPerTick lets a worker that is behind its schedule handle replies in between.
-	maxArrivalsPerTick = 256
+	// maxArrivalsPerTick lets a worker that is behind its schedule handle replies in between. It
+	// exceeds the arrivals of one iteration on a starved machine, or the worker could never catch up.
+	maxArrivalsPerTick = 4096
 	// maxTickInterval bounds how late an idle worker hands over a second that has ended.
 	maxTickInterval = 50 * time.Millisecond
 	progressDelay   = 3 * maxTickInterval
