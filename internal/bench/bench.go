@@ -209,6 +209,9 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 			return err
 		}
 	}
+	if isDirty {
+		b.driver.ReseedWorkers()
+	}
 	return b.driver.MarkDirty()
 }
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"path/filepath"
 	"strconv"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +97,26 @@ func TestKeysOfEarlierRunsAreNotViolations(t *testing.T) {
 	require.Empty(t, runBenchmark(t, options).ViolationExamples, "with another seed")
 	options.SkipPreload = true
 	require.Empty(t, runBenchmark(t, options).ViolationExamples, "without a preload")
+}
+
+func TestLaterRunDoesNotRepeatTheReadsOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	const comparedCount = 30
+	target := newMemoryTarget(noDefect)
+	options := newOptions(t, target)
+	options.ThreadCount = 1
+	options.Workload.Tenants = options.Workload.Tenants[:1]
+	tenant := &options.Workload.Tenants[0]
+	tenant.Mix, tenant.ReadPopularity = workload.Mix{workload.OperationGet: 1}, workload.Popularity{}
+	tenant.PreloadKeyCount, tenant.KeyTemplate = 2000, "state/{seq:4}.json"
+	collectReadKeys := func() []string {
+		target.readKeys = nil
+		runBenchmark(t, options)
+		return target.readKeys
+	}
+	firstKeys := collectReadKeys()[:comparedCount]
+	repeatedKeys := slices.DeleteFunc(collectReadKeys()[:comparedCount], func(key string) bool { return !slices.Contains(firstKeys, key) })
+	require.Less(t, len(repeatedKeys), comparedCount*2/3)
 }
 
 func TestSkipPreloadNeedsTheSameDataset(t *testing.T) {

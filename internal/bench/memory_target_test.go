@@ -67,6 +67,8 @@ type memoryTarget struct {
 	lastVersion uint64
 	// isPreloading is set from a put with a request ID to the next put without one.
 	isPreloading bool
+	// readKeys lists the keys of all gets, except for markers.
+	readKeys []string
 }
 
 func newMemoryTarget(defect defect) *memoryTarget {
@@ -101,6 +103,9 @@ func (t *memoryTarget) replace(entry *memoryEntry, object *zephyrv1.Object) {
 
 func (t *memoryTarget) get(request *zephyrv1.GetRequest) (*wire.GetReply, *wire.Error) {
 	entry, bucket := t.getEntry(request.Bucket, request.Key), request.Bucket
+	if bucket != markerBucket {
+		t.readKeys = append(t.readKeys, entry.name)
+	}
 	object := entry.current
 	switch {
 	case object != nil && entry.previous != nil && t.triggers(defectStaleGet, bucket),

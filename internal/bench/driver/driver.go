@@ -107,6 +107,14 @@ func (d *Driver) getSequenceID(workerIndex int) uint64 {
 	return uint64(d.config.Share.Index)<<32 | uint64(workerIndex)
 }
 
+// ReseedWorkers gives the workers new random sequences. With the workload's seed, a run would repeat
+// the reads of an earlier run on the same cluster, and find their keys in the caches.
+func (d *Driver) ReseedWorkers() {
+	for _, w := range d.workers {
+		w.loop.Run(func() { w.random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) })
+	}
+}
+
 func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 	loop, err := d.config.Target.NewLoop()
 	if err != nil {
