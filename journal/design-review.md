@@ -80,8 +80,27 @@ What did not work:
 - **A suspected cycle** between transfer pairs, which ignore leader counts, and single transfers did not occur: 6,000 random cells with steady load all stopped.
 
 Left as it is:
-- **Repeats draw on the retry budget**, which is 5 for an idle client. If a datagram with more calls is lost, the others wait up to 900 ms.
+- **Repeats draw on the retry budget**, which is 5 for an idle client. If a datagram with more calls is lost, the others wait up to 900 ms. The next review changed that.
 - **Datagrams have no limit per client and iteration**, unlike the stream's 32 KiB. The cache's fair limiter still applies.
 - **`planner` has 58 methods**, the most of any type. They share one model of the cell for one call, and each remedy has its own file.
 - **`readHandle.prefetch` assumes that a read is the start of a `get`.** For a LIST it only prefetches the wrong bytes.
 - **Duplicates, dead code and switches.** The longest 70 pairs outside `gen/` are mostly schemas, constants, imports and test setup. `deadcode` reports only `ProcessGroup`. The `Disable` and `Enable` fields serve a flag or a test.
+
+## Recycling, mappings and batching, from `0142997` on
+A model that wrote none of them read the product changes whole, looking for memory that is used after it was recycled or unmapped, order within batches, and anything acknowledged before its fsync. It found no wrong answer, lost write or leak. The wall clock only chooses when a round or an fsync starts, by at most 5 ms and 1 ms; every acknowledgement still waits for its log batch.
+
+The simulation and the promise check run at low rates, so they rarely fill a batch and never align rounds. One build therefore aligned every round, cleared every recycled buffer in the real transport, and cut many sizes to a few items or bytes: batches of lookups and insertions, inline storage, the range index, pages, and the log's read window. It passed 3,000 seeds, and the promise check with 257,380 operations and 49 faults. An ordinary build with the race detector passed the promise check with 97,369 operations and 39 faults, and all package tests.
+
+| Finding | Change |
+| --- | --- |
+| Of 14 new mutants, one that unmaps a file under an open iterator passed the table index's tests. | `TestRefreshUnmapsNoFileOfAnOpenIterator`. Two other survivors change no answer, and are not kept: a LIST request is never recycled anyway, and a displaced witness table still reports a valid bound. |
+| An idle client has 5 retry tokens, so the other calls of a lost datagram waited for their 900 ms timeout. | A repeat that succeeds before its first copy proves a loss, and exempts two more repeats from the budget. In simulated time, 100 lost calls end within 85 ms. |
+
+Two other ways to repair a lost batch were rejected without being built. The transport sees a gap only when a later datagram arrives, which an idle client never gets. Adding tokens for each proven loss would also pay for retries of shed requests, just when a cache's receive buffer overflows.
+
+**Changed tests.** Commit `4559a7f` tightened `TestBudgetBoundsRepeats` from 122 repeats to 9. Its comment was wrong: the 3 extra repeats came from the warm-up's tokens. That test lost every datagram, which is now repaired, so it applies the same bound to a slow cache. The other changed tests of the range only follow signatures and constants.
+
+Left as it is:
+- **A read from a mapping can wait for the disk on the store's loop**, once per file after an eviction.
+- **A store is not ready until its SSTs are indexed**, which grows with its data: about 10 s for 20 million keys.
+- **Duplicates and size.** Outside `gen/`, the range added no repeated logic but the witness's free list, which has the shape of the client's. The longest product file has 348 lines.

@@ -3,8 +3,8 @@ package bench_test
 import (
 	"io"
 	"path/filepath"
-	"strconv"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 

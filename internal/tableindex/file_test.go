@@ -5,7 +5,10 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,4 +93,34 @@ func TestEvictionEndsTheUseOfAMapping(t *testing.T) {
 		require.False(t, file.isResident.Load())
 	}
 	require.Equal(t, keyCount, d.countKnownKeys(true))
+}
+
+func TestRefreshUnmapsNoFileOfAnOpenIterator(t *testing.T) {
+	d := openMappedDatabase(t)
+	iterator := d.index.NewIterator()
+	require.NoError(t, d.Compact(t.Context(), formatKey(0), formatKey(keyCount), false))
+	var isRefreshed atomic.Bool
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	defer iterator.Close()
+	refresher.Go(func() {
+		d.index.Refresh(d.DB)
+		isRefreshed.Store(true)
+	})
+	// A read lock is refused once the refresh waits for the iterator.
+	for iterator.view.mutex.TryRLock() {
+		iterator.view.mutex.RUnlock()
+		require.False(t, isRefreshed.Load(), "the refresh has released the tables of an open iterator")
+		runtime.Gosched()
+	}
+	require.Equal(t, keyCount, d.countKnownKeys(false), "lookups must use the new view meanwhile")
+
+	visitedCount := 0
+	for key, value := iterator.Start(formatKey(0), formatKey(keyCount)); key != nil; key, value = iterator.Next() {
+		if value != nil {
+			visitedCount++
+		}
+	}
+	require.NoError(t, iterator.Error())
+	require.Equal(t, len(d.values), visitedCount)
 }

@@ -198,6 +198,21 @@ var mutants = []mutant{
 		"\tif g.advanceTo = g.target.knownPosition; !g.isFallback && g.advanceTo >")},
 	{"advance-to-witness-position", "internal/cache", replace("cache/read.go", "\tr.target.quorumLostAt = 0\n",
 		"\tr.target.quorumLostAt = 0\n\tr.target.recordPosition(barrier)\n")},
+
+	// Recycling and batching.
+	{"page-is-recycled-with-its-reply", simulationPackage, replace("cache/readbatch.go", "if batch.request.Scan == nil {", "{")},
+	{"candidate-aliases-reply", simulationPackage, replace("cache/read.go", "value: r.valueBuffer, page", "value: offer.value, page")},
+	{"pooled-command-keeps-writes", simulationPackage, replace("store/applier.go", "decoded.ResetVT()", "")},
+	{"recycled-put-keeps-metadata", "internal/rpc", replace("rpc/decoder.go", "\t\tclear(metadata)\n", "")},
+	{"queued-check-aliases-message", simulationPackage, replace("witness/server.go",
+		"append(check.request.KeyHashes[:0], request.KeyHashes...)", "request.KeyHashes")},
+	{"range-index-ignores-updates", "internal/cache", replace("routing/table.go", "t.version++", "")},
+	{"batched-advance-ignores-barrier", "internal/cache/entrytable", replace("cache/entrytable/batch.go", "max(1, barrier)", "1")},
+	{"batched-insertion-misses-split", "internal/memtable", replace("memtable/tree.go", "d.node.next != d.next || ", "")},
+	{"boot-trims-unapplied-entries", "internal/raftlog", replace("raftlog/retention.go", "> t.AppliedIndexes[id] {", "> t.AppliedIndexes[id]+1 {")},
+	{"lookup-skips-checksum", "internal/tableindex", replace("tableindex/table.go", " || computeChecksum(data) != r.checksum", "")},
+	{"scan-skips-checksum", "internal/tableindex", replace("tableindex/table_iterator.go", "computeChecksum(i.remaining) != r.checksum", "false")},
+	{"table-is-unmapped-while-in-use", "internal/tableindex", replace("tableindex/index.go", "old.mutex.Lock()", "_ = old")},
 }
 
 func TestMutantsApply(t *testing.T) {
