@@ -64,7 +64,7 @@ func TestResumedLayoutKeepsAddressesAndGrows(t *testing.T) {
 }
 
 func TestResourcesAreDividedAmongNodes(t *testing.T) {
-	options := Options{ServerCPUs: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21}, ServerMemoryBytes: 1 << 30, CacheEntries: 1000}
+	options := Options{ServerCPUs: []int{0, 1, 2, 3, 4, 5, 6, 7, 20, 21, 22, 23}, ServerMemoryBytes: 1 << 30, CacheEntries: 1000}
 	options.applyDefaultCounts()
 	var nodes layout
 	var ports portAllocator
@@ -75,10 +75,10 @@ func TestResourcesAreDividedAmongNodes(t *testing.T) {
 
 	require.Equal(t, 3, divided.threadsPerCache)
 	require.Equal(t, map[string][]int{
-		"cache-1": {0, 1, 2, 3}, "cache-2": {4, 5, 6, 7}, "store-1": {8}, "store-2": {9}, "store-3": {20},
+		"cache-1": {0, 1, 2}, "cache-2": {3, 4, 5}, "store-1": {6}, "store-2": {7}, "store-3": {20},
 		"witness-1": {21}, "witness-2": {21}, "witness-3": {21},
 	}, divided.loopCPUs)
-	require.Nil(t, assignLoopCPUs(options.ServerCPUs[:7], &nodes))
+	require.Nil(t, assignLoopCPUs(options.ServerCPUs[:7], &nodes, 2))
 	require.EqualValues(t, 500, divided.entriesPerCache)
 	var totalMiB int64
 	for _, node := range nodes.Nodes {

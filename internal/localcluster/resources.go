@@ -15,8 +15,8 @@ const (
 	cpusPerWitnessCPU = 8
 	// With more stores than one per minCPUsPerStore, their workers would have no CPU to themselves.
 	minCPUsPerStore = 4
-	// With fewer CPUs per cache, the caches need the idle time of the others' CPUs.
-	minPinnedCacheCPUs = 2
+	// With fewer loops per cache, the caches need the idle time of the others' CPUs.
+	minPinnedCacheThreads = 2
 )
 
 // memoryWeights are the relative memory sizes of the roles.
@@ -50,12 +50,13 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	}
 	cpuCount := cmp.Or(len(options.ServerCPUs), runtime.GOMAXPROCS(0))
 	cacheCount := layout.countNodes(RoleCache)
+	// The caches do about half of the work. More loops would only send more and smaller batches.
+	threadsPerCache := min(max(cpuCount/2/cacheCount, 1), maxCacheThreads)
 	divided := resources{
-		bytesPerWeight: min(budgetBytes/totalWeight, maxBytesPerWeight),
-		// The client edge is about half of the work.
-		threadsPerCache:  min(max(cpuCount/2/cacheCount, 1), maxCacheThreads),
+		bytesPerWeight:   min(budgetBytes/totalWeight, maxBytesPerWeight),
+		threadsPerCache:  threadsPerCache,
 		entriesPerCache:  options.CacheEntries,
-		loopCPUs:         assignLoopCPUs(options.ServerCPUs, layout),
+		loopCPUs:         assignLoopCPUs(options.ServerCPUs, layout, threadsPerCache),
 		isOversubscribed: len(layout.Nodes) > 2*cpuCount,
 	}
 	if options.CacheEntries > 0 {
@@ -64,26 +65,25 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	return divided, nil
 }
 
-// assignLoopCPUs keeps the event loops apart, as they are on machines of their own. Each store gets
-// one CPU, witnesses share a few, and the caches divide the rest. All other threads run anywhere.
-func assignLoopCPUs(cpus []int, layout *layout) map[string][]int {
-	storeCount, cacheCount := layout.countNodes(RoleStore), layout.countNodes(RoleCache)
-	witnessCPUCount := min(layout.countNodes(RoleWitness), max(len(cpus)/cpusPerWitnessCPU, 1))
-	cpusPerCache := min((len(cpus)-storeCount-witnessCPUCount)/cacheCount, maxCacheThreads)
-	if cpusPerCache < minPinnedCacheCPUs || len(cpus) < storeCount*minCPUsPerStore {
+// assignLoopCPUs keeps the event loops apart, as they are on machines of their own. Each loop of a
+// cache or store gets one CPU, and witnesses share a few. All other threads run anywhere.
+func assignLoopCPUs(cpus []int, layout *layout, threadsPerCache int) map[string][]int {
+	storeCount, cacheCPUCount := layout.countNodes(RoleStore), layout.countNodes(RoleCache)*threadsPerCache
+	if threadsPerCache < minPinnedCacheThreads || len(cpus) < storeCount*minCPUsPerStore {
 		return nil
 	}
+	witnessCPUCount := min(layout.countNodes(RoleWitness), max(len(cpus)/cpusPerWitnessCPU, 1))
 	assigned, counts := map[string][]int{}, map[string]int{}
 	for _, node := range layout.Nodes {
 		index := counts[node.Role]
 		counts[node.Role]++
 		switch node.Role {
 		case RoleCache:
-			assigned[node.Name] = cpus[index*cpusPerCache:][:cpusPerCache]
+			assigned[node.Name] = cpus[index*threadsPerCache:][:threadsPerCache]
 		case RoleStore:
-			assigned[node.Name] = cpus[cacheCount*cpusPerCache+index:][:1]
+			assigned[node.Name] = cpus[cacheCPUCount+index:][:1]
 		default:
-			assigned[node.Name] = cpus[cacheCount*cpusPerCache+storeCount+index%witnessCPUCount:][:1]
+			assigned[node.Name] = cpus[cacheCPUCount+storeCount+index%witnessCPUCount:][:1]
 		}
 	}
 	return assigned
