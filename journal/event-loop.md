@@ -72,7 +72,7 @@ fell to a quarter, and a cache's CPU only from 45 to 42 µs per operation, becau
 A remote client would not cost the server that. The generator's loops were never paced, and ran 9,500 iterations per
 second each. While busy they now sleep until their next timer, for 150 µs at most, which counts as latency.
 
-**UDP for the edge** was measured with a C program and not built. With 85 connections that are each visited every
+**UDP for the edge** was measured with a C program, and [built later](datagrams.md). With 85 connections that are each visited every
 1.6 ms, receiving and sending cost 6.4 and 12.7 µs over TCP, and 1.5 and 8.1 µs with `recvmmsg` and `sendmmsg`. With
 a record layer of its own that could save about 14 of the 26 µs per pair, or a fifth of all CPU. It needs encryption,
 replay protection and loss recovery outside TLS.

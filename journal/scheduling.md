@@ -59,6 +59,37 @@ So flushes, compactions and index builds yield between blocks, unless they are b
 A pinned loop waits in a raw system call and so keeps its processor. Before, the runtime took it away in each wait, and its monitor
 thread used 1.7% of the 12 CPUs; after, 0.7%. The process gets one more processor per pinned loop.
 
+## Fewer cache loops
+Each cache loop sends its own checks, fetches and writes to every peer in every interval. Once [datagrams](datagrams.md) had made
+the edge cheaper, six loops were enough, and two CPUs stayed free for workers. Alternating runs on a machine of their own, with 4 million keys, for 12 + 15 s:
+
+| Arrivals/s | Layout | Server µs per op | Get p99, ms |
+| --- | --- | --- | --- |
+| 360,000 | 8 cache loops | 26.6, 27.0, 27.2 | 7.7, 7.6, 6.7 |
+| 360,000 | **6 cache loops** | 25.6, 25.3, 23.9 | 7.4, 6.4, 4.6 |
+| 400,000 | **6 cache loops, the witnesses on one CPU** | 24.3, 24.0, 22.6 | 25, 7.9, 5.3 |
+| 400,000 | 6 cache loops, each witness on its own CPU | 24.3, 23.8, 22.9 | 10, 6.5, 5.1 |
+
+In the last two rows the p99 follows the time that the guest waited for the host's CPUs: 128, 7 and 1.4 s, and 34, 1.4 and 0.5 s.
+
+## Stricter priority gains nothing near saturation
+The runtime preempts a pinned loop about 50 times per second. A trace showed a median pause of 160 to 230 µs and a p90 of 0.7 to 1.2 ms, or
+2 to 3% of the loop's time. I expected that to set the tail. One run with 8 cache loops, 20 million keys and 360,000 arrivals/s changed a
+setting every second, so that each had 15 s under the same conditions:
+
+| Setting | Get p99 of `cold`: quartiles of the seconds, ms | Median write p99 of `logs`, ms |
+| --- | --- | --- |
+| Unchanged | 5.6, 6.5, 7.4 | 21 |
+| Never preempted, by writing to the runtime's own counter (an upper bound, not a usable fix) | 5.5, 6.8, 7.0 | 21 |
+| The loop yields just before it would wait | 5.5, 6.4, 8.3 | 20 |
+| Loops in `SCHED_FIFO` | 4.9, 8.7, 17 | 70 |
+| Other threads at niceness 10 | 5.2, 9.0, 17 | 42 |
+| Other threads with 200 µs slices | 5.9, 7.0, 7.3 | 20 |
+| Other threads only on the caches' CPUs | 9.3, 12, 15 | 26 |
+| Niceness 10, short slices and never preempted | 5.0, 6.1, 6.4 | 25 |
+
+A backlog can carry into the next second, which blurs the rows. But with 10.6 of 12 cores in use, what the loops gain the workers lose. Only less work helps.
+
 ## Left
 The first touch of memory that the host has not backed stalls a CPU in the kernel for milliseconds, whatever the priority. During a
 flush that was 3.5% of all CPU time, for page cache and the entry table, and the get p99 doubled for several seconds.
