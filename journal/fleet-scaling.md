@@ -2,8 +2,8 @@
 
 ## Problem
 6 million operations/s on 600 cores allows 100 µs per operation, the network included.
-[docs/fleet-performance.md](../docs/fleet-performance.md) has the results, which reach under half of that
-rate per core at saturation. The 6-million run was therefore not started.
+[docs/fleet-performance.md](../docs/fleet-performance.md) has the results. They reach that rate per core only far outside
+the latency limits, so the 6-million run was not started. The sections below are in the order of the work.
 
 ## Where the time goes
 104 machines at 530,000 operations/s. The processes use 120 µs per operation (store 69, cache 42,
@@ -56,8 +56,34 @@ Tried on one-core machines, without a gain:
 - **Witnesses beside the stores, 4 caches and 5 generators per cell,** with 830 clients. Two single cells reached 19,000 and 29,000 operations/s,
   and 20 cells collapsed ([fleet-overload.md](fleet-overload.md)). It was not repeated after the fixes.
 
+## With datagrams and the congestion hold
+Build `0d319ec` also has the cheaper read and write paths of the stores and caches. The machines differed from those above, and nothing was run
+alternately, so the gain belongs to all changes together. [fleet-overload.md](fleet-overload.md) has those that were measured apart.
+
+| | Before | After |
+| --- | --- | --- |
+| 104 four-core machines: highest goodput per server core | 4,420, with 8.9% errors | 11,250, with 0.33% |
+| The same without errors | 1,700 | 3,400 |
+| A hot prefix has 99% acknowledged from second | 11 | 1 |
+| 984 one-core machines: highest goodput per server core | 760, with 42% errors | 2,550, with 17% |
+| As a share of 12 machines' | 29% | 57% |
+
+**Exports need a lasting or large imbalance.** Flushes and drift always put some pair of cells beyond the tolerance for a moment: 13 cells made 17 to 30 exports in each
+6 s of steady load. The root now waits 20 s, unless a cell is 50% above the mean. Twelve cells made 20 in 50 s, and 0 to 11 in the runs of 8 s. The effect on latency was not measured.
+A hot prefix passes the second rule, and left its cell after 4 s.
+
+**The network takes the latency limit.** I expected pacing or batching to explain the get p99 at light load. A plain UDP echo with two round trips in sequence, during the same runs, had a p99 of 10 to 22 ms
+at 1,000 to 3,000 arrivals/s per cell, and gets had 17 to 31 ms in their worst class. One cache thread instead of two, and 64 clients instead of 520, each gave 17 ms against 22, in single runs
+whose echo differed by about 2 ms. No code was changed for it.
+
+**Later runs on one cluster were too easy.** A run repeated the reads of the one before, because the seed also names the dataset. At 3,000 arrivals/s the hit rate
+was 63% after other runs, and 14 to 16% after a cache restart or a lighter run. A generator now draws new operations on a used cluster. The figures of the earlier sections have this bias.
+
+**1,000 processes on one machine** serve less than they did, probably because the preload now scatters the data over all 100 cells instead of 19, and the idle nodes then use 15 of 24 cores. At 10,000 arrivals/s,
+which had no error before, about a third were never sent. At 2,000, three runs had 5.8% errors, one error (with `GOMAXPROCS=1`) and none; the first two also read every node's metrics meanwhile.
+An idle node's CPU is twice the earlier figure for the same traffic. The cause was not established.
+
 ## Open
-- **A hot prefix leaves its cell too slowly:** 5 s on three leader stores. The cause was not established.
-- **The cells churn.** There were 359 exports in the 75 s with the hot prefix, and 17 to 30 in each 6 s of steady load from 260,000
-  arrivals/s on. What they cost was not measured.
+- The 6-million run has two more unknowns: 2,000 clients put fewer requests in a packet than 512, and 25 cells of 3 stores would hold 80 million keys on each store instead of 5 million.
+- Latency grows with the number of machines at equal load per cell, and so does that of the echo. How much of it a real network would have is unknown.
 - [fleet-preload.md](fleet-preload.md) and [fleet-overload.md](fleet-overload.md) have their own lists.
