@@ -19,3 +19,13 @@ range is awake.
 
 A slower peer heartbeat would gain more, and was not tried because it delays failure detection.
 With coalesced ticks a silent peer is suspected after 550 to 700 ms instead of 650 to 700 ms.
+
+## A system call that woke the runtime
+Delaying TCP acknowledgements added a `setsockopt` to most heartbeats. Go treated it as a blocking call and woke its monitor thread, which then polls for a while.
+Three idle clusters ran side by side on a busy host, three times for 20 s. The figures are the means of their stores.
+
+| version | thread wake-ups per second | CPU |
+| --- | --- | --- |
+| before the option (`0142997`) | 303, 293, 269 | 2.7, 3.6, 3.4% |
+| with it (`9169022`) | 371, 367, 326 | 3.0, 4.1, 3.5% |
+| as a raw system call | 289, 302, 284 | 2.6, 3.5, 3.4% |

@@ -66,7 +66,10 @@ func (s socket) send(data []byte) (int, error) {
 // delayAcknowledgements lets the acknowledgement of the next input wait for output to travel with.
 // The kernel clears the option when an acknowledgement has waited in vain.
 func (s socket) delayAcknowledgements() {
-	_ = unix.SetsockoptInt(int(s), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	// unix.SetsockoptInt counts as a blocking call, which wakes the runtime's monitor thread.
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }
 
 // getMinRoundTrip returns the shortest round trip so far, or 0 if the kernel reports none.
