@@ -32,7 +32,7 @@ etcd's throughput did. No rate met the limits in either: the get p99 is above 5 
 
 ## Repeated on idle machines, on commit `de4dc6c`
 
-The tables of `docs/comparisons.md` now come from 8-core virtual machines that ran nothing else. The machine and the
+The next tables of `docs/comparisons.md` came from 8-core virtual machines that ran nothing else. The machine and the
 code both changed, so the differences are not the gain of any commit.
 
 | Figure | 6 shared cores | Idle machine |
@@ -52,3 +52,21 @@ code both changed, so the differences are not the gain of any commit.
 - 100 million keys loaded at 160,000 per second from one generator, into 111 ranges and 18.9 GiB per store.
   With them the longest p99s were two to three times those with 1 million. The runs began two minutes after the load, and
   the cause of those tails was not isolated.
+
+## Repeated on `3588681`
+
+Other machines of the same kind, so again the differences are not the gain of any commit.
+
+| Figure | `de4dc6c` | `3588681` |
+| --- | --- | --- |
+| Zephyr / Valkey at depth 1 | 2.0 to 2.2 | 1.0 to 1.3, or 1.4 to 1.5 on TCP |
+| Zephyr / Valkey at depth 64 | 4.4 to 4.9 | 1.6 to 2.4 |
+| Delimiter LIST, p99 | 17 to 23 ms | 9 to 12 ms, for a quarter of the prefixes |
+| LIST behind deleted keys, p99 | 7 to 9 ms | 15 to 18 ms |
+| Small Put through the Go client, p99 | 9.0 ms | 13 ms |
+| Small Get through the Go client, server CPU | 550 µs | 750 µs |
+| Load of 100 million keys | 626 s | 349 s, with 8 streams |
+
+- The ratio to Valkey also fell because the generator [changed](cache-memory-access.md#what-failed).
+- Three rows got worse, and their causes were not isolated. The machine of the Put and the Get had 8% steal.
+- At depth 1 a round of checks carries about 32 gets, and each wake-up of a witness cost 230 µs on the shared host.
