@@ -12,7 +12,7 @@ import (
 )
 
 // membership is the persistent list of the cell's stores and witnesses. An ID is issued once. One
-// that was issued and is no longer listed is retired for good, and for a witness revoked.
+// that was issued and is no longer listed is retired, and for a witness revoked for good.
 type membership struct {
 	cell *cellController
 	// record may be ahead of what is committed. Its members are those of nodes.
@@ -83,6 +83,8 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	case id > m.record.LastIssuedId:
 		// Calling it retired would make a store give up its data on the word of a deposed leader.
 		r.fail(wire.Code_CODE_UNAVAILABLE, "node ID %d was issued by a later controller", id)
+	case n == nil && m.mustReadmit(heartbeat):
+		m.handleStoreHeartbeat(r, m.readmit(heartbeat), heartbeat.Store)
 	case n == nil || n.IsRevoking:
 		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true})
 	case n.Incarnation != heartbeat.Incarnation || n.Node.Role != heartbeat.Node.Role || n.Node.Address != heartbeat.Node.Address:
@@ -122,13 +124,43 @@ func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
 		}
 	}
 	m.record.LastIssuedId++
-	n := newNode(&wire.MemberRecord{
-		Id: m.record.LastIssuedId, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node),
-	}, c.uptime)
-	m.nodes = append(m.nodes, n)
-	m.save()
+	n := m.add(m.record.LastIssuedId, heartbeat)
 	c.events.add("join", 0, "%s %s joined with ID %d", member.FormatRole(n.Node.Role), n.getName(), n.Id)
 	c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id})
+}
+
+// mustReadmit reports whether heartbeat is from a retired store whose data a range may need. A move
+// that was planned before the retirement can have added the store since.
+func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
+	if heartbeat.Node.Role != wire.NodeRole_NODE_ROLE_STORE ||
+		slices.ContainsFunc(m.nodes, func(n *node) bool { return n.Node.Address == heartbeat.Node.Address }) {
+		return false
+	}
+	id, ranges := heartbeat.NodeId, m.cell.ranges
+	return ranges.isStoreNamed(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
+		held := route.GetRange()
+		if held == nil {
+			return false
+		}
+		newest := ranges.routes.Find(held.StartKey).GetRange()
+		return newest == nil || !routing.IsReplicaObsolete(held, id, newest)
+	})
+}
+
+// readmit lists a retired store under its ID again.
+func (m *membership) readmit(heartbeat *wire.Heartbeat) *node {
+	n := m.add(heartbeat.NodeId, heartbeat)
+	m.cell.events.add("join", 0, "store %s keeps its retired ID %d, because a range names it", n.getName(), n.Id)
+	return n
+}
+
+// add lists the sender of heartbeat under id.
+func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
+	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, m.cell.uptime)
+	m.nodes = append(m.nodes, n)
+	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
+	m.save()
+	return n
 }
 
 // retire ends the ID of n: a store's at once, and a witness's once its lease has run out.

@@ -236,3 +236,55 @@ func TestDrainEmptiesEachRole(t *testing.T) {
 	require.Zero(t, f.countRanges(nodes[0].GetID())+f.countRanges(nodes[1].GetID()))
 	require.Equal(t, []string{"cache-1b"}, cell.CacheAddresses)
 }
+
+// A move that was planned before a store's retirement can arrive after it. The store is a voter by
+// the time that it asks the controller, and giving up its data would count as a second lost disk.
+func TestRetiredStoreThatHasBecomeAVoterKeepsItsID(t *testing.T) {
+	for name, holdsResponse := range map[string]bool{"heartbeat after the move": false, "heartbeat before the move": true} {
+		t.Run(name, func(t *testing.T) {
+			options := simulation.Options{StoreCount: 4}
+			options.Controller.DeadTimeout = 4 * time.Second
+			f := newFixture(t, options)
+			f.requireService("key")
+			stores := f.GetNodes(1, simulation.RoleStore)
+			spare, member := stores[3], stores[3].GetMember()
+			spare.CutPower()
+			f.waitUntil("the retirement", func() bool { return f.getNodeState(spare) == "" })
+
+			var heldResponse *simloop.Packet
+			f.Filter = func(packet *simloop.Packet) bool {
+				if packet.To == spare.Address && packet.Message.GetControlResponse().GetHeartbeat().GetIsRetired() {
+					heldResponse = packet
+					return false
+				}
+				return holdsResponse || packet.From != spare.Address || packet.Message.GetControl().GetHeartbeat() == nil
+			}
+			spare.Start()
+			require.True(t, f.RunUntil(func() bool { return !holdsResponse || heldResponse != nil }, time.Minute))
+			change := &wire.Reconfigure{Stores: []*wire.Member{stores[0].GetMember(), stores[1].GetMember(), member}}
+			require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(f.listUserRanges()[0], change, done) }).GetError())
+
+			stores[0].Wipe()
+			stores[0].Start()
+			if f.Filter = nil; holdsResponse {
+				heldResponse.Deliver()
+			}
+			f.requireService("key")
+			require.NoError(t, f.WaitUntilConsistent())
+			require.Equal(t, member.Id, spare.GetID())
+		})
+	}
+}
+
+func TestRetiredStoreWithOnlyObsoleteReplicasGetsANewID(t *testing.T) {
+	options := simulation.Options{StoreCount: 4}
+	options.Controller.DeadTimeout = 4 * time.Second
+	f := newFixture(t, options)
+	store := f.GetNodes(1, simulation.RoleStore)[0]
+	retiredID := store.GetID()
+	require.NotZero(t, f.countRanges(retiredID))
+	store.CutPower()
+	f.waitUntil("the retirement", func() bool { return f.getNodeState(store) == "" })
+	store.Start()
+	f.waitUntil("the new ID", func() bool { return store.GetID() > retiredID })
+}

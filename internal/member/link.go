@@ -34,7 +34,8 @@ type LinkConfig struct {
 	// earlier reports: the connection is new or the last heartbeat failed.
 	FillHeartbeat func(heartbeat *wire.Heartbeat, isFirst bool)
 	// OnResponse receives each response after a changed identity has been saved, and the clocks
-	// as read before the heartbeat was sent. If is_retired is set, it must reset the identity.
+	// as read before the heartbeat was sent. If is_retired is set, it must reset the identity,
+	// or have more to report.
 	OnResponse func(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time)
 	// OnRoutingUpdate receives the updates that the controller pushes to a cache.
 	OnRoutingUpdate func(update *wire.RoutingUpdate)

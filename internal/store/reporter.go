@@ -98,7 +98,10 @@ func (r *reporter) measureShedRate() float64 {
 func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	s := r.store
 	if response.IsRetired {
-		s.retire("the cell's controller has replaced it")
+		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
+		if len(r.changedRanges.ids) == 0 {
+			s.retire("the cell's controller has replaced it")
+		}
 		return
 	}
 	if response.IsFullyReplicated && s.engine.IsCorrupt() {

@@ -169,6 +169,8 @@ var mutants = []mutant{
 		"c.loop.After(0, func() { m.remove(n) })")},
 	{"id-is-reused", "internal/controller", replace("controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
+	{"retired-voter-is-not-readmitted", "internal/controller", replace("controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
+	{"store-retires-with-unreported-replica", "internal/controller", replace("store/reporter.go", "if len(r.changedRanges.ids) == 0 {", "{")},
 	{"other-cell-revokes", "internal/routing", replace("routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
 	{"apply-ignores-stamp", "internal/state", replace("state/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},
