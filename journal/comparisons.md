@@ -19,6 +19,14 @@
 The target uses 4. The list of rates was chosen from the first row, so the second run ended before
 etcd's throughput did. No rate met the limits in either: the get p99 is above 5 ms even at 500 ops/s.
 
+A longer sweep on an ordinary guest, one run of 2 + 6 s per rate:
+
+| Arrivals/s | 1,000 | 5,000 | 10,000 | 40,000 | 50,000 | 60,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Goodput | 1,025 | 5,066 | 10,179 | 41,491 | 51,220 | 50,188 |
+| Get p99 of `web`, ms | 6.1 | 7.4 | 12 | 582 | 901 | 2,228 |
+| Server µs per operation | 3,111 | 1,331 | 791 | 259 | 219 | 224 |
+
 ## What went wrong in measuring
 
 - The tables of single operations ran on 6 cores that builds and tests shared, at a load average

@@ -1,7 +1,7 @@
 # Speed of the main job
 
-The target is 25,000 operations per second per core within the latency limits. **It is missed.** The first round of work
-reached 3,400, and the second about three times that. [docs/performance.md](../docs/performance.md) has the current figures.
+The target is 25,000 operations per second per core within the latency limits, and the goal 50,000. The first round of work
+reached 3,400, the second 10,200, and the third the target. [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## The first roofline was wrong for this machine
 
@@ -119,7 +119,7 @@ Tried or changed without a result of its own:
 Wrong guesses of this round: that messages between nodes were most of a cache's cost (cutting them to a quarter saved 7%), and that pinning would keep
 CPU caches warm.
 
-## The roofline, from the profile
+## The roofline after the second round
 
 20 million keys, 150,000 arrivals/s, during a compaction, at 69 µs per operation. The parts are shares of `perf` samples.
 
@@ -138,8 +138,52 @@ A client's request and reply cost about 26 µs together, of which a bare C serve
 are 200,000 such pairs, or 5.2 cores. The rest is about 22 µs per operation at that rate, or 6.6 cores. **So on this machine the target needs all
 12 cores fully busy, and the p99 passes 5 ms at about 70%.** Saturated, longer waits form larger batches, and the cost falls to 34 µs.
 
+The full runs of `b6ca836` at 120,000 arrivals/s then had a get p99 of 3.3 to 3.5 ms at 65 to 67 µs, against the baseline's 19 to 30 ms at 85 to 87.
+
+## Third round
+
+That roofline was too pessimistic: it took the edge's cost as given. Each pair ran alternately three times on a machine of its own, with fewer keys than the full workload.
+
+| Change | Arrivals/s | µs per op, before → after |
+| --- | --- | --- |
+| [Datagrams on the client edge](datagrams.md) | 220,000 | 47.3, 46.8, 45.7 → 43.0, 43.4, 43.1 |
+| [Recycled messages and prefetching in the caches](cache-memory-access.md) | 250,000 | 41.8, 41.0, 40.6 → 40.6, 40.6, 37.8 |
+| [One fsync per aligned round](write-path.md), in the stores only | 220,000 | 14.0, 13.5, 12.7 → 13.0, 12.0, 12.0 |
+| [Six cache loops instead of eight](scheduling.md#fewer-cache-loops) | 360,000 | 26.6, 27.0, 27.2 → 25.6, 25.3, 23.9 |
+
+[Mapped SSTs](read-path.md), [batched insertion and fewer compactions](write-path.md) and huge pages have only single runs of their own.
+
+What gained nothing:
+
+| Attempt | Result |
+| --- | --- |
+| Profile-guided optimization | 27.7, 27.0, 26.2 µs against 26.6, 27.0, 27.2, at 360,000 arrivals/s. |
+| Other pacing: cache intervals of 1.1 and 2 ms, peer intervals of 100 and 500 µs, reply holds from 0 to 300%, aligned intake, one store per iteration, writes batched for 2 ms, timer slack | All within the noise, in runs at 290,000 arrivals/s that changed the setting every second. A shorter wait costs as much latency in CPU as it saves. |
+| [Stricter priority for the loops](scheduling.md#stricter-priority-gains-nothing-near-saturation) | The workers lose what the loops gain. |
+
+**Wrong guess:** that something invalidates whole ranges once a minute, because the hit rate then falls from 68 to about 55%. That is the workload's `shift_every_s`.
+
+## The roofline now
+
+Shares of `perf` samples at 300,000 arrivals/s with 20 million keys, on a busy host where an operation cost 35 µs. On a quiet one it costs 27.
+
+| Part | µs per op | Share |
+| --- | --- | --- |
+| TCP and TLS: messages between nodes, LIST pages and large batches | 6.9 | 20% |
+| Client datagrams, with their encryption and loopback delivery | 5.7 | 16% |
+| The caches' own logic | 5.3 | 15% |
+| The stores' workers: about half scans, half applying | 4.3 | 12% |
+| Flushes, compactions, the log and page faults | 3.8 | 11% |
+| The stores' loops: lookups, Raft and replies | 3.1 | 9% |
+| Encoding and decoding | 2.4 | 7% |
+| Witnesses' logic, waiting, interrupts, the Go runtime | 3.9 | 11% |
+
+On a quiet host the servers use 8.3 to 8.6 cores at 300,000 arrivals/s and 10.9 at 500,000. That is about 4.7 cores of fixed cost and 12 µs per further operation.
+The get p99 passes 5 ms at about 9.5 cores, which predicts a limit near 380,000, or 32,000 per core. **The goal of 600,000 needs 12.1 cores on that line, so a fifth of all CPU must go.**
+With 1 million keys, where little is compacted and fewer lookups miss the CPU's caches, 600,000 take 10.2 cores, at a get p99 of 10 ms.
+
 ## Next
 
-1. A cheaper edge. Datagrams would save about half of it ([event-loop.md](event-loop.md)).
-2. Less compaction, and not on all replicas at once. Before compactions yielded, the get p99 was 3 ms between them and 6 to 11 ms during them.
-3. Prefetch the entry table for a whole iteration, and decode gets without allocating: about 3 µs.
+1. Fewer messages between nodes, which are most of the fixed cost. A cache's loops could share one batch per peer, and checks could be datagrams.
+2. Cheaper LIST pages. 1.4% of the operations cause an estimated sixth of the CPU: each page is scanned, encrypted twice, decrypted once and copied six times in the cache.
+3. Less rewriting after a bulk load. The preload leaves 1 GB in level 0 of each store, which could move down unchanged while the store is idle. Instead random writes cover it first.
