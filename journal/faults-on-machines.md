@@ -64,3 +64,24 @@ The same ten roles and load, on machines of 1 or 2 cores. Stores had `--memory 6
 **40 random faults in 400 s: 0 violations in 4,640,452 operations**, of which 567,914 were the read-back. They were 9 power
 losses of all stores, 10 of one store, 10 of all witnesses, 5 of a cache, and 6 pauses of a store, each for 1 to 3 s.
 The only errors were 1,466 shed requests, after three of the losses of all stores.
+
+## Repeated with datagrams, mappings and aligned rounds
+The same ten roles, on machines of 2 to 8 cores, with TLS and an MTU of 1,500. The earlier load was too low for aligned
+proposal rounds. So the classes of `workloads/main.json` had the rate shares 30, 10, 40, 8 and 12, and `lake` pages of 200 keys:
+50,000 arrivals per second, with 17,000 writes. Stores had `--memory 384MiB`. Their metrics showed compactions and mapped SSTs,
+and those of the caches datagrams. Faults were drawn at random, about 5 s apart, and lasted 1 to 4 s.
+
+| | `5600fda`, 430 s | `dda025d`, 345 s |
+| --- | --- | --- |
+| Power loss of all stores / of one | 12 / 1 | 9 / 3 |
+| Power loss of all witnesses / of a cache | 3 / 6 | 2 / 4 |
+| Two-way / one-way partition | 4 / 5 | 6 / 7 |
+| Pause of one node | 15 | 3 |
+| 1 to 3% loss, 10% duplicates and 10% reordering, from the generator or the caches | 3 | 6 |
+| A store's clock set back 7 s, and forward again | 0 | 3 |
+| Operations checked, and those of the read-back | 26,821,690 and 4,110,898 | 21,652,706 and 3,366,148 |
+| **Violations** | **0** | **0** |
+| Shed / other errors | 43,366 / 75 | 74,792 / 71 |
+| Consistent ranges in `zephyr verify` | 25 of 25 | 22 of 22 |
+
+The second run followed the fix in [promise-check.md](promise-check.md#a-retired-store-that-became-a-voter). No node logged an error.

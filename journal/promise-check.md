@@ -71,3 +71,23 @@ Each run had an 8-core virtual machine to itself, a new seed and `-load 3`. In e
 
 Between the two commits, the span feed, the write throttle and the loop's pacing changed. The later one has 39 minutes in
 all, but no single run of 30.
+
+## A retired store that became a voter
+
+On `5600fda`, one of the simulation seeds 8,000,001 to 8,100,000 failed. In seed 8031074 the root range lost its majority for good, although only one disk was wiped:
+
+1. A drained store was partitioned, and the controller retired its ID, because no range named it.
+2. The partition healed. Before the store had reached the controller, a move made it a voter.
+3. Another voter's disk was wiped.
+4. The store learned of its retirement, and quarantined its data.
+
+The simulation's own operator sent that move. In the product it takes a request that is delayed for at least the dead timeout, or one from a deposed controller. The speed changes did not introduce it.
+
+| Option | Verdict |
+| --- | --- |
+| The leader refuses a retired store, from a list in the roster. | Not built. It changes the wire format, and a leader's roster can be old. |
+| A store accepts a new replica only after a recent heartbeat. | Not built. It makes moves depend on the controller and on a clock. |
+| The controller delays its answer until the replica is rebuilt. | Not built. A cell of three stores has nowhere to rebuild it. |
+| The controller readmits the ID if a range names the store, or if the store reports a replica that is not provably obsolete. | Chosen, in `dda025d`. Nothing is destroyed, and no format changes. |
+
+The controller's half alone failed the second case of `TestRetiredStoreThatHasBecomeAVoterKeepsItsID`, in which the move ends while the answer is on its way. So a store also accepts a retirement only once it has reported all its replicas. Each half has a mutant. The seed now passes, and its log shows the readmission.
