@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -34,4 +35,17 @@ func convertError(failure *wire.Error) *connect.Error {
 	err.Meta().Set(retryDelayHeader, strconv.Itoa(int(delay)))
 	err.Meta().Set("Retry-After", strconv.Itoa(int(delay+999)/1000)) // HTTP counts whole seconds
 	return err
+}
+
+// convertCancellation replaces canceled, which the API does not define. A request's context is
+// canceled when the client closes its sending direction, and that client can still read the response.
+// Connect also checks the context before it calls the service, so this must be an interceptor.
+func convertCancellation(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if errors.Is(err, context.Canceled) {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the client closed the connection before the reply"))
+		}
+		return response, err
+	}
 }

@@ -28,7 +28,8 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	// Most HTTP and gRPC libraries accept gzip by default, and Connect would then compress every
 	// response, which costs more CPU than the rest of the call (journal/http-interfaces.md).
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
-	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput(), withoutCompression)
+	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput(), withoutCompression,
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertCancellation)))
 	mux.Handle(path, rejectOversized(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)

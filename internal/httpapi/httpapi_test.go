@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -160,4 +161,30 @@ func TestResponsesAreNotCompressed(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusOK, response.StatusCode)
 	require.False(t, response.Uncompressed, "the client had to decompress the response")
+}
+
+// silentBackend never replies.
+type silentBackend struct{ backendFunc }
+
+func (silentBackend) Submit(*wire.Message, func(*wire.Message)) {}
+
+// An HTTP/1.1 client that gives up closes its sending direction first, and can still read a response.
+func TestHalfClosedConnectionGetsARetryableError(t *testing.T) {
+	mux := http.NewServeMux()
+	Register(mux, silentBackend{})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	conn, err := net.DialTCP("tcp", nil, server.Listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	defer conn.Close()
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost,
+		server.URL+zephyrv1connect.MetadataServicePutProcedure, strings.NewReader(`{"bucket":"clips","key":"a"}`))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/json")
+	require.NoError(t, request.Write(conn))
+	require.NoError(t, conn.CloseWrite())
+	response, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Contains(t, string(response), `"code":"unavailable"`)
 }

@@ -94,7 +94,7 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 		}
 		return reply, nil
 	case <-ctx.Done():
-		return nil, ctx.Err() // Connect maps it to canceled or deadline_exceeded
+		return nil, ctx.Err() // becomes unavailable or deadline_exceeded
 	}
 }
 
