@@ -91,3 +91,24 @@ The simulation's own operator sent that move. In the product it takes a request 
 | The controller readmits the ID if a range names the store, or if the store reports a replica that is not provably obsolete. | Chosen, in `dda025d`. Nothing is destroyed, and no format changes. |
 
 The controller's half alone failed the second case of `TestRetiredStoreThatHasBecomeAVoterKeepsItsID`, in which the move ends while the answer is on its way. So a store also accepts a retirement only once it has reported all its replicas. Each half has a mutant. The seed now passes, and its log shows the readmission.
+
+On `dda025d`, seeds 9,000,001 to 9,100,000 pass, and all 101 mutants of the simulation and all 5 of the promise check are detected.
+
+## An error code outside the API
+
+The promise check on `dda025d` stopped after 10 minutes: a write over HTTP/JSON got `canceled`, which the API does not define, 17 ms after it was sent. No data was wrong. Go's HTTP server cancels a request when the client closes its sending direction, and the client can still read the response. The test's client had probably reached its own deadline; the history does not show that. A half-closed connection reproduces the response, and since `df07963` it gets `unavailable`. The simulation does not link that package, and the run on separate machines used the native protocol, so neither was repeated.
+
+All runs had `-load 3`, on a 32-core virtual machine that other work shared. The first two were stopped by hand because the code had changed, and their figures are from their last progress reports. The last three ran at the same time, because the failure was noticed too late for one run of 30 minutes.
+
+| Commit | Seed | Time | Operations | Faults | Splits | Merges | Moves | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `3588681` | 4937900558738572265 | under 15 min | 1,787,037 | 168 | 1,314 | 1,271 | 3,681 | 0 |
+| `5600fda` | 6849221156349697952 | under 14 min | 1,163,771 | 150 | 1,146 | 1,102 | 3,237 | 0 |
+| `dda025d` | 15680768086328691401 | 10 min | 827,139 | 123 | 886 | 846 | 2,491 | 1 |
+| `df07963` | 7498184435718462102 | 11 min | 1,220,383 | 119 | 1,067 | 1,044 | 3,124 | 0 |
+| `df07963` | 14171462417334654890 | 11 min | 1,227,581 | 143 | 975 | 937 | 2,878 | 0 |
+| `df07963` | 12397041954708923962 | 11 min | 1,234,771 | 138 | 1,005 | 977 | 2,719 | 0 |
+
+The promise check does not cover gRPC, the limits of a page's size, aligned proposal rounds, power loss or the datagrams' authentication. `docs/guarantees.md` names the other test for each, except gRPC, which shares the handler of HTTP/JSON and has `TestEveryProtocolServesEveryCall`.
+
+A fresh clone with the code of `dda025d` and empty module and build caches ran the README's two commands: `zephyr dev` was ready after 77 s, and `make test` passed, with the format-1 fixture.
