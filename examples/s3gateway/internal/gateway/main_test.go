@@ -129,7 +129,7 @@ func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
 	return objects
 }
 
-// startGateway returns a client that never retries, and reads no environment or configuration file.
+// startGateway returns a client of a new gateway.
 func (f *fixture) startGateway(metadata interceptedMetadata) *s3.Client {
 	objects := f.openCatalog(metadata)
 	addresses, result := make(chan net.Addr, 1), make(chan error, 1)
@@ -143,9 +143,13 @@ func (f *fixture) startGateway(metadata interceptedMetadata) *s3.Client {
 	f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	address := <-addresses
 	require.NotNil(f.t, address)
+	return newClient("http://"+address.String(), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
+}
+
+// newClient returns a client that never retries, and reads no environment or configuration file.
+func newClient(endpoint string, provider aws.CredentialsProvider) *s3.Client {
 	return s3.New(s3.Options{
-		BaseEndpoint: new("http://" + address.String()), UsePathStyle: true, Region: region, Retryer: aws.NopRetryer{},
-		Credentials: credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""),
+		BaseEndpoint: &endpoint, UsePathStyle: true, Region: region, Retryer: aws.NopRetryer{}, Credentials: provider,
 	})
 }
 

@@ -24,10 +24,11 @@ func TestRequestsNeedValidSignatures(t *testing.T) {
 		"InvalidAccessKeyId":    credentials.NewStaticCredentialsProvider("other", secretKey, ""),
 		"SignatureDoesNotMatch": credentials.NewStaticCredentialsProvider(accessKey, "other", ""),
 	} {
-		withCredentials := func(options *s3.Options) { options.Credentials = provider }
-		require.Equal(t, expected, getErrorCode(f.first.PutObject(ctx, f.newPutInput("key", "changed"), withCredentials)))
-		require.Equal(t, expected, getErrorCode(f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")}, withCredentials)))
-		require.Equal(t, expected, getErrorCode(f.first.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket}, withCredentials)))
+		// A client caches its signing key by access key, and would ignore a changed secret.
+		caller := newClient(*f.first.Options().BaseEndpoint, provider)
+		require.Equal(t, expected, getErrorCode(caller.PutObject(ctx, f.newPutInput("key", "changed"))))
+		require.Equal(t, expected, getErrorCode(caller.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
+		require.Equal(t, expected, getErrorCode(caller.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: f.bucket})))
 	}
 	require.Equal(t, "private", f.readObject("key"))
 	require.Len(t, f.listBlobs(), 1)
