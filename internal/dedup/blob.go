@@ -46,18 +46,24 @@ func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
 		b.maxKey = append(b.maxKey[:0], write.Key...)
 	}
 	b.maxFirstSent = max(b.maxFirstSent, write.FirstSentUnixMilliseconds)
-	b.recordCount++
+	b.addRecord(record{
+		hash: getRequestHash(write), payloadHash: write.PayloadHash,
+		code: result.Code, version: result.Version, modifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
+	}, result.Previous)
+}
 
-	b.records = binary.LittleEndian.AppendUint64(b.records, write.RequestHashHigh)
-	b.records = binary.LittleEndian.AppendUint64(b.records, write.RequestHashLow)
-	b.records = binary.LittleEndian.AppendUint64(b.records, write.PayloadHash)
-	b.records = protowire.AppendVarint(b.records, uint64(result.Code))
-	b.records = protowire.AppendVarint(b.records, result.Version)
-	if result.Version != 0 {
-		b.records = protowire.AppendVarint(b.records, protowire.EncodeZigZag(result.ModifiedUnixNanoseconds-b.lastModified))
-		b.lastModified = result.ModifiedUnixNanoseconds
+func (b *SectionBuilder) addRecord(r record, previous []byte) {
+	b.recordCount++
+	b.records = binary.LittleEndian.AppendUint64(b.records, r.hash.high)
+	b.records = binary.LittleEndian.AppendUint64(b.records, r.hash.low)
+	b.records = binary.LittleEndian.AppendUint64(b.records, r.payloadHash)
+	b.records = protowire.AppendVarint(b.records, uint64(r.code))
+	b.records = protowire.AppendVarint(b.records, r.version)
+	if r.version != 0 {
+		b.records = protowire.AppendVarint(b.records, protowire.EncodeZigZag(r.modifiedUnixNanoseconds-b.lastModified))
+		b.lastModified = r.modifiedUnixNanoseconds
 	}
-	b.records = protowire.AppendBytes(b.records, result.Previous)
+	b.records = protowire.AppendBytes(b.records, previous)
 }
 
 // Finish appends the section to blob, unless it is empty, and resets the builder.

@@ -183,6 +183,23 @@ func (s *shard) getNextSequence() uint32 {
 	return s.nextSequence
 }
 
+func (s *shard) countRecordsBefore(endSequence uint32) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return int(endSequence - s.firstSequence)
+}
+
+// addDigestsBefore adds the records that precede endSequence to digests.
+func (s *shard) addDigestsBefore(endSequence uint32, digests digestSet) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for sequence := s.firstSequence; sequence != endSequence; sequence++ {
+		c, index := s.locateRecord(sequence)
+		digest := c.records[index].hash.getDigest()
+		*digests.findSlot(digest) = digest
+	}
+}
+
 // evictBefore drops the records that precede sequence.
 func (s *shard) evictBefore(sequence uint32) {
 	s.mutex.Lock()

@@ -99,7 +99,7 @@ func (e *Engine) initialize() error {
 	if err := e.checkFormat(reader); err != nil {
 		return err
 	}
-	if e.requests, err = loadRequestStore(e.memTables, reader); err != nil {
+	if e.requests, err = loadRequestStore(e.memTables, reader, e.options.MaxRequestBytes); err != nil {
 		return err
 	}
 	fs := e.options.FS

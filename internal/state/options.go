@@ -42,8 +42,11 @@ type Options struct {
 	// are read through mappings while they fit.
 	PageCacheBytes int64
 	// MemTableBytes is the size of one memtable. Two are usually allocated, and at most three
-	// besides those that a Reader pins. Each has a flush buffer of about the same size.
+	// besides those that a Reader pins. They share a flush buffer of about the same size.
 	MemTableBytes int64
+	// MaxRequestBytes is the memory of the deduplication records, above which the oldest stay only on
+	// disk. The default is no limit.
+	MaxRequestBytes int64
 	// IsDeterministic disables background flushes and compactions, for simulations.
 	IsDeterministic bool
 	Logger          *slog.Logger

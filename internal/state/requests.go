@@ -18,31 +18,35 @@ import (
 type requestStore struct {
 	memTables *memTableQueue
 	table     dedup.Table
-	// bucketOffset maps the table's bucket numbers to those in keys. The blobs of earlier processes
-	// have lower numbers, and their records are in the table's bucket 0.
-	bucketOffset uint64
-	lastBlob     atomic.Uint64
+	lastBlob  atomic.Uint64
 
 	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
 	// and exclusively to change buckets or to write the horizon. Lookups do not take it.
 	mutex sync.RWMutex
-	// firstStoredBucket is the number, as in keys, below which all blobs have been deleted.
+	// firstStoredBucket is the number below which all blobs have been deleted.
 	firstStoredBucket uint64
 }
 
-func loadRequestStore(memTables *memTableQueue, reader *Reader) (*requestStore, error) {
-	s := &requestStore{memTables: memTables}
+func loadRequestStore(memTables *memTableQueue, reader *Reader, maxBytes int64) (*requestStore, error) {
+	s := &requestStore{memTables: memTables, table: dedup.Table{MaxBytes: maxBytes}}
 	horizon, err := reader.readHorizon()
 	if err != nil {
 		return nil, err
 	}
 	s.table.RaiseHorizon(horizon)
 	start, end := getLocalSpan(kindRequestBlob)
+	var nextBucket uint64
 	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
-		s.bucketOffset = getKeyComponent(key, 0) + 1
+		if number := getKeyComponent(key, 0); number >= nextBucket {
+			s.table.StartBucket(number)
+			nextBucket = number + 1
+		}
 		err = s.table.Insert(blob)
 		return err == nil
 	})
+	// lastBlob starts at 0 again, so new blobs need a new bucket.
+	s.table.StartBucket(nextBucket)
+	s.firstStoredBucket, _ = s.table.GetBuckets()
 	return s, errors.Join(scanErr, err)
 }
 
@@ -60,7 +64,7 @@ func (s *requestStore) commitBatch(batch *memtable.Batch, blob []byte) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	_, openBucket := s.table.GetBuckets()
-	batch.Set(encodeLocalKey(kindRequestBlob, s.bucketOffset+openBucket, s.lastBlob.Add(1)), blob)
+	batch.Set(encodeLocalKey(kindRequestBlob, openBucket, s.lastBlob.Add(1)), blob)
 	if err := s.memTables.commitBatch(*batch); err != nil {
 		return err
 	}
@@ -105,12 +109,36 @@ func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) erro
 	defer s.mutex.Unlock()
 	s.table.Expire(now, wallTime)
 	firstBucket, _ := s.table.GetBuckets()
-	if firstBucket == 0 || s.bucketOffset+firstBucket == s.firstStoredBucket {
+	if firstBucket == s.firstStoredBucket {
 		return nil
 	}
-	s.firstStoredBucket = s.bucketOffset + firstBucket
+	s.firstStoredBucket = firstBucket
 	// The span includes the earlier ones, which it replaces in the memtable.
 	return s.commitHorizon(memtable.Span{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, s.firstStoredBucket)})
+}
+
+// restoreSpilledRecords commits the spilled records of retried requests again, in the open bucket.
+func (e *Engine) restoreSpilledRecords() error {
+	misses := e.requests.table.TakeMisses()
+	if len(misses.BucketNumbers) == 0 {
+		return nil
+	}
+	reader, err := e.NewReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var records []byte
+	for _, number := range misses.BucketNumbers {
+		scanErr := reader.visitSpan(encodeLocalKey(kindRequestBlob, number), encodeLocalKey(kindRequestBlob, number+1), func(_, blob []byte) bool {
+			records, err = misses.AppendRecords(records, blob)
+			return err == nil
+		})
+		if err := errors.Join(scanErr, err); err != nil {
+			return err
+		}
+	}
+	return e.requests.commitBatch(&memtable.Batch{}, records)
 }
 
 // LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as
@@ -127,11 +155,15 @@ func (e *Engine) GetRequestMemoryUse() (liveBytes, insertedBytes int64) {
 	return e.requests.table.GetMemoryUse()
 }
 
-// ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
-// monotonic now. It blocks during a write stall.
+// ExpireRequests evicts old deduplication records, spills those above Options.MaxRequestBytes, and
+// then restores the spilled ones that LookupRequest has missed, which so stay until the next call. The
+// store calls it about once a second, with a monotonic now. It blocks during a write stall.
 func (e *Engine) ExpireRequests(now time.Duration, wallTime time.Time) error {
 	if err := e.requests.expireRecords(now, wallTime); err != nil {
 		return fmt.Errorf("expire deduplication records: %w", err)
+	}
+	if err := e.restoreSpilledRecords(); err != nil {
+		return fmt.Errorf("restore spilled deduplication records: %w", err)
 	}
 	return nil
 }

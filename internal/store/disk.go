@@ -74,7 +74,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	d.engine, err = state.Open(state.Options{
 		FS: fs, Directory: fs.PathJoin(directory, "state"),
 		CacheBytes: config.MemoryBytes / 2, PageCacheBytes: config.MemoryBytes, MemTableBytes: config.getMemTableBytes(),
-		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
+		MaxRequestBytes: getMaxRecordBytes(config.MemoryBytes), IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
 	})
 	if err != nil {
 		return nil, err

@@ -33,8 +33,12 @@ type writeThrottle struct {
 	lastInsertedBytes           int64
 }
 
+func getMaxRecordBytes(memoryBytes int64) int64 {
+	return max(memoryBytes/recordMemoryDivisor, minRecordLimit*dedup.RecordBytes)
+}
+
 func newWriteThrottle(memoryBytes int64) *writeThrottle {
-	maxBytes := max(memoryBytes/recordMemoryDivisor, minRecordLimit*dedup.RecordBytes)
+	maxBytes := getMaxRecordBytes(memoryBytes)
 	burstBytes := maxBytes / recordBurstDivisor
 	return &writeThrottle{
 		limit: admission.NewAdaptiveLimit(minThrottleLimit, writeCapacity), burstBytes: burstBytes,
