@@ -95,10 +95,7 @@ func (e *Engine) flushTable(table *memTable) error {
 }
 
 func (e *Engine) encodeTable(table *memTable) (*pebble.Batch, error) {
-	if size := batchrepr.HeaderLen + table.GetSize(); cap(table.flushBuffer) < size {
-		// Unlike append, make clears large memory in steps, between which the collector can stop it.
-		table.flushBuffer = make([]byte, batchrepr.HeaderLen, size+size/8)
-	}
+	table.flushBuffer = e.memTables.takeFlushBuffer(batchrepr.HeaderLen + table.GetSize())[:batchrepr.HeaderLen]
 	clear(table.flushBuffer)
 	batch, iterator := &pebble.Batch{}, memtable.Iterator{View: table.GetView()}
 	err := batch.SetRepr(table.flushBuffer)

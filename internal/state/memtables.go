@@ -13,17 +13,13 @@ import (
 // maxMemTableCount is the number of full memtables at which writes stall.
 const maxMemTableCount = 3
 
-// memTableMemory is the part of a memtable that is reused, because new memory costs page faults.
-type memTableMemory struct {
-	*memtable.Table
-	// flushBuffer holds the Pebble batch of the table's flush. Pebble iterators refer to it only if
-	// they were opened during the flush, and their readers pin the table.
-	flushBuffer []byte
-}
-
-// memTable is one use of a memTableMemory, from its first write to its last reader.
+// memTable is one use of a memtable.Table, from its first write to its last reader. Its memory is
+// reused, because new memory costs page faults.
 type memTable struct {
-	*memTableMemory
+	*memtable.Table
+	// flushBuffer holds the Pebble batch of the table's flush, and is nil before it. Pebble iterators
+	// refer to it only if they were opened during the flush, and their readers pin the table.
+	flushBuffer []byte
 	// pinCount counts the readers, plus 1 until the table is flushed. It never rises from 0.
 	pinCount atomic.Int32
 	// flushed is closed once the content is durable, and visible without the table.
@@ -54,7 +50,9 @@ type memTableQueue struct {
 	mutex sync.RWMutex
 	// frozen passes the tables to the flusher, and unused back from their last reader.
 	frozen chan *memTable
-	unused chan *memTableMemory
+	unused chan *memtable.Table
+	// unusedFlushBuffer has room for one buffer, because one table is flushed at a time.
+	unusedFlushBuffer chan []byte
 	// retainedCount counts the flushed tables that readers still pin.
 	retainedCount atomic.Int32
 }
@@ -62,7 +60,8 @@ type memTableQueue struct {
 func newMemTableQueue(lifetime context.Context, logger *slog.Logger, capacity int) (*memTableQueue, error) {
 	q := &memTableQueue{
 		lifetime: lifetime, logger: logger, capacity: capacity,
-		frozen: make(chan *memTable, maxMemTableCount), unused: make(chan *memTableMemory, maxMemTableCount-1),
+		frozen: make(chan *memTable, maxMemTableCount), unused: make(chan *memtable.Table, maxMemTableCount-1),
+		unusedFlushBuffer: make(chan []byte, 1),
 	}
 	q.tables.Store(new([]*memTable))
 	// The second table faults its first pages in now, and not while commits wait for it.
@@ -74,7 +73,7 @@ func newMemTableQueue(lifetime context.Context, logger *slog.Logger, capacity in
 		second.Close()
 		return nil, err
 	}
-	q.unused <- &memTableMemory{Table: second}
+	q.unused <- second
 	return q, nil
 }
 
@@ -86,7 +85,7 @@ func (q *memTableQueue) startTable(minCapacity int) error {
 	if err != nil {
 		return err
 	}
-	table, older := &memTable{memTableMemory: memory, flushed: make(chan struct{})}, q.getTables()
+	table, older := &memTable{Table: memory, flushed: make(chan struct{})}, q.getTables()
 	table.pinCount.Store(1)
 	q.tables.Store(new(slices.Concat([]*memTable{table}, older)))
 	if len(older) > 0 {
@@ -95,7 +94,7 @@ func (q *memTableQueue) startTable(minCapacity int) error {
 	return nil
 }
 
-func (q *memTableQueue) allocateMemory(minCapacity int) (*memTableMemory, error) {
+func (q *memTableQueue) allocateMemory(minCapacity int) (*memtable.Table, error) {
 	if minCapacity <= q.capacity {
 		select {
 		case memory := <-q.unused:
@@ -104,8 +103,20 @@ func (q *memTableQueue) allocateMemory(minCapacity int) (*memTableMemory, error)
 		default:
 		}
 	}
-	table, err := memtable.New(max(minCapacity, q.capacity))
-	return &memTableMemory{Table: table}, err
+	return memtable.New(max(minCapacity, q.capacity))
+}
+
+// takeFlushBuffer returns an empty buffer with a capacity of at least size.
+func (q *memTableQueue) takeFlushBuffer(size int) []byte {
+	select {
+	case buffer := <-q.unusedFlushBuffer:
+		if cap(buffer) >= size {
+			return buffer[:0]
+		}
+	default:
+	}
+	// Unlike append, make clears large memory in steps, between which the collector can stop it.
+	return make([]byte, 0, size+size/8)
 }
 
 // unpinTable does not block.
@@ -114,9 +125,16 @@ func (q *memTableQueue) unpinTable(t *memTable) {
 		return
 	}
 	q.retainedCount.Add(-1)
+	// The list of tables may still refer to t, beyond its length.
+	flushBuffer := t.flushBuffer
+	t.flushBuffer = nil
 	if t.GetCapacity() == q.capacity {
 		select {
-		case q.unused <- t.memTableMemory:
+		case q.unusedFlushBuffer <- flushBuffer:
+		default:
+		}
+		select {
+		case q.unused <- t.Table:
 			return
 		default:
 		}
