@@ -43,7 +43,8 @@ type fakeStore struct {
 	*simloop.Process
 	member *wire.Member
 	// stalledAt, unless 0, is the position beyond which the store applies nothing.
-	stalledAt routing.Position
+	stalledAt    routing.Position
+	isRecovering bool
 	// intercept may return a reply in place of the normal one.
 	intercept func(request *wire.Message) *wire.Message
 	// With a serviceTime, the store serves keys one at a time from an unbounded queue.
@@ -225,7 +226,7 @@ func (c *fakeCluster) serveRead(store *fakeStore, request *wire.ReadRequest) *wi
 	case uint64(applied) < request.MinPosition:
 		return nil
 	}
-	response := &wire.ReadResponse{Position: uint64(applied)}
+	response := &wire.ReadResponse{Position: uint64(applied), IsRecovering: store.isRecovering}
 	for _, key := range request.Keys {
 		response.Values = append(response.Values, c.readValue(key, applied))
 	}

@@ -36,7 +36,8 @@ func (f gatedFile) ReadAt(data []byte, offset int64) (int, error) {
 	return f.File.ReadAt(data, offset)
 }
 
-func TestStoreIsDegradedUntilItsFilesAreIndexed(t *testing.T) {
+// openIndexingEngine returns an engine that indexes its SSTs only once gate is closed.
+func openIndexingEngine(t *testing.T) (engine *state.Engine, gate chan struct{}) {
 	fs := &gatedFS{FS: vfs.NewMem(), gate: make(chan struct{})}
 	engine, err := state.Open(state.Options{FS: fs.FS, Directory: "state"})
 	require.NoError(t, err)
@@ -45,10 +46,15 @@ func TestStoreIsDegradedUntilItsFilesAreIndexed(t *testing.T) {
 
 	engine, err = state.Open(state.Options{FS: fs, Directory: "state"})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, engine.Close()) }()
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	return engine, fs.gate
+}
+
+func TestStoreIsDegradedUntilItsFilesAreIndexed(t *testing.T) {
+	engine, gate := openIndexingEngine(t)
 	monitor := &degradationMonitor{store: &Store{engine: engine}}
 	isDegradedWhileIndexing := monitor.isDegraded()
-	close(fs.gate)
+	close(gate)
 	require.True(t, isDegradedWhileIndexing)
 	require.Eventually(t, func() bool { return !monitor.isDegraded() }, time.Minute, time.Millisecond)
 }

@@ -124,8 +124,10 @@ type ReadResponse struct {
 	// One per key.
 	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	// Indexes of the keys that were shed and not read. A shed scan is an Error.
-	ShedIndexes   []uint32  `protobuf:"varint,3,rep,packed,name=shed_indexes,json=shedIndexes,proto3" json:"shed_indexes,omitempty"`
-	Page          *ScanPage `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	ShedIndexes []uint32  `protobuf:"varint,3,rep,packed,name=shed_indexes,json=shedIndexes,proto3" json:"shed_indexes,omitempty"`
+	Page        *ScanPage `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	// The store has restarted and has yet to index its SSTs. Another replica answers faster.
+	IsRecovering  bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +188,13 @@ func (x *ReadResponse) GetPage() *ScanPage {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
 }
 
 type Scan struct {
@@ -657,12 +666,13 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x0euse_read_index\x18\x04 \x01(\bR\fuseReadIndex\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
 	"\baccounts\x18\x06 \x03(\aR\baccounts\x12(\n" +
-	"\x04scan\x18\a \x01(\v2\x14.zephyr.wire.v1.ScanR\x04scan\"\x93\x01\n" +
+	"\x04scan\x18\a \x01(\v2\x14.zephyr.wire.v1.ScanR\x04scan\"\xb8\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"v\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\x12#\n" +
+	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\"v\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
