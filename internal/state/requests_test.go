@@ -37,15 +37,15 @@ func TestBootWithLessMemorySpillsRecordsAndRestoresRetriedOnes(t *testing.T) {
 
 	// The second round finds the restored records spilled again.
 	const retriedCount = 7 * writesPerSecond
-	for round := range time.Duration(2) {
+	for _, now := range []time.Duration{0, 2 * time.Second} {
 		for _, write := range writes[:retriedCount] {
 			require.Equal(t, wire.Code_CODE_UNAVAILABLE, small.LookupRequest(write, testTime).GetCode())
 		}
-		require.NoError(t, small.ExpireRequests(2*round*time.Second, testTime))
+		require.NoError(t, small.ExpireRequests(now, testTime))
 		for index, write := range writes[:retriedCount] {
 			require.Equal(t, expectedResults[index], small.LookupRequest(write, testTime))
 		}
-		require.NoError(t, small.ExpireRequests((2*round+1)*time.Second, testTime))
+		require.NoError(t, small.ExpireRequests(now+time.Second, testTime))
 	}
 
 	target := openMemoryStore(t, vfs.NewMem())
