@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -79,7 +78,7 @@ func (m *degradationMonitor) handOffLeaderships() (count int) {
 		}
 		// A successor without witnesses would hand the range straight back.
 		successor := l.findBestFollower(func(member *wire.Replica) bool {
-			return l.canSucceed(member) && !peers.isDegraded(member.Store.Id) && !slices.Contains(l.backloggedIDs, member.Id) &&
+			return l.canSucceed(member) && !peers.isDegraded(member.Store.Id) && !l.hasApplyBacklog(member) &&
 				(len(witnesses) == 0 || peers.reachesWitnessQuorum(member.Store.Id, witnesses))
 		})
 		if successor != nil {

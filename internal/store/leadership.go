@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,8 +42,9 @@ type leadership struct {
 	reconfiguration *reconfiguration
 	load            rangeLoad
 
-	// backloggedIDs holds the followers whose last response exceeded maxSuccessorBacklog.
-	backloggedIDs []uint32
+	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
+	// exceeded maxSuccessorBacklog.
+	applyBacklogs map[uint32]uint64
 	// mayBeProbing means that an empty append in the next Ready may be looking for a follower's log end.
 	mayBeProbing bool
 	idleTicks    int
@@ -96,6 +96,15 @@ func (l *leadership) end() {
 func (l *leadership) canPropose() bool {
 	l.replica.drainReady()
 	return !l.hasEnded && l.isEstablished && l.change == nil && l.transferTicks == 0
+}
+
+// shouldSendAppend reports whether a MsgApp is of use to its follower. Raft treats one that is not
+// sent as lost, and probes again after the next heartbeat.
+func (l *leadership) shouldSendAppend(message *raftpb.Message) bool {
+	if len(message.GetEntries()) == 0 {
+		return l.needsEmptyAppends()
+	}
+	return l.applyBacklogs[uint32(message.GetTo())] < maxUnappliedEntries
 }
 
 // needsEmptyAppends reports whether appends without entries are worth sending. Raft sends one to
@@ -252,17 +261,25 @@ func (l *leadership) isCaughtUp(member *wire.Replica) bool {
 }
 
 func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64) {
-	l.backloggedIDs = slices.DeleteFunc(l.backloggedIDs, func(id uint32) bool { return id == replicaID })
-	if unappliedCount > maxSuccessorBacklog {
-		l.backloggedIDs = append(l.backloggedIDs, replicaID)
+	switch {
+	case unappliedCount <= maxSuccessorBacklog:
+		delete(l.applyBacklogs, replicaID)
+	case l.applyBacklogs == nil:
+		l.applyBacklogs = map[uint32]uint64{replicaID: unappliedCount}
+	default:
+		l.applyBacklogs[replicaID] = unappliedCount
 	}
+}
+
+func (l *leadership) hasApplyBacklog(member *wire.Replica) bool {
+	return l.applyBacklogs[member.Id] > 0
 }
 
 // chooseSuccessor returns a follower that has the log. It prefers one without a backlog, which
 // can take over at once, and then the one on preferredStoreID.
 func (l *leadership) chooseSuccessor(preferredStoreID uint32) *wire.Replica {
 	isReady := func(member *wire.Replica) bool {
-		return l.canSucceed(member) && !slices.Contains(l.backloggedIDs, member.Id)
+		return l.canSucceed(member) && !l.hasApplyBacklog(member)
 	}
 	return cmp.Or(
 		l.findBestFollower(func(member *wire.Replica) bool { return member.Store.Id == preferredStoreID && isReady(member) }),

@@ -7,8 +7,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/routing"
 )
 
-// maxUnappliedEntries is how far a follower's state may trail its commit index before it stops
-// accepting entries. It bounds the follower's memory, and slows the leader if a quorum trails.
+// maxUnappliedEntries is how far a follower's state may trail its commit index before its leader stops
+// sending it entries. With maxInflightBytes that bounds the follower's memory, and it slows the leader
+// if a quorum trails. A follower that dropped the entries itself would be sent each several times.
 const maxUnappliedEntries = 1024
 
 func (r *replica) countUnappliedEntries() uint64 {
@@ -161,9 +162,7 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage, decoded *raftpb.M
 		r.step(decoded) // the response deposes the sender
 		return
 	}
-	if len(message.Entries) == 0 || r.countUnappliedEntries() < maxUnappliedEntries {
-		r.step(decoded)
-	}
+	r.step(decoded)
 	r.replicatedIndex = max(r.replicatedIndex, message.ReplicatedIndex)
 	r.truncateLog()
 	if message.Quiesce {

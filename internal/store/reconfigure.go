@@ -163,10 +163,10 @@ func (l *leadership) finishReconfiguration() {
 	self, peers := l.replica.store.self, l.replica.store.peers
 	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != self.Id {
 		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
-			!slices.Contains(l.backloggedIDs, successor.Id) && (!peers.isDegraded(storeID) || peers.isDegraded(self.Id)) {
+			!l.hasApplyBacklog(successor) && (!peers.isDegraded(storeID) || peers.isDegraded(self.Id)) {
 			l.transferTo(successor)
 		}
-		l.replica.wake() // heartbeats renew backloggedIDs for the controller's next attempt
+		l.replica.wake() // heartbeats renew applyBacklogs for the controller's next attempt
 	}
 	l.reportReconfigured()
 }

@@ -110,7 +110,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 		case raftpb.MsgSnap:
 			r.store.sender.request(r, uint32(message.GetTo()))
 		case raftpb.MsgApp:
-			if len(message.GetEntries()) > 0 || r.leader == nil || r.leader.needsEmptyAppends() {
+			if r.leader == nil || r.leader.shouldSendAppend(message) {
 				r.send(message)
 			}
 		default:

@@ -1,0 +1,50 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+func TestFollowerWithApplyBacklogIsSentNoEntriesUntilItHasApplied(t *testing.T) {
+	const maxUnappliedEntries = 1024
+	s := newScenario(t, simulation.Options{})
+	_, follower, _ := s.getReplicas(leftKey)
+	rangeID := s.getRangeID(leftKey)
+	follower.Kill()
+	for range maxUnappliedEntries + 100 {
+		s.putValue(leftKey)
+	}
+
+	var unappliedCount, matchedIndex uint64
+	s.observeRaftMessages(func(m raftMessage) bool {
+		if m.RangeId == rangeID && m.isFrom(follower) {
+			unappliedCount = m.UnappliedCount
+			if m.hasType(raftpb.MsgAppResp) && !m.Reject {
+				matchedIndex = max(matchedIndex, m.Index)
+			}
+		}
+		return false
+	})
+	follower.Start()
+	follower.Process.SetWorkDelay(simloop.Interval{Min: 600 * time.Millisecond, Max: 600 * time.Millisecond})
+	s.waitUntil("the follower reports its backlog", func() bool { return unappliedCount >= maxUnappliedEntries })
+	s.RunFor(10 * time.Millisecond)
+
+	appends := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.isTo(follower) && len(m.Entries) > 0 })
+	for range 10 {
+		s.putValue(leftKey)
+	}
+	s.RunFor(200 * time.Millisecond)
+	require.GreaterOrEqual(t, unappliedCount, uint64(maxUnappliedEntries))
+	require.False(t, appends.hasMatched())
+
+	follower.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	s.waitUntil("the follower has all entries", func() bool { return matchedIndex >= maxUnappliedEntries+110 && unappliedCount == 0 })
+	require.True(t, appends.hasMatched())
+}
