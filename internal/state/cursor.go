@@ -6,6 +6,14 @@ import (
 	"github.com/zephyrline/zephyr/internal/memtable"
 )
 
+// The unit of these constants is the cost of passing one deleted key.
+const (
+	seekCost = 64
+	// minEmptySpanCost is the cost from which a run is remembered. A run that has used a span thus
+	// extends it once enough further keys are deleted.
+	minEmptySpanCost = 2 * seekCost
+)
+
 // flushedSource iterates over the data below the memtables, as tableindex.Iterator describes.
 type flushedSource interface {
 	Start(start, end []byte) (key, value []byte)
@@ -26,6 +34,10 @@ type cursor struct {
 	flushedKey, flushedValue []byte
 	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative.
 	remainingSkips int
+	// watch, unless it is nil, was started together with the view, and covers the cursor's span.
+	watch *spanWatch
+	// runStart is the first of the deleted keys that the cursor is passing.
+	runStart []byte
 
 	// key and value are valid until the next move. key is nil at the end or after an error. If only
 	// value is nil, the cursor has stopped for good, and key is the first one that it has not examined.
@@ -55,6 +67,9 @@ func (c *cursor) open(queue *memTableQueue, openFlushed func() flushedSource) bo
 // Close releases the view.
 func (c *cursor) Close() {
 	c.flushed.Close()
+	if c.watch != nil {
+		c.watch.stop()
+	}
 	for _, table := range c.pinned {
 		c.queue.unpinTable(table)
 	}
@@ -72,6 +87,11 @@ func (c *cursor) startSpan(start, end []byte) {
 
 // seekForward moves to the first key at or after target, which is above the current key.
 func (c *cursor) seekForward(target []byte) {
+	c.seekSources(target)
+	c.findExistingKey()
+}
+
+func (c *cursor) seekSources(target []byte) {
 	if c.flushedKey != nil && bytes.Compare(c.flushedKey, target) < 0 {
 		c.flushedKey, c.flushedValue = c.flushed.SeekForward(target)
 	}
@@ -80,7 +100,6 @@ func (c *cursor) seekForward(target []byte) {
 			table.Seek(target)
 		}
 	}
-	c.findExistingKey()
 }
 
 func (c *cursor) moveToNext() {
@@ -102,20 +121,40 @@ func (c *cursor) advanceSources() {
 func (c *cursor) isFlushedAtKey() bool { return c.sourcesAtKey&(1<<len(c.memTables)) != 0 }
 
 func (c *cursor) findExistingKey() {
-	for c.value = nil; ; c.remainingSkips-- {
-		if c.flushedKey == nil && c.flushed.Error() != nil {
-			c.key = nil
-			return
+	cost := 0
+	for ; c.isAtDeletedKey(); c.remainingSkips-- {
+		if c.watch == nil {
+			c.advanceSources()
+			continue
 		}
-		newest := c.findLowestKey()
-		if c.key == nil || c.remainingSkips == 0 || c.hasPebbleStopped() {
-			return
+		if cost == 0 {
+			c.runStart = append(c.runStart[:0], c.key...)
 		}
-		if c.value = c.getValue(newest); c.value != nil {
-			return
+		if emptyEnd := c.watch.findEmptyEnd(c.key); emptyEnd != nil {
+			c.seekSources(emptyEnd)
+			cost += seekCost
+		} else {
+			c.advanceSources()
+			cost++
 		}
-		c.advanceSources()
 	}
+	if cost >= minEmptySpanCost && c.flushed.Error() == nil {
+		c.watch.addEmptySpan(c.runStart, c.key)
+	}
+}
+
+// isAtDeletedKey sets key and value from the sources. It returns false if the cursor must stop there.
+func (c *cursor) isAtDeletedKey() bool {
+	if c.value = nil; c.flushedKey == nil && c.flushed.Error() != nil {
+		c.key = nil
+		return false
+	}
+	newest := c.findLowestKey()
+	if c.key == nil || c.remainingSkips == 0 || c.hasPebbleStopped() {
+		return false
+	}
+	c.value = c.getValue(newest)
+	return c.value == nil
 }
 
 func (c *cursor) hasPebbleStopped() bool {

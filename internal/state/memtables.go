@@ -55,6 +55,8 @@ type memTableQueue struct {
 	unusedFlushBuffer chan []byte
 	// retainedCount counts the flushed tables that readers still pin.
 	retainedCount atomic.Int32
+	// emptySpans learns of each batch while mutex is held, which orders that with every view.
+	emptySpans emptySpanSet
 }
 
 func newMemTableQueue(lifetime context.Context, logger *slog.Logger, capacity int) (*memTableQueue, error) {
@@ -172,6 +174,7 @@ func (q *memTableQueue) tryCommit(batch memtable.Batch) (oldest *memTable, err e
 			return nil, err
 		}
 	}
+	q.emptySpans.recordWrites(batch.Writes)
 	return nil, nil
 }
 

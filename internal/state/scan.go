@@ -89,9 +89,10 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
+	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
 	var indexed cursor
-	if indexed.open(e.memTables, func() flushedSource { return e.openIndexIterator(getMaxItems(scan)) }) {
-		page, err := indexed.readPage(scan, rangeEnd, buffer)
+	if e.openIndexedCursor(&indexed, getMaxKey(scan.StartKey, scan.Prefix), getMinKey(prefixEnd, rangeEnd), getMaxItems(scan)) {
+		page, err := indexed.readPage(scan, prefixEnd, rangeEnd, buffer)
 		if indexed.Close(); err == nil {
 			return page, nil
 		}
@@ -102,21 +103,24 @@ func (e *Engine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage,
 	}
 	defer reader.Close()
 	reader.pebble.limitSteps(maxPageSteps)
-	return reader.readPage(scan, rangeEnd, buffer)
+	return reader.readPage(scan, prefixEnd, rangeEnd, buffer)
 }
 
-func (e *Engine) openIndexIterator(expectedKeyCount uint32) flushedSource {
-	if iterator := e.index.NewIterator(); iterator != nil {
+// openIndexedCursor opens c for [start, end), unless the table index can answer nothing.
+func (e *Engine) openIndexedCursor(c *cursor, start, end []byte, expectedKeyCount uint32) bool {
+	return c.open(e.memTables, func() flushedSource {
+		iterator := e.index.NewIterator()
+		if iterator == nil {
+			return nil
+		}
 		iterator.SetExpectedKeyCount(int(expectedKeyCount))
+		c.watch = e.memTables.emptySpans.startWatch(start, end)
 		return iterator
-	}
-	return nil
+	})
 }
 
-func (c *cursor) readPage(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
+func (c *cursor) readPage(scan *wire.Scan, prefixEnd, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
 	page := &pageBuilder{items: buffer[:0], nextKey: bytes.Clone(getMaxKey(scan.StartKey, scan.Prefix))}
-
-	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
 	if err := c.fillPage(page, scan, getMinKey(prefixEnd, rangeEnd), prefixEnd); err != nil {
 		return nil, fmt.Errorf("scan from key %s: %w", keys.Format(scan.StartKey), err)
 	}

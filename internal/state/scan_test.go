@@ -146,6 +146,7 @@ func testScanBoundsWork(t *testing.T, options Options) {
 		for _, delimiter := range []string{"", "/"} {
 			scan := newBucketScan(1000)
 			scan.Delimiter = []byte(delimiter)
+			s.memTables.emptySpans.forgetAll()
 			pages, listing := s.scanPages(scan, []string{keys.UserEnd})
 			require.Len(t, pages, 6)
 			require.Equal(t, 1, len(listing.Objects)+len(listing.CommonPrefixes))

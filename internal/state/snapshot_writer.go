@@ -196,6 +196,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	}
 	_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
 	w.engine.index.Refresh(w.engine.db)
+	w.engine.memTables.emptySpans.forgetAll()
 	return err
 }
 
