@@ -67,6 +67,8 @@ type pageChecker struct {
 	commonPrefixes [][]byte
 	// isPrefixBacked has one entry for each common prefix: a key under it may exist.
 	isPrefixBacked []bool
+	// settledGroups is a direct-mapped cache of the IDs of common prefixes that need no further key.
+	settledGroups [1024]uint64
 }
 
 var pageCheckers = sync.Pool{New: func() any { return &pageChecker{numbers: make(map[uint32]struct{})} }}
@@ -184,7 +186,19 @@ func (p *pageChecker) getHistory(key keyspace.Key, startedAt uint32) history {
 func (p *pageChecker) checkCompleteness(last *item) {
 	p.isPrefixBacked = append(p.isPrefixBacked[:0], make([]bool, len(p.commonPrefixes))...)
 	directory, first := &p.listing.directory, &p.listing.last
+	grouping, isGrouped := directory.GetGrouping(p.listing.delimiter)
+	if isGrouped {
+		clear(p.settledGroups[:])
+	}
 	isComplete := directory.Visit(maxCandidateCount, func(number uint32) {
+		if isGrouped {
+			id := grouping.GetGroupID(number)
+			slot := &p.settledGroups[id%uint64(len(p.settledGroups))]
+			if *slot != id && p.checkUnlistedKey(directory.Anchor.GetKey(number), last) {
+				*slot = id
+			}
+			return
+		}
 		// Most keys of a large directory are outside the page, which their numbers show cheaply.
 		if last != nil && last.hasNumber && directory.Compare(number, last.number) > 0 ||
 			first.hasNumber && directory.Compare(number, first.number) <= 0 {
@@ -200,12 +214,13 @@ func (p *pageChecker) checkCompleteness(last *item) {
 	}
 }
 
-// checkUnlistedKey checks a key of the directory that is not among the page's objects.
-func (p *pageChecker) checkUnlistedKey(key keyspace.Key, last *item) {
+// checkUnlistedKey checks a key of the directory that is not among the page's objects. It returns
+// true if the key's item is outside the page, or is a listed common prefix that some key backs.
+func (p *pageChecker) checkUnlistedKey(key keyspace.Key, last *item) (isSettled bool) {
 	p.keyText = key.AppendText(p.keyText[:0])
 	text, _ := p.listing.getItemText(p.keyText)
 	if bytes.Compare(text, p.listing.last.text) <= 0 || last != nil && bytes.Compare(text, last.text) > 0 {
-		return
+		return true
 	}
 	// An earlier page may have passed the key's position, so the history starts with the listing.
 	if index, isListed := slices.BinarySearchFunc(p.commonPrefixes, text, bytes.Compare); isListed {
@@ -213,8 +228,11 @@ func (p *pageChecker) checkUnlistedKey(key keyspace.Key, last *item) {
 			h := p.getHistory(key, p.listing.startedAt)
 			p.isPrefixBacked[index] = p.checker.mayExist(&h)
 		}
-	} else if h := p.getHistory(key, p.listing.startedAt); !p.checker.mayBeAbsent(&h) {
+		return p.isPrefixBacked[index]
+	}
+	if h := p.getHistory(key, p.listing.startedAt); !p.checker.mayBeAbsent(&h) {
 		p.checker.report(KindMissingKey, "List of prefix %q with delimiter %q after %q omitted %s; state before %+v, after %+v",
 			p.listing.prefix, p.listing.delimiter, p.listing.last.text, key, h.before, h.after)
 	}
+	return false
 }

@@ -59,6 +59,31 @@ func (d *Directory) Compare(left, right uint32) int {
 	return bytes.Compare(d.Anchor.GetKey(left).AppendText(nil), d.Anchor.GetKey(right).AppendText(nil))
 }
 
+// Grouping tells the keys of a directory that share a common prefix, without building their texts.
+type Grouping struct {
+	seed uint64
+	// placeholders are those between the directory's prefix and a literal with the delimiter.
+	placeholders []placeholder
+}
+
+// GetGrouping returns the grouping by delimiter. It returns false if each key may be an item of its own.
+func (d *Directory) GetGrouping(delimiter []byte) (Grouping, bool) {
+	for i := 1; i < len(d.free) && len(delimiter) > 0 && !d.free[i-1].isUnique(); i++ {
+		if strings.Contains(d.free[i].literal, string(delimiter)) {
+			return Grouping{seed: d.seed, placeholders: d.free[:i]}, true
+		}
+	}
+	return Grouping{}, false
+}
+
+// GetGroupID returns a 64-bit hash. Keys with equal IDs have the same common prefix.
+func (g Grouping) GetGroupID(number uint32) (id uint64) {
+	for i := range g.placeholders {
+		id = hash(id, g.placeholders[i].getValue(g.seed, number))
+	}
+	return id
+}
+
 // Visit calls visit with the number of each key of the directory that may have been written, and
 // returns true. If that means examining more than about limit numbers, it visits only the keys
 // that were created near the anchor, and returns false.

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -146,5 +147,37 @@ func TestWriteIsIdentifiedOnlyByItsExactFields(t *testing.T) {
 			require.False(t, isIdentified)
 			field[index] ^= 1
 		}
+	}
+}
+
+func TestKeysOfAGroupShareTheirCommonPrefix(t *testing.T) {
+	for _, testCase := range []struct {
+		template, delimiter string
+		depth, groupCount   int
+	}{
+		{"w/{mod:40:2}/{div:50:5}/{uuid}", "/", 1, 40},
+		{"w/{mod:4:1}/{div:100:5}/{uuid}", "/", 2, 10},
+		{"{mod:3:1}-{hex:1}/{uuid}", "/", 0, 48},
+		{"{mod:3:1}-{hex:1}/{uuid}", "-", 0, 3},
+		{"w/{mod:4:1}/{uuid}", "", 1, 0},
+		{"w/{mod:4:1}/{uuid}", "/", 2, 0},
+		{"{seq:4}/{hex:2}", "/", 0, 0},
+	} {
+		account := newTestSpace(t, testCase.template, 1, 1000).GetAccount(0)
+		directory := account.GetKey(0).GetDirectory(testCase.depth)
+		grouping, isGrouped := directory.GetGrouping([]byte(testCase.delimiter))
+		require.Equal(t, testCase.groupCount > 0, isGrouped, "%+v", testCase)
+		if !isGrouped {
+			continue
+		}
+		commonPrefixes := map[uint64]string{}
+		directory.Visit(1000, func(number uint32) {
+			commonPrefix, _, hasDelimiter := strings.Cut(account.GetKey(number).GetText()[len(directory.Prefix):], testCase.delimiter)
+			require.True(t, hasDelimiter)
+			id := grouping.GetGroupID(number)
+			require.Equal(t, cmp.Or(commonPrefixes[id], commonPrefix), commonPrefix)
+			commonPrefixes[id] = commonPrefix
+		})
+		require.Len(t, commonPrefixes, testCase.groupCount, "%+v", testCase)
 	}
 }
