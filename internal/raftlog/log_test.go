@@ -222,6 +222,32 @@ func requireSuffix(t *testing.T, expected Recovered, actual *Recovered) {
 	require.Equal(t, expected.Entries, actual.Entries[expected.Base.Index()-actual.Base.Index():])
 }
 
+func TestTornFrameIsNotCompletedByLaterTornWrite(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log, _ := openLog(t, fs)
+	writeBatch(t, log, false, func(b *Batch) { b.Reset(testGroup, routing.InitialPosition) })
+	writeBatch(t, log, false, func(b *Batch) { b.Append(testGroup, newEntries(2, 2, 2)) })
+	path := listFiles(t, fs, ".v1")[0]
+	var secondBlock []byte
+	modifyFile(t, fs, path, func(content []byte) []byte {
+		secondBlock = bytes.Clone(content[blockBytes : 2*blockBytes])
+		clear(content[blockBytes : 2*blockBytes])
+		return content
+	})
+	require.NoError(t, syncDirectory(fs, testDirectory))
+	_, groups := openLog(t, fs)
+	require.Empty(t, groups[testGroup].Entries)
+
+	// Of a batch that starts with the same entries, only the second block becomes durable.
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	modifyFile(t, fs, path, func(content []byte) []byte {
+		copy(content[blockBytes:], secondBlock)
+		return content
+	})
+	_, groups = openLog(t, fs)
+	require.Empty(t, groups[testGroup].Entries)
+}
+
 const (
 	sampleSegmentCount     = 3
 	sampleFramesPerSegment = 3

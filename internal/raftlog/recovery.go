@@ -54,10 +54,16 @@ func (l *Log) recoverSegments(fs vfs.FS, path string, groups *recoveredGroups) e
 			return err
 		}
 	}
-	if len(l.segments) > 0 {
-		l.writer, err = directory.openSegment(l.segments[len(l.segments)-1], lastEnd)
+	if len(l.segments) == 0 {
+		return nil
 	}
-	return err
+	if l.writer, err = directory.openSegment(l.segments[len(l.segments)-1], lastEnd); err != nil {
+		return err
+	}
+	if err := l.writer.eraseNextHeader(); err != nil {
+		return errors.Join(err, l.closeWriter())
+	}
+	return nil
 }
 
 // replaySegment applies the frames of a segment.

@@ -44,6 +44,17 @@ func newSegmentWriter(id segmentID, file vfs.File, end segmentEnd) (*segmentWrit
 	}, nil
 }
 
+// eraseNextHeader durably zeroes the header of a torn frame after the valid ones. Otherwise a torn
+// write of the next frame could supply its missing blocks, and revive a batch that recovery dropped.
+func (w *segmentWriter) eraseNextHeader() error {
+	blocks := make([]byte, min(roundUpToBlock(int64(len(w.buffer)+frameHeaderBytes)), w.fileBytes-w.bufferOffset))
+	copy(blocks, w.buffer)
+	if _, err := w.file.WriteAt(blocks, w.bufferOffset); err != nil {
+		return err
+	}
+	return w.file.SyncData()
+}
+
 // writeFrame appends one frame, without syncing it. After an error the next frame has the same offset.
 func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
 	retainedBytes := len(w.buffer)
