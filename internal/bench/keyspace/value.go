@@ -3,8 +3,10 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/keys"
 )
 
 const (
@@ -15,7 +17,11 @@ const (
 	locationPrefix = "blob://volume-7/"
 	locationBytes  = len(locationPrefix) + 16
 	maxObjectBytes = 64 << 20
+	maxFieldBytes  = checksumBytes + locationBytes + keys.MaxUserMetadataBytes
 )
+
+// scratchPool spares IdentifyWrite an allocation, or the clearing of a large array on the stack.
+var scratchPool = sync.Pool{New: func() any { return new([maxFieldBytes]byte) }}
 
 // Write identifies one put. Every field of the object that it stores is a function of it, and
 // it can be recovered from that object.
@@ -91,7 +97,8 @@ func (a Account) IdentifyWrite(fields *Fields) (Write, bool) {
 		Key: a.GetKey(uint32(low >> 32)), Ordinal: uint32(low),
 		RunID: uint32(high >> 32), UserMetadataBytes: len(fields.UserMetadata),
 	}
-	var scratch [256]byte
+	scratch := scratchPool.Get().(*[maxFieldBytes]byte)
+	defer scratchPool.Put(scratch)
 	expected := write.appendFields(scratch[:0])
 	return write, fields.Size == expected.Size && bytes.Equal(fields.Checksum, expected.Checksum) &&
 		bytes.Equal(fields.Location, expected.Location) && bytes.Equal(fields.UserMetadata, expected.UserMetadata)
