@@ -76,9 +76,10 @@ func TestRecoveringStoreServesWhenNoOtherCan(t *testing.T) {
 			h.warmKey("a")
 			h.cache.workers[0].router.stores[3].isRecovering = true
 			injectFault(h)
+			earlyCalls := h.offerColdGets(2, maxRecoveredSilence+maxHedgeDelay)
 			calls := h.offerColdGets(2, time.Second)
-			require.Equal(t, len(calls), h.countSuccesses(calls))
-			require.Less(t, getMaxLatency(calls[len(calls)/2:]), 10*time.Millisecond)
+			require.Equal(t, len(earlyCalls)+len(calls), h.countSuccesses(earlyCalls)+h.countSuccesses(calls))
+			require.Less(t, getMaxLatency(calls), 10*time.Millisecond)
 		})
 	}
 }

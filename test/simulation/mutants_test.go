@@ -129,6 +129,7 @@ var mutants = []mutant{
 		"case outcome.IsRejected || command == nil:\noutcome.State.AppliedPosition = current.AppliedPosition\n")},
 	{"rejected-entry-has-results", "internal/state", replace("state/apply.go", "\tcase outcome.IsRejected:\n",
 		"case outcome.IsRejected:\noutcome.Results = slices.Repeat([]*wire.WriteResult{{IsFinal: true}}, len(command.Writes))\n")},
+	{"spilled-request-is-new", "internal/state", replace("dedup/table.go", "if t.spilled.requestRecord(hash) {", "if false {")},
 	{"condition-misses-earlier-write", "internal/state", replace("state/apply.go", "b.writes.findWrite(key); buffered != nil", "b.writes.findWrite(key); false")},
 	{"snapshot-omits-position", "internal/state", replace("state/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
