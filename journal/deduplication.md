@@ -42,8 +42,38 @@ the same preload ran at 29,000 keys/s in under 400 MB per store. That run had a 
 The first version lowered the capacity to 32 writes, and 256 sequential writers then got errors. Now it refuses nothing below 1,024
 writes in flight, and lengthens the pause between rounds instead.
 
-The budget counts 72 bytes per record, plus its previous value. The throttle never goes below about 6,500 writes/s, so
-previous values of kilobytes can still exceed the budget of a small store.
+The budget counts 72 bytes per record, plus its previous value. The throttle never goes below about 6,500 writes/s.
+
+## Spilling
+The throttle is no bound. A boot loads every stored record and keeps it for another 35 s, a follower takes what its leaders send, and previous values
+of kilobytes pass at the throttle's floor. A store with `--memory 394MiB` was killed at 740 MB, seconds after a preload under a larger budget.
+
+To reproduce it, 8 million keys were preloaded in 18 s and the stores restarted with 394 MiB. They had 850 MiB from their first second, and fell to 400 MiB
+after 35 s. So it was the records. Log replay, the other guess, had no visible share.
+
+| Option | Verdict |
+| --- | --- |
+| At boot, drop what the wall clock calls old | No bound seconds after a load. Not built. |
+| Drop the oldest records and raise the horizon | Unsafe: a retry without `first_sent_at` gets a new time, passes the horizon and applies twice. Not built. |
+| Refuse all writes until the excess has expired | Up to 35 s without writes. Not built. |
+| Keep only the index slots of old records | 39 bits would refuse 1 in 70,000 new writes, and slots take 11 to 32 bytes. Not built. |
+| **Keep a 63-bit digest, and read a retried record back** | 10 bytes per record. A new write is still admitted from memory. |
+
+Each spilled bucket has its own immutable set, so expiry frees it whole. A retry that finds its digest gets `UNAVAILABLE`, which caches already retry. The
+next expiry job scans that bucket's blobs and commits the record again. It must commit, and not only insert: a record without a blob could be spilled once more and never be found.
+
+The heap profile then showed three flush buffers, 83 MiB, although one table is flushed at a time. They are now one.
+
+Peak anonymous memory of the three stores in MiB, one local run each:
+
+| Load | Before | Spilling | And one flush buffer |
+| --- | --- | --- | --- |
+| 8 million keys, 30,000 arrivals/s | 858 to 886 | | 371 to 390 |
+| 8 million keys, 250,000 arrivals/s | | 461 to 516 | |
+| 20 million keys, 250,000 arrivals/s | 764 to 844 | | 495 to 539 |
+
+The last row is still 1.37 times `--memory`, because the shares add up to 4/3. Spilling from an eighth would lower that, but a lookup probes every spilled bucket, and
+retries would wait in normal operation. It was not tried. With every closed bucket spilled, 1,000 simulation seeds passed.
 
 ## Design notes
 - A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A

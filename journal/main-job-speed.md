@@ -186,4 +186,4 @@ With 1 million keys, where little is compacted and fewer lookups miss the CPU's 
 
 1. Fewer messages between nodes, which are most of the fixed cost. A cache's loops could share one batch per peer, and checks could be datagrams.
 2. Cheaper LIST pages. 1.4% of the operations cause an estimated sixth of the CPU: each page is scanned, encrypted twice, decrypted once and copied six times in the cache.
-3. Less rewriting after a bulk load. The preload leaves 1 GB in level 0 of each store, which could move down unchanged while the store is idle. Instead random writes cover it first.
+3. Less rewriting after a bulk load. The preload leaves up to 1 GB in level 0 of each store, and random writes then cover it. It cannot move down unchanged, as I had guessed: in two preloaded stores, nearly every level 0 file of user keys overlapped another file, mostly one lower file that seems to span the gap between two ascending streams. An idle store would have to rewrite it. That saves an estimated 1% of the CPU of a 300 s run, and was not built.

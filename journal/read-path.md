@@ -62,5 +62,4 @@ The runs were matched to the commits by their times, and their offered rates wer
 Indexing 20 million keys takes 7 to 10 s after a boot, and 25 s from a cold disk. Until then a store counts as degraded, so it is given no
 leaderships (`a422776`). The one run of that change was on a host too busy to show a gain.
 
-It is not enough. At 231,000 arrivals/s the return still shed 400,000 to 551,000 requests, in two local runs with 10 to 15% steal. The store led nothing for 15 to 18 s, but
-its read counter rose, it used over 2 shared cores, and the caches refused at their `store_limit`. Not tried: keeping reads away from it until it is ready.
+It is not enough: at 231,000 arrivals/s the return still shed up to 551,000 requests. [store-restart.md](store-restart.md) has the causes and the fixes.
