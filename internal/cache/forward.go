@@ -13,7 +13,7 @@ const maxHopCount = 3
 // instead forwarded the operation to another cell, or scheduled a retry.
 //
 // Cells are only a matter of efficiency: a descriptor names its own witnesses and stores, so a
-// request that cannot be forwarded is served through whichever route is known.
+// request that cannot be forwarded is served through whichever route is known or can be looked up.
 func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	router := o.worker.router
 	o.target = router.findRange(key)
@@ -21,6 +21,10 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 		if peer := router.pickCache(cell, keyHash); peer != nil {
 			o.task.forwardTo(peer)
 			return nil
+		}
+		// Nothing else updates a route of another cell whose replicas have all moved.
+		if o.target == nil || o.target.isDenied() || !o.target.hasResponsiveMajority() {
+			router.finder.lookUpRoute(cell.Id, key)
 		}
 	}
 	if o.target == nil {

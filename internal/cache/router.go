@@ -22,6 +22,7 @@ type router struct {
 	routes *routing.Table
 	spans  *routing.SpanMap
 	feed   *spanFeed
+	finder *routeFinder
 
 	ranges  map[routing.Tag]*rangeState
 	index   rangeIndex
@@ -44,6 +45,7 @@ func newRouter(loop event.Loop, node *wire.Node) *router {
 		witnesses: map[uint32]*witnessClient{},
 	}
 	r.feed = &spanFeed{loop: loop, spans: r.spans}
+	r.finder = newRouteFinder(loop, r.spans, r.routes)
 	r.sweeper = event.NewTrigger(loop, r.sweepRanges)
 	return r
 }
@@ -164,4 +166,7 @@ func (r *router) sweepRanges() {
 	}
 }
 
-func (r *router) close() { r.peers.Close() }
+func (r *router) close() {
+	r.peers.Close()
+	r.finder.close()
+}

@@ -1,0 +1,52 @@
+package cache
+
+import (
+	"bytes"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/routing"
+)
+
+const (
+	// maxLookupsPerCell bounds the calls that one loop has in flight at one cell's controller.
+	maxLookupsPerCell = 4
+	lookupTimeout     = time.Second
+	// A lookup that brings no new route counts against that bound for fruitlessLookupDelay longer.
+	fruitlessLookupDelay = 100 * time.Millisecond
+)
+
+// routeFinder asks other cells' controllers for routes. A cache receives only its own cell's, and
+// needs another cell's while that has no responsive cache.
+type routeFinder struct {
+	loop         event.Loop
+	routes       *routing.Table
+	caller       *member.Caller
+	lookupCounts map[uint32]int // by cell
+}
+
+func newRouteFinder(loop event.Loop, spans *routing.SpanMap, routes *routing.Table) *routeFinder {
+	getControllerAddresses := func(cell uint32) []string { return spans.GetCell(cell).GetControllerAddresses() }
+	return &routeFinder{loop: loop, routes: routes, caller: member.NewCaller(loop, getControllerAddresses), lookupCounts: map[uint32]int{}}
+}
+
+// lookUpRoute later adds the route of key to the table, unless too many lookups are in flight.
+// Operations do not wait for it: they find the route when they retry.
+func (f *routeFinder) lookUpRoute(cell uint32, key []byte) {
+	if f.lookupCounts[cell] >= maxLookupsPerCell {
+		return
+	}
+	f.lookupCounts[cell]++
+	control := &wire.Control{Cell: cell, Body: &wire.Control_LookupRange{LookupRange: &wire.LookupRange{Key: bytes.Clone(key)}}}
+	f.caller.Call(control, lookupTimeout, func(reply *wire.Message) {
+		delay := fruitlessLookupDelay
+		if f.routes.Update(reply.GetControlResponse().GetLookupRange()) {
+			delay = 0
+		}
+		f.loop.After(delay, func() { f.lookupCounts[cell]-- })
+	})
+}
+
+func (f *routeFinder) close() { f.caller.Close() }
