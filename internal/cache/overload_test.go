@@ -154,3 +154,27 @@ func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
 	}
 	require.Equal(t, maxCost/2, countAdmitted())
 }
+
+func TestRepliesReportOverloadOfTheLoopButNotOfAnAccount(t *testing.T) {
+	const maxCost = 100
+	h := newHarness(t, Config{MaxInFlightCost: maxCost})
+	h.warmKey("a")
+	for range 100 {
+		var calls []*call
+		for range 2 * maxCost {
+			calls = append(calls, h.startGetAs("flood", "a"))
+		}
+		h.world.RunFor(20 * time.Millisecond)
+		require.Zero(t, h.requireCode(calls[len(calls)-1], wire.Code_CODE_RESOURCE_EXHAUSTED).reply.OverloadPercent)
+	}
+
+	process := h.cache.workers[0].loop.(*simloop.Process)
+	for range 80 {
+		h.startGet("a")
+		h.world.RunFor(time.Millisecond)
+		process.Pause()
+		h.world.RunFor(100 * time.Millisecond)
+		process.Resume()
+	}
+	require.InDelta(t, 47, h.requireSuccess(h.startGet("a")).reply.OverloadPercent, 5)
+}

@@ -24,6 +24,8 @@ type cacheConn struct {
 	inFlightCount int
 	// avoidUntil is when a cache that was cut off from the stores gets its keys back.
 	avoidUntil time.Duration
+	// overloadPercent is from the cache's latest reply. admission.OverloadMeter defines it.
+	overloadPercent uint32
 
 	batch batch
 
@@ -47,6 +49,16 @@ func newCacheConn(loop event.Loop, address string, onReply func(*cacheConn, *Ope
 func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
 
 func (c *cacheConn) isAvoided() bool { return c.loop.Now() < c.avoidUntil }
+
+// isAwaitingProbe reports whether the cache is unresponsive and already has an attempt. Like a
+// half-open circuit breaker, it then gets no further one.
+func (c *cacheConn) isAwaitingProbe() bool {
+	return c.inFlightCount > 0 && !c.peer.IsResponsive()
+}
+
+func (c *cacheConn) newSilenceError() *wire.Message {
+	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache %s is not responding", c.peer.Address())
+}
 
 func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.operations) == 0 }
 
@@ -87,9 +99,13 @@ func (c *cacheConn) callPeer(o *Operation) {
 	a := c.allocateAttempt()
 	a.operation = o
 	c.inFlightCount++
-	// A page fits no datagram, and is too expensive to ask for twice.
-	o.message.MayBeLost = o.message.GetList() == nil && c.peer.TryDatagrams()
-	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), maxAttemptTimeout), a.handleReply)
+	timeout := maxAttemptTimeout
+	if o.hasLongAttempts {
+		timeout = longAttemptTimeout
+	}
+	// A page fits no datagram, and is too expensive to ask for twice. A long attempt would notice a loss late.
+	o.message.MayBeLost = o.message.GetList() == nil && !o.hasLongAttempts && c.peer.TryDatagrams()
+	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), timeout), a.handleReply)
 }
 
 func (c *cacheConn) allocateAttempt() *attempt {
@@ -100,6 +116,9 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
+		if reply.CallId != 0 { // A timeout or a connection error has none.
+			c.overloadPercent = reply.OverloadPercent
+		}
 		c.freeAttempts = append(c.freeAttempts, a)
 		c.finishAttempt(a, reply)
 	}
@@ -121,11 +140,12 @@ func (c *cacheConn) finishAttempt(a *attempt, reply *wire.Message) {
 	}
 }
 
-// abandonAttempts fails the attempts in flight. Their replies, should they arrive, are ignored.
-func (c *cacheConn) abandonAttempts() {
-	c.releaseHeldAttempts()
-	reply := rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache %s is not responding", c.peer.Address())
+// abandonAttempts fails the selected attempts in flight. Their replies, should they arrive, are ignored.
+func (c *cacheConn) abandonAttempts(isSelected func(*Operation) bool) {
+	reply := c.newSilenceError()
 	for _, a := range c.attempts {
-		c.finishAttempt(a, reply)
+		if a.operation != nil && isSelected(a.operation) {
+			c.finishAttempt(a, reply)
+		}
 	}
 }

@@ -27,6 +27,9 @@ const (
 	// maxAttemptTimeout divides a long timeout into several attempts. The cache learns it as the
 	// request's deadline, so each attempt ends within a second, also one that waits for a leader.
 	maxAttemptTimeout = 900 * time.Millisecond
+	// longAttemptTimeout replaces it after a timeout without retry budget. A cache itself ends an
+	// attempt a second after reading it, unless the attempt waits for a leader.
+	longAttemptTimeout = 4 * time.Second
 	// cutOffAvoidance is how long operations start at other caches after one was cut off.
 	cutOffAvoidance = 5 * time.Second
 )
@@ -128,6 +131,10 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	}
 	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
 	c.outstandingCount++
+	if cache.isAwaitingProbe() {
+		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
+		return o
+	}
 	c.batcher.submit(cache, o, c.outstandingCount)
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
 	return o
@@ -181,8 +188,8 @@ func (c *Client) failOverUnresponsiveCaches() {
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
 	for _, cache := range c.router.caches {
 		c.repeatOverdueAttempts(cache, 0)
-		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() && c.router.findResponsiveCache(0) != nil {
-			cache.abandonAttempts()
+		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() {
+			cache.abandonAttempts(func(o *Operation) bool { return !c.isClosed && c.tryFailOver(cache, o) })
 		}
 	}
 }

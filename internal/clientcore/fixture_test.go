@@ -89,6 +89,10 @@ func (f *fixture) buildReply(cache string, request *wire.Message) *wire.Message 
 			return reply
 		}
 	}
+	return buildSuccess(request)
+}
+
+func buildSuccess(request *wire.Message) *wire.Message {
 	switch {
 	case request.GetGet() != nil:
 		return &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{}}}

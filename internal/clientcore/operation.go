@@ -24,6 +24,9 @@ type Operation struct {
 	cell    uint32
 	keyHash uint64
 	rank    int
+	// hasAdvancedRank is set once a failure has raised rank. Overload then no longer moves the
+	// operation, which could return it to the cache that failed.
+	hasAdvancedRank bool
 
 	// firstSentAt is nil for a read.
 	firstSentAt  *timestamppb.Timestamp
@@ -34,7 +37,9 @@ type Operation struct {
 	isOutcomeUnknown bool
 	// isRepeated is set while the current attempt has a second copy in the stream.
 	isRepeated bool
-	isCanceled bool
+	// hasLongAttempts is set once an attempt has timed out without retry budget.
+	hasLongAttempts bool
+	isCanceled      bool
 }
 
 // Cancel prevents further attempts and the callback. The client no longer reads the request.

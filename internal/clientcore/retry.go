@@ -12,6 +12,8 @@ const (
 	maxBackoff = 500 * time.Millisecond
 	// maxImmediateFailovers is how many unreachable caches an operation skips without a backoff.
 	maxImmediateFailovers = 4
+	// An operation without a responsive cache looks for one at intervals that double between these bounds.
+	minCacheWait, maxCacheWait = 40 * time.Millisecond, 250 * time.Millisecond
 	// deduplicationWindow is how long after first_sent_at a write can still be applied.
 	deduplicationWindow = 30 * time.Second
 
@@ -91,6 +93,7 @@ func (c *Client) retryOperation(o *Operation, failure *wire.Error, isCacheDown b
 		o.isOutcomeUnknown = o.firstSentAt != nil
 		if !isCacheDown {
 			o.rank++ // The cache may be starting, stopping or cut off from the stores.
+			o.hasAdvancedRank = true
 		}
 	}
 	delay, isAllowed := c.chooseRetryDelay(o, failure, isCacheDown)
@@ -98,22 +101,23 @@ func (c *Client) retryOperation(o *Operation, failure *wire.Error, isCacheDown b
 	case !isAllowed:
 		c.abortOperation(o, failure)
 	case delay == 0:
-		c.resendOperation(o, failure)
+		c.resendOperation(o, failure, minCacheWait)
 	default:
-		c.loop.After(delay, func() { c.resendOperation(o, failure) })
+		c.loop.After(delay, func() { c.resendOperation(o, failure, minCacheWait) })
 	}
 }
 
 func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown bool) (time.Duration, bool) {
-	remaining := o.deadline - c.loop.Now()
-	if o.isCanceled || remaining <= 0 ||
-		o.firstSentAt != nil && c.loop.WallTime().Sub(o.firstSentAt.AsTime()) > deduplicationWindow {
+	if c.isExpired(o) {
 		return 0, false
 	}
 	if failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && c.loop.Now()-o.sentAt >= maxBackoff {
-		return 0, true // The attempt itself took longer than any backoff.
+		// The attempt itself took longer than any backoff. Without budget the next one waits longer
+		// instead of starting later, so that it still succeeds as soon as a leader is elected.
+		o.hasLongAttempts = o.hasLongAttempts || !c.getRetryBudget(o.cell).tryAcquire(c.loop.Now())
+		return 0, true
 	}
-	// Moving to another cache is outside the budget: it adds no load to the one that failed.
+	// A failed connection holds no copy of the request, and tryFailOver has permitted the move from a silent one.
 	if isCacheDown {
 		if o.failureCount <= maxImmediateFailovers && c.router.pickCache(o).peer.IsResponsive() {
 			return 0, true
@@ -131,7 +135,19 @@ func (c *Client) chooseRetryDelay(o *Operation, failure *wire.Error, isCacheDown
 	}
 	retryAfter := time.Duration(failure.RetryAfterMilliseconds) * time.Millisecond
 	delay := addJitter(c.loop, max(backoff, retryAfter))
-	return delay, delay < remaining
+	return delay, delay < o.deadline-c.loop.Now()
+}
+
+// tryFailOver reports whether the attempt of o at the silent cache should move to another. A cache
+// that is only slow will still execute it, so only the first move and that out of the cell are
+// outside the budget.
+func (c *Client) tryFailOver(cache *cacheConn, o *Operation) bool {
+	next := c.router.pickCache(o)
+	if !next.peer.IsResponsive() {
+		return false
+	}
+	return o.failureCount == 0 || c.router.isInCell(cache, o) && !c.router.isInCell(next, o) ||
+		c.getRetryBudget(o.cell).tryAcquire(c.loop.Now())
 }
 
 // repeatOverdueAttempts sends the attempts whose datagram may have been lost again, over the stream.
@@ -165,15 +181,31 @@ func (c *Client) detectLoss(cache *cacheConn, o *Operation, reply *wire.Message)
 	o.isRepeated = false
 }
 
-func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error) {
-	switch {
-	case c.isClosed:
+// resendOperation sends the next attempt of o. If its cache is awaiting a probe, it tries again after cacheWait.
+func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error, cacheWait time.Duration) {
+	if c.isClosed {
 		c.finishOperation(o, nil, newClosedError())
-	case c.loop.Now() >= o.deadline:
+	} else if c.isExpired(o) {
 		c.abortOperation(o, lastFailure)
-	default:
-		c.router.pickCache(o).sendAttempt(o)
+	} else if cache := c.router.pickCache(o); cache.isAwaitingProbe() {
+		c.waitForCache(o, lastFailure, cacheWait)
+	} else {
+		cache.sendAttempt(o)
 	}
+}
+
+// waitForCache keeps o in the client, because a silent cache would read all copies when it returns.
+// The jitter spreads the backlog.
+func (c *Client) waitForCache(o *Operation, lastFailure *wire.Error, wait time.Duration) {
+	c.loop.After(min(addJitter(c.loop, wait), o.deadline-c.loop.Now()), func() {
+		c.resendOperation(o, lastFailure, min(2*wait, maxCacheWait))
+	})
+}
+
+// isExpired reports whether o must get no further attempt.
+func (c *Client) isExpired(o *Operation) bool {
+	return o.isCanceled || c.loop.Now() >= o.deadline ||
+		o.firstSentAt != nil && c.loop.WallTime().Sub(o.firstSentAt.AsTime()) > deduplicationWindow
 }
 
 // abortOperation fails o with its last failure. RESOURCE_EXHAUSTED promises that nothing changed,

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"iter"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/event"
@@ -14,10 +15,12 @@ import (
 // rendezvous hashing. Any cache can answer for any key, so a stale map costs only time.
 type router struct {
 	loop event.Loop
-	// seeds are the configured addresses. They serve the keys whose cell is unknown or has no cache.
+	// seeds are the configured addresses. They serve the keys whose cell is unknown, and are the last fallback.
 	seeds   []string
 	spans   *routing.SpanMap
 	hotKeys hotKeyDetector
+	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
+	bypassedAt map[uint32]time.Duration
 
 	newCache func(address string) *cacheConn
 	// caches holds the values of cachesByAddress in a deterministic order.
@@ -29,7 +32,7 @@ type router struct {
 
 func newRouter(loop event.Loop, seeds []string, newCache func(address string) *cacheConn) *router {
 	return &router{
-		loop: loop, seeds: seeds, spans: routing.NewSpanMap(),
+		loop: loop, seeds: seeds, spans: routing.NewSpanMap(), bypassedAt: map[uint32]time.Duration{},
 		newCache: newCache, cachesByAddress: map[string]*cacheConn{},
 	}
 }
@@ -48,51 +51,54 @@ func (r *router) spreadHotKey(o *Operation) {
 }
 
 // pickCache returns the first responsive cache of o's cell from o's rank on, else a responsive
-// cache elsewhere, else the cache of o's rank. It skips an avoided cache for a first attempt, if
-// the cell has another.
+// cache elsewhere if that is permitted, else the cache of o's rank.
 func (r *router) pickCache(o *Operation) *cacheConn {
-	addresses := r.getCellAddresses(o.cell)
-	getRankedCache := func(rank int) *cacheConn {
-		return r.getCache(addresses[routing.PickCache(o.keyHash, addresses, rank)])
+	listed := r.spans.GetCell(o.cell).GetCacheAddresses()
+	if cache := r.findResponsiveCache(listed, o.keyHash, o.rank, nil); cache != nil {
+		return r.substituteCache(cache, listed, o)
 	}
-	var avoided *cacheConn
-	for offset := range addresses {
-		switch cache := getRankedCache(o.rank + offset); {
-		case !cache.peer.IsResponsive():
-		case o.failureCount > 0 || !cache.isAvoided():
+	if len(listed) == 0 || r.tryBypassCell(o.cell) {
+		if cache := r.findFallbackCache(o); cache != nil {
 			return cache
-		case avoided == nil:
-			avoided = cache
 		}
 	}
-	if avoided != nil {
-		return avoided
-	}
-	if cache := r.findResponsiveCache(o.keyHash); cache != nil {
+	return r.getRankedCache(r.getCellAddresses(o.cell), o.keyHash, o.rank)
+}
+
+// substituteCache returns cache, or the key's next one in addresses if cache is avoided, or is
+// overloaded and the key is among those that move. The hash selects these, so that all clients
+// move the same keys, and a key is cached in one place.
+func (r *router) substituteCache(cache *cacheConn, addresses []string, o *Operation) *cacheConn {
+	isAvoided := o.failureCount == 0 && cache.isAvoided()
+	if !isAvoided && (cache.overloadPercent == 0 || o.hasAdvancedRank) {
 		return cache
 	}
-	return getRankedCache(o.rank)
-}
-
-// findResponsiveCache returns a responsive cache of any cell, or nil. keyHash chooses where the
-// search starts, so that the load of a silent cell spreads over all others.
-func (r *router) findResponsiveCache(keyHash uint64) *cacheConn {
-	cells := r.spans.Cells()
-	for offset := range uint64(len(cells)) {
-		if cache := r.findResponsiveAddress(cells[(keyHash+offset)%uint64(len(cells))].CacheAddresses, keyHash>>32); cache != nil {
-			return cache
-		}
+	next := r.findResponsiveCache(addresses, o.keyHash, o.rank, func(other *cacheConn) bool { return other == cache || other.isAvoided() })
+	if next != nil && (isAvoided || uint32(o.keyHash%100)+next.overloadPercent < cache.overloadPercent) {
+		return next
 	}
-	return r.findResponsiveAddress(r.seeds, keyHash)
+	return cache
 }
 
-func (r *router) findResponsiveAddress(addresses []string, startIndex uint64) *cacheConn {
-	for offset := range uint64(len(addresses)) {
-		if cache := r.getCache(addresses[(startIndex+offset)%uint64(len(addresses))]); cache.peer.IsResponsive() {
+// findResponsiveCache returns the key's first responsive cache in addresses from firstRank on, or nil.
+// isExcluded may be nil.
+func (r *router) findResponsiveCache(addresses []string, keyHash uint64, firstRank int, isExcluded func(*cacheConn) bool) *cacheConn {
+	for offset := range addresses {
+		cache := r.getRankedCache(addresses, keyHash, firstRank+offset)
+		if (isExcluded == nil || !isExcluded(cache)) && cache.peer.IsResponsive() {
 			return cache
 		}
 	}
 	return nil
+}
+
+func (r *router) getRankedCache(addresses []string, keyHash uint64, rank int) *cacheConn {
+	return r.getCache(addresses[routing.PickCache(keyHash, addresses, rank)])
+}
+
+// isInCell reports whether cache is listed in o's cell.
+func (r *router) isInCell(cache *cacheConn, o *Operation) bool {
+	return slices.Contains(r.spans.GetCell(o.cell).GetCacheAddresses(), cache.peer.Address())
 }
 
 // getKnownAddresses yields the caches of all cells, then the seeds. An address may repeat.
