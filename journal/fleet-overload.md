@@ -83,11 +83,78 @@ admitting more than it can finish. With the floor, the slowest caches collapsed 
 **An earlier and longer hold** (from 6 ms of queueing, for 4 times the excess) cut a cache's inbound packets by 12 to 31% and raised the latency. On 104
 four-core machines at 720,000 arrivals/s the get p50 / p99 was 34 / 147 ms, between two runs of 28 / 105 and 26 / 116 without it. All of these were throwaway patches.
 
+## Many silent caches
+The first run on 984 machines failed 74% of 656,000 arrivals/s. The likely trigger was the network's delay on idle links. Each generator dialed 33 times per second,
+each cache forwarded about 1,100 requests per second, and the busiest tenth refused 26,000 per second where 2,700 were its share. The servers sent 26 messages per
+successful operation. Failovers and retries after a timeout were outside the retry budget, so an operation left a copy in every queue that it passed.
+
+`internal/clientcore/failover_test.go` reproduces this with the real client, 16 cells and model caches, which are queues with a cost per message. Counts for 10 s, about 51,000 operations:
+
+| Fault | Build | Attempts | At another cell | Dials | Failures | Failures in the next 2 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Every cache pauses for 1.5 to 3 s, at 55% utilization | Before | 183,600 | 24,000 | 493 | 31,500 | 69% |
+| | After | 71,400 | 2,300 | 419 | 17,500 | 0 |
+| Every link stalls for 1 to 4 s, at 30% | Before | 71,300 | 18,300 | 2,561 | 7,400 | |
+| | After | 58,100 | 3,100 | 1,323 | 750 | |
+
+Each change by itself, as attempts per operation and failures, over three seeds. Every row already has the limit of 8 fallback cells.
+
+| Change | Every cache pauses, 55% | Every link stalls, 30% | Half of the cells pause, 30% |
+| --- | --- | --- | --- |
+| None | 3.55, 59% | 1.37, 12.9% | 1.15, 8.2% |
+| A second failover needs budget | 2.90, 59% | 1.31, 11.1% | 1.13, 7.4% |
+| A timeout without budget makes the next attempt long | 2.26, 57% | 1.36, 12.9% | 1.13, 8.4% |
+| At most an eighth of the cells are bypassed | 3.80, 58% | 1.38, 8.0% | 1.29, 13.1% |
+| Those three | 1.80, 46% | 1.31, 6.1% | 1.22, 13.2% |
+| Those, and a silent cache gets one attempt at a time | 1.44, 37% | 1.15, 1.5% | 1.09, 12.1% |
+
+**The cost** is in the last column: when the other cells do have room, the limit on bypasses fails more operations, because the backlog is shed when its cell returns.
+Holding back attempts gains nothing without that limit, since some cache always looks responsive. A retry after a timeout is made long and not late, because
+a backoff would delay the writes that wait for an election.
+
+On 84 one-core machines, every cache was paused for 1.5 to 3 s at 154,000 arrivals/s. The first two pairs had earlier versions of the overload meter below. Only the first has the generators' results.
+
+| Run | Failed attempts, before / after | Forwards | Accepted connections | Failed requests |
+| --- | --- | --- | --- | --- |
+| 18 s | 2,243,000 / 615,000 | 307,000 / 33,000 | 6,200 / 8,200 | 600,000 / 366,000. From 6 s after the pause began: 199,000 / 490 |
+| 14 s | 1,466,000 / 804,000 | 102,000 / 96,000 | 5,500 / 9,300 | |
+| 14 s | 1,393,000 / 889,000 | 111,000 / 152,000 | 4,900 / 8,300 | |
+
+Seven cells did not stay collapsed with either build. The caches accepted more connections after the change, for a reason that was not found.
+
+### A cell without caches
+**Wrong guess:** that failover to another cell covered the loss of a cell's caches. The client's tests said so, with scripted caches. A real cache has only its own cell's routes,
+so it retried until the deadline: failover helped only a client that was cut off from a healthy cell. The cache now asks that cell's controller for
+the route. `TestLossOfAllCachesOfOneCellFailsNoRequest` runs the real nodes, and fails without the lookup.
+
+## A slow cache
+After the loss of a zone on 984 machines, errors stayed at 3 to 5%. A tenth of the caches caused 71% of the failed attempts. Of the worst 12, ten had a
+neighbour in the cell that failed under 800 attempts per second, against their own 2,300 to 5,200.
+
+The cache reports its loop's lateness, and the client does not estimate it. A client of a large fleet has 10 samples per second and cache, its latency and refusals
+include those of one tenant or range, and clients that disagree would cache a key twice. That alternative was not built.
+
+In the model, one of three caches becomes three times as slow under 500 clients. On the 84 machines, one cache per cell shares its core with 3 busy processes.
+
+| Share of the keys that a cache asks to move | Model, after 6 s | Machines: failed attempts in the last 6 s of each run |
+| --- | --- | --- |
+| None | 13% of the operations fail | 5.5%, 6.0%, 4.1%, 5.3% |
+| An integral: +20% per second while over 40 ms late, else -5% | No failure. The share is a sawtooth from 31 to 52%. | No gain in two runs: 80,000 and 121,000 failed requests, against 53,000 and 61,000 without. At a lighter load, 420 against 5,900. |
+| Proportional to the share of time over 40 ms late | Bursts of failures | Not run |
+| Proportional to the mean lateness over 8 s | Swings from 30 to 71% with a period of 8 s, and fails at each peak | 0.5%, 0.3% |
+| **That, with a quarter of the weight on the last 250 ms** | No failure. 11 to 12% of all keys move in every 2 s. | 0.5%, 1.9%, 1.1% |
+
+**The integral passed every simulation and failed on the machines.** Real loops are late in bursts. The neighbours of a cache that was 191 ms late on average were 42 and 50 ms late,
+so all three reached the maximum and no key moved. The machines do not show that the last row beats the one before; the model chose it. In its runs, the slowest caches' part of their
+cell's requests fell from a third to between 19 and 28% by the end, and varied by up to 9 points from one 2 s to the next.
+
+With equal caches in the model, no key moves at 80% utilization or when a third of the keys are shed, and 0.8% move at 120%. On the machines at 294,000 arrivals/s,
+the hit rate was 54.1% without moves and 54.4% with the integral. For the final version it is unknown: the generators' results of the last runs exceeded a transfer limit and were lost.
+
+Choosing a healthy cache takes 74 to 88 ns, against 72 to 74 before, in three local runs. A healthy cache's reply has no more bytes.
+
 ## Open
-- **A slow cache keeps its share of the keys.** After the loss of a zone on 984 machines, errors no longer grow, but stay at 3 to 5%. A tenth of the caches cause
-  71% of the failed attempts. They serve 4,200 requests per second where the better half serves 4,900. Clients do not move keys away from a cache that sheds.
-- **Failover to other cells multiplies the load when many caches are silent at once.** The first run on 984 machines failed 74% of 656,000 arrivals/s. The likely trigger was the
-  network's delay on idle links. Each generator dialed 33 times per second, each cache forwarded about 1,100 requests per second, and the busiest tenth refused 26,000 per second where
-  2,700 were its share. The servers sent 26 messages per successful operation. Failovers and retries after a timeout are outside the retry budget. The run ended
-  after 18 s, while the one generator that was watched had risen from 0 to 31% of successes.
+- **Neither change ran on more than 84 machines,** and the final build never ran the loss of a zone there. With the integral, that loss failed 24,000 to 113,000 requests, and 11,000 to 91,000 without it, so those runs show no gain.
+- An operation without budget can still have three attempts: the first, one failover and a long one. Model caches at 150% utilization that start without connections stay at 2.5 attempts per operation, down from 6.
+- A cache with a punctual loop and a slow network keeps its keys. So does a cache whose neighbours are all as late, whatever room other cells have. No metric shows the share that a cache asks to move.
 - A request's deadline counts from when the cache reads it, so a starved cache works on attempts that the client has given up.
