@@ -30,3 +30,6 @@ One run of `examples/s3gateway/check-clients.sh`, with AWS CLI 2.36.47 and rclon
 ## What went wrong
 
 The first pagination test never ended. It followed `NextMarker` in ListObjects, which S3, and therefore versitygw, omits when the request has no delimiter. The test was wrong, and now continues from the last key.
+
+The signature test failed in one run of eight, with what looked like an accepted forgery. The AWS SDK caches a signing key by access key and date, so a
+client that was given the wrong secret still signed with the right key, unless another access key had come first. Each set of credentials now has its own client.

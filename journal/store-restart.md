@@ -29,7 +29,7 @@ Withholding acknowledgements at the follower would also close the window, but a 
 The cost: a follower may hold one window more per range, and has no limit under a leader of an older release. With the limit at 3 entries, 1,000 simulation seeds passed.
 
 ## Measurements
-The command is in [failure-behaviour.md](../docs/failure-behaviour.md#a-store-dies-and-returns). These are local runs with 1 to 7% steal and other jobs on the machine, whose get p99 was 17 to
+The workload is in [failure-behaviour.md](../docs/failure-behaviour.md#a-store-dies-and-returns). These are local runs with 1 to 7% steal and other jobs on the machine, whose get p99 was 17 to
 215 ms before the fault. So only the counts mean much. The last two of the first and last columns alternated.
 
 | | Before | Caches avoid the store | And the leader holds entries back |
@@ -41,6 +41,15 @@ The command is in [failure-behaviour.md](../docs/failure-behaviour.md#a-store-di
 | Worst get p99 of seconds 15 to 25, ms | 500, 336, 434, 524 | 124 | 174, 209, 248 |
 
 The last run also reached 655 ms in second 30, after the store had recovered. The cause is not established.
+
+On a machine of its own, in three alternating runs, neither build failed a request, and **the gain in latency is not established**:
+
+| | Worst get p99 after the restart, ms | The same in seconds 15 to 20 | Host wait, s |
+| --- | --- | --- | --- |
+| Before (`bb27f48`) | 62, 16, 21 | 62, 12, 21 | 56, 1, 4 |
+| After (`4df3ef0`) | 14, 12, 91 | 8, 7, 7 | 4, 1, 17 |
+
+The seconds of the catch-up are faster in every pair. Second 21 is slow in five of the six runs, whichever the build.
 
 ## Left
 Opening the data takes 4 s: about half for the deduplication records, and half to read the log.
