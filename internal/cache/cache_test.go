@@ -60,6 +60,25 @@ func TestKeysOfAnotherCellAreForwardedUncached(t *testing.T) {
 	require.Empty(t, token)
 }
 
+func TestOutdatedRouteWithoutItsLeaderIsAbandoned(t *testing.T) {
+	h := newHarness(t, Config{})
+	moved := h.splitAt("m", 2)
+	h.startCache("cache2", 2, Config{})
+	h.assignSpan(h.cache, moved, 2)
+
+	// cache1 still has the route from before the split. Its stores now only follow in the left half.
+	left := &wire.Route{Range: h.getRoutes()[0].Range, LeaderStoreId: 4, Term: 2}
+	for _, store := range h.stores {
+		store.intercept = func(request *wire.Message) *wire.Message {
+			if request.GetWriteRequest().GetRangeId() != left.Range.RangeId {
+				return nil
+			}
+			return rpc.WrapError(&wire.Error{Code: wire.Code_CODE_NOT_LEADER, Routes: []*wire.Route{left}})
+		}
+	}
+	h.requireSuccess(h.startPut("x"))
+}
+
 func TestForwardedRequestKeepsEveryField(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.assignSpan(h.cache, h.splitAt("m", 2), 2)

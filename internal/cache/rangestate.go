@@ -27,7 +27,7 @@ type rangeState struct {
 	knownPosition routing.Position
 	// quorumLostAt is when a check first found no quorum, or 0 if the last one found a quorum.
 	quorumLostAt time.Duration
-	// mismatchCount counts RANGE_MISMATCH errors since the last success.
+	// mismatchCount counts the errors since the last success that showed route to be wrong.
 	mismatchCount int
 	isUsed        bool // since the last sweep
 
@@ -61,6 +61,11 @@ func (s *rangeState) getFairnessKey() uint32 {
 
 // isDenied reports whether the replicas keep saying that this route is wrong.
 func (s *rangeState) isDenied() bool { return s.mismatchCount >= len(s.replicas) }
+
+// isOutdatedBy reports whether route has a later tag of the same range.
+func (s *rangeState) isOutdatedBy(route *wire.Route) bool {
+	return route.GetRange().GetRangeId() == s.tag.RangeID && route.GetRange().GetWitnessEpoch() > s.tag.WitnessEpoch
+}
 
 // recordPosition notes a position that a replica has applied under the tag.
 func (s *rangeState) recordPosition(position routing.Position) {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -119,7 +120,13 @@ func (r *router) recordFailure(state *rangeState, store *storeClient, failure *w
 	switch failure.Code {
 	case wire.Code_CODE_RANGE_MISMATCH:
 		state.mismatchCount++
-	case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE:
+	case wire.Code_CODE_NOT_LEADER:
+		// Only the leader answers RANGE_MISMATCH to a write or a fallback read, and an outdated route may
+		// not name it. The newer route of the range does not replace that one for keys that were split off.
+		if slices.ContainsFunc(failure.Routes, state.isOutdatedBy) {
+			state.mismatchCount++
+		}
+	case wire.Code_CODE_UNAVAILABLE:
 	default:
 		return
 	}
