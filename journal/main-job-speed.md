@@ -179,7 +179,7 @@ Shares of `perf` samples at 300,000 arrivals/s with 20 million keys, on a busy h
 | Witnesses' logic, waiting, interrupts, the Go runtime | 3.9 | 11% |
 
 On a quiet host the servers use 8.3 to 8.6 cores at 300,000 arrivals/s and 10.9 at 500,000. That is about 4.7 cores of fixed cost and 12 µs per further operation.
-The get p99 passes 5 ms at about 9.5 cores, which predicts a limit near 380,000, or 32,000 per core. **The goal of 600,000 needs 12.1 cores on that line, so a fifth of all CPU must go.**
+The get p99 passes 5 ms at about 9.5 cores, which predicts a limit near 380,000, or 32,000 per core. Full runs agree: 360,000 met the limits on a quiet host, at 4.6 ms. **The goal of 600,000 needs 12.1 cores on that line, so a fifth of all CPU must go.**
 With 1 million keys, where little is compacted and fewer lookups miss the CPU's caches, 600,000 take 10.2 cores, at a get p99 of 10 ms.
 
 ## Next
