@@ -85,3 +85,19 @@ and those of the caches datagrams. Faults were drawn at random, about 5 s apart,
 | Consistent ranges in `zephyr verify` | 25 of 25 | 22 of 22 |
 
 The second run followed the fix in [promise-check.md](promise-check.md#a-retired-store-that-became-a-voter). No node logged an error.
+
+## Repeated on commit `b22805c`
+The same roles and load, for 380 s: **0 violations in 23,501,946 operations**, of which 3,631,780 were the read-back.
+47,784 requests were shed, and 423 had other errors. `zephyr verify` found all 29 ranges consistent, and no node logged an error.
+
+| Fault | Count |
+| --- | --- |
+| Power loss of all stores / of one | 8 / 5 |
+| Power loss of all witnesses / of a cache | 7 / 3 |
+| Two-way / one-way partition | 7 / 2 |
+| Pause of a store or cache | 6 |
+| 2% loss, 10% duplicates and 10% reordering from the caches | 4 |
+| A store's clock set back 7 s, and forward again | 4 |
+
+A run on `c91b3aa` had 0 violations in 23,508,193 operations, but a mistake in its schedule left its first 220 s without faults.
+It was repeated after the fix in [promise-check.md](promise-check.md#a-route-that-no-replica-denied).

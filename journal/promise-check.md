@@ -112,3 +112,40 @@ All runs had `-load 3`, on a 32-core virtual machine that other work shared. The
 The promise check does not cover gRPC, the limits of a page's size, aligned proposal rounds, power loss or the datagrams' authentication. `docs/guarantees.md` names the other test for each, except gRPC, which shares the handler of HTTP/JSON and has `TestEveryProtocolServesEveryCall`.
 
 A fresh clone with the code of `dda025d` and empty module and build caches ran the README's two commands: `zephyr dev` was ready after 77 s, and `make test` passed, with the format-1 fixture.
+
+## Flaky tests
+
+A test of the S3 gateway failed in CI, so all 51 test packages ran again and again with `-shuffle=on`, on 2 to 8 overloaded CPUs and on three successive commits. There were 7,887 runs: at least 105 of each package, and at least 2 of each under the race detector. Two tests failed.
+
+| Test | Rate | Cause | Fix |
+| --- | --- | --- | --- |
+| `admin.TestServiceSplitsListsAndVerifiesAcrossCells` | 11 of 91 | The simulated cluster ran freely beside the test. The virtual time between two splits depended on the scheduler, and balancing could end with 5 and 3 ranges per cell instead of 4 and 4. | The test runs in lockstep with the cluster, under `synctest`, with the same assertions. 600 runs pass. |
+| `raftlog.TestCrashAtEveryOperation` | 1 of 54 | A crash tore a frame, and recovery dropped it. A second crash tore the next frame at that offset, whose later blocks had the same bytes, and so completed the first. The test's seeds are fixed, but Pebble's `CrashClone` draws in map order. | Recovery zeroes the header after the last valid frame, at the cost of one fsync per boot. The test is unchanged, and 320 runs pass. |
+
+The revived batch had never been acknowledged, and a store acts on its log only after a first write has succeeded, so no store could have given a wrong answer. Distinct terms for the test's batches would have hidden the case, and were rejected for that reason.
+
+The first failure also showed that the pin of a manual split stays in its cell. A range that moves to another cell can merge there after the normal delay. That is documented, and not fixed.
+
+## A route that no replica denied
+
+On `c91b3aa`, seed 12028387 failed: after all faults had ended, a LIST timed out for 2 minutes. No answer was wrong. 89,999 other seeds passed, and 10,000 on a slow machine were stopped unfinished.
+
+1. A cache had a route from before a split. The key's new range was in another cell, so no update replaced the route for that key.
+2. The old range ID had a leader that the old route did not name.
+3. The other replicas answered `NOT_LEADER`. Their newer route covered only the left part.
+4. Only `RANGE_MISMATCH` counted against a route, so the cache never forwarded the request.
+
+Since `b22805c`, `NOT_LEADER` with a later tag of the same range counts too. The other option was for followers to answer `RANGE_MISMATCH`. That needs a check in both the read and the write path, and a follower can be behind the cache.
+
+## 30 minutes on `b22805c`
+
+The run on `c91b3aa` was stopped by hand for that fix, and its figures are from its last progress report. Both had `-load 3` and shared 8 cores with the mutants.
+
+| Commit | Seed | Time | Operations | Faults | Splits | Merges | Moves | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `c91b3aa` | 14771038824984911092 | under 9 min | 701,149 | 79 | 577 | 547 | 1,682 | 0 |
+| `b22805c` | 2378717509704669755 | 30 min | 3,910,768 | 375 | 3,000 | 2,951 | 8,202 | 0 |
+
+On `b22805c`, seeds 13,000,001 to 13,100,000 pass, as do 12028387 and the unfinished 12,010,001 to 12,020,000. All 102 mutants of the simulation and all 5 of the promise check are detected.
+
+At their default sizes these checks may never spill a deduplication record or remember a span of deleted keys. So a build of `90fc01a` that spills every closed bucket and remembers every run of deleted keys also ran: 600 seeds and 3 minutes of the promise check (165,901 operations, 30 faults) passed.
