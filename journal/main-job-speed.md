@@ -187,3 +187,17 @@ With 1 million keys, where little is compacted and fewer lookups miss the CPU's 
 1. Fewer messages between nodes, which are most of the fixed cost. A cache's loops could share one batch per peer, and checks could be datagrams.
 2. Cheaper LIST pages. 1.4% of the operations cause an estimated sixth of the CPU: each page is scanned, encrypted twice, decrypted once and copied six times in the cache.
 3. Less rewriting after a bulk load. The preload leaves up to 1 GB in level 0 of each store, and random writes then cover it. It cannot move down unchanged, as I had guessed: in two preloaded stores, nearly every level 0 file of user keys overlapped another file, mostly one lower file that seems to span the gap between two ascending streams. An idle store would have to rewrite it. That saves an estimated 1% of the CPU of a 300 s run, and was not built.
+
+## A miss that did not recur
+
+Against the baseline, `b22805c` missed the limits once, with seed 2: a get p99 of 15 ms on a quiet host. `9169022` had met them three times in the same
+comparison, at 31 to 33 µs, so the fixes in between were suspected. `dda025d`, which lacks the last of them, and `b22805c` then ran alternately with seed 2,
+at 240,000 arrivals/s for 20 + 30 s.
+
+| Build | Limits | Get p99, ms | Get p99 of the worst second, ms | Server µs per op | Host wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `dda025d` | met three times | 4.2, 3.4, 3.9 | 6.4, 4.4, 6.4 | 32.4, 30.0, 31.9 | 53, 1, 8 |
+| `b22805c` | met three times | 3.7, 3.6, 3.6 | 4.2, 4.5, 5.2 | 31.6, 31.6, 31.0 | 2, 2, 3 |
+
+That excludes a steady regression and a cause in the seed alone. It does not exclude a rare stall: one of the six alternating runs of `b22805c` missed.
+A run on an ordinary guest, whose steal was not recorded, also missed, with 7.2 ms.

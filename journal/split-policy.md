@@ -118,3 +118,19 @@ Still open:
 - One store's loop stood still for 429 ms, and no stack was taken in time. The queue absorbed it. Threads were seen waiting
   for the process's lock on its memory mappings in other runs, which is the suspect.
 - The generator itself ran up to 380 ms late about 19 s into a flood, in three runs.
+
+## Shedding and the host's load
+
+On an ordinary guest, `b22805c` shed 219,000 writes of the ascending flood, against 17,600 for `c91b3aa` on another machine. Its only change is to the
+routes after a split, so it was suspected. The two builds then ran alternately, without the read-back. No run had a violation.
+
+| Build | Host wait, s | Failed writes of 6 million | Others' errors | Others' get p99 in the median second, before → during, ms |
+| --- | --- | --- | --- | --- |
+| `c91b3aa` | 168 | 750,278 | 215 | 6.4 → 40 |
+| `b22805c` | 46 | 2,105 | 0 | 2.2 → 11 |
+| `c91b3aa` | 27 | 0 | 0 | 2.0 → 7.7 |
+| `b22805c` | 7 | 0 | 0 | 1.8 → 6.0 |
+| `c91b3aa` | 3 | 0 | 0 | 2.6 → 7.7 |
+| `b22805c` | 2 | 0 | 0 | 3.0 → 7.1 |
+
+The failures follow the host wait, not the build. That fits one apply thread with little headroom, which cannot catch up after it loses its CPU.
