@@ -127,11 +127,22 @@ func TestRequestEndsAtItsDeadline(t *testing.T) {
 	require.InDelta(t, maxAge, h.requireCode(h.startGet("a"), wire.Code_CODE_UNAVAILABLE).getLatency(), float64(2*maxPollInterval))
 }
 
+// pauseBusyLoop pauses the cache's loop pauseCount times for duration, each time after a get of key.
+func (h *harness) pauseBusyLoop(key string, pauseCount int, duration time.Duration) {
+	process := h.cache.workers[0].loop.(*simloop.Process)
+	for range pauseCount {
+		h.startGet(key)
+		h.world.RunFor(time.Millisecond)
+		process.Pause()
+		h.world.RunFor(duration)
+		process.Resume()
+	}
+}
+
 func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
 	const maxCost = 4000
 	h := newHarness(t, Config{MaxInFlightCost: maxCost})
 	h.warmKey("a")
-	process := h.cache.workers[0].loop.(*simloop.Process)
 	countAdmitted := func() int {
 		var calls []*call
 		for range maxCost / 2 {
@@ -139,13 +150,7 @@ func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
 		}
 		return h.countSuccesses(calls)
 	}
-	for range 10 {
-		h.startGet("a")
-		h.world.RunFor(time.Millisecond)
-		process.Pause()
-		h.world.RunFor(50 * time.Millisecond)
-		process.Resume()
-	}
+	h.pauseBusyLoop("a", 10, 50*time.Millisecond)
 	require.Less(t, countAdmitted(), maxCost/minRequestLimitDivisor)
 
 	for range 200 {
@@ -168,13 +173,6 @@ func TestRepliesReportOverloadOfTheLoopButNotOfAnAccount(t *testing.T) {
 		require.Zero(t, h.requireCode(calls[len(calls)-1], wire.Code_CODE_RESOURCE_EXHAUSTED).reply.OverloadPercent)
 	}
 
-	process := h.cache.workers[0].loop.(*simloop.Process)
-	for range 80 {
-		h.startGet("a")
-		h.world.RunFor(time.Millisecond)
-		process.Pause()
-		h.world.RunFor(100 * time.Millisecond)
-		process.Resume()
-	}
+	h.pauseBusyLoop("a", 80, 100*time.Millisecond)
 	require.InDelta(t, 47, h.requireSuccess(h.startGet("a")).reply.OverloadPercent, 5)
 }
