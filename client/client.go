@@ -17,10 +17,10 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/certs"
-	"github.com/zephyrline/zephyr/internal/clientcore"
-	"github.com/zephyrline/zephyr/internal/rpc"
-	"github.com/zephyrline/zephyr/internal/transport"
+	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // readinessPollInterval is how often Dial checks whether routing has arrived.

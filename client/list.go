@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/clientcore"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/clientcore"
 )
 
 // ListRequest selects keys, as S3's ListObjectsV2 does. Bucket and Account are as in GetRequest.

@@ -17,7 +17,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // Field numbers of zephyr.v1.Object and zephyr.v1.ListResponse.

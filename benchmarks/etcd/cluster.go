@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
-	"github.com/zephyrline/zephyr/internal/certs"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 const (

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/bench"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/cpuset"
 )
 
 var (

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/zephyrline/zephyr/internal/bench"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
 // localBenchFlags are the flags that need --local.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 func newCertsCommand() *cobra.Command {

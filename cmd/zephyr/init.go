@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zephyrline/zephyr/internal/adminclient"
-	"github.com/zephyrline/zephyr/internal/bootstrap"
-	"github.com/zephyrline/zephyr/internal/certs"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/control/bootstrap"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 func newInitCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/certs"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 func newListCommand() *cobra.Command {

@@ -13,10 +13,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/checker"
 	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
 // markerLeadTime is how long before a common start time the generators stop reading the cluster's

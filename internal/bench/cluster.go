@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
-	"github.com/zephyrline/zephyr/internal/cpuset"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 	"golang.org/x/sync/errgroup"
 )
 

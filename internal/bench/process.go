@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/zephyrline/zephyr/internal/cgroup"
+	"github.com/zephyrline/zephyr/internal/base/cgroup"
 )
 
 // getOwnCPUTime returns the CPU time that this process has used.

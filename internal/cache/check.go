@@ -3,7 +3,7 @@ package cache
 import (
 	"cmp"
 
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // witnessStatus is how far one witness has come with a check.

@@ -1,9 +1,9 @@
 package cache
 
 import (
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/routing"
 )
 
 // entryBatcher is one loop's access to the entry table. It collects the gets and the updates of an

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/intmap"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (

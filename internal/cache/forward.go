@@ -2,7 +2,7 @@ package cache
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // maxHopCount bounds how often caches forward one request. While a range moves between cells, two

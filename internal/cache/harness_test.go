@@ -8,10 +8,10 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/rpc"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 const testBucket = "clips"

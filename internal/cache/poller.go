@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 const (

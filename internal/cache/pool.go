@@ -1,6 +1,6 @@
 package cache
 
-import "github.com/zephyrline/zephyr/internal/prefetch"
+import "github.com/zephyrline/zephyr/internal/base/prefetch"
 
 const (
 	// maxPooledCount and maxPooledBufferBytes bound the memory that a burst leaves behind.

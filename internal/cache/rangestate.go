@@ -6,7 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // rangeState is what one loop knows about a range under one tag. The tag fixes the range's bounds

@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (

@@ -3,10 +3,10 @@ package cache
 import (
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/admission"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )

@@ -10,7 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 func refuseRequest(*wire.Message) *wire.Message {

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/member"
-	"github.com/zephyrline/zephyr/internal/systemrange"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
 // Timeouts count ticks and not clock time, so a store that was paused suspects nobody.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/member"
+	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
 func TestOpenDiskWaitsForSpace(t *testing.T) {

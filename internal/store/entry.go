@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // An entry's data is a kind byte and a wire.Command. The byte lets the loop find the commands

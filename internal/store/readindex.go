@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // maxReadIndexWaiters bounds the waiters of a leader that has lost its quorum.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // reconfiguration is a move that the leader carries out. It lives only in the leader's memory:

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // A recovered range skips this many generations and versions, so that it outranks whatever the

@@ -6,8 +6,8 @@ import (
 	"github.com/google/btree"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/raftlog"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
 // replicaSet indexes the local replicas. No two of them share a key.

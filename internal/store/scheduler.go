@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zephyrline/zephyr/internal/event"
+	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 // maxCampaignsPerTick spreads the elections after a peer's death over several iterations.

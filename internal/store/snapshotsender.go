@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/rpc"
-	"github.com/zephyrline/zephyr/internal/state"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 const (

@@ -3,8 +3,8 @@ package store
 import (
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/admission"
-	"github.com/zephyrline/zephyr/internal/dedup"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
 const (

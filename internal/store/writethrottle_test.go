@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zephyrline/zephyr/internal/dedup"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
 // simulateThrottle offers writes that take 10 ms each for three retention periods. It returns the

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"unsafe"
 
-	"github.com/zephyrline/zephyr/internal/offheap"
+	"github.com/zephyrline/zephyr/internal/base/offheap"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"math"
 	"testing"
 
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // BenchmarkHitRate models an unbounded cache in front of 64 ranges for 36 million writes, which is

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // Gate keeps a leader's commit index behind the entries that a witness quorum has acknowledged.

@@ -3,7 +3,7 @@ package witness
 import (
 	"math"
 
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // stamp is a position of one tag, compressed to 32 bits with its order kept. 0 is no position.

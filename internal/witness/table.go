@@ -3,8 +3,8 @@ package witness
 import (
 	"math/bits"
 
-	"github.com/zephyrline/zephyr/internal/prefetch"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // table holds the bounds of the keys of one tag. No operation lowers the bound of a key below the

@@ -10,7 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 func newTestTagSet(memoryBytes int64, maxSlotsPerRange int) *tagSet {

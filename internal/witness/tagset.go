@@ -6,8 +6,8 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/intmap"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/adminclient"
-	"github.com/zephyrline/zephyr/internal/localcluster"
-	"github.com/zephyrline/zephyr/internal/transport"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // nativePreamble opens a native connection: the magic, the format version and an empty address.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/report"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
 // runBench requires that the benchmark succeeds, which includes that it finds no violation.

@@ -17,33 +17,34 @@ const modulePrefix = "github.com/zephyrline/zephyr/"
 // those of later layers.
 var layers = [][]string{
 	{"cmd/zephyr"},
-	{"internal/bench", "internal/node"},
-	{"internal/localcluster"},
-	{"client", "internal/bootstrap", "internal/adminclient", "internal/httpapi", "internal/admin", "internal/statuspage"},
-	{"internal/cache", "internal/controller", "internal/store", "internal/clientcore"},
-	{"internal/witness", "internal/state", "internal/transport", "internal/simloop"},
-	{"internal/member", "internal/raftlog", "internal/dedup", "internal/tableindex", "internal/memtable", "internal/splitpolicy", "internal/systemrange"},
+	{"internal/bench", "internal/server/node"},
+	{"internal/bench/localcluster"},
+	{"client", "internal/control/bootstrap", "internal/client/adminclient", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
+	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
+	{"internal/witness", "internal/control/placement", "internal/store/state", "internal/net/transport", "internal/testutil/simloop"},
+	{"internal/control/member", "internal/store/raftlog", "internal/store/dedup", "internal/storage/tableindex", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{
-		"internal/routing", "internal/rpc", "internal/admission",
-		"internal/certs", "internal/cgroup", "internal/cpuset", "internal/offheap",
+		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
+		"internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/offheap",
 	},
-	{"internal/keys", "internal/event", "internal/intmap", "internal/prefetch"},
+	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/prefetch"},
 	{"gen"},
 }
 
 // protocolPackages run in the simulation, so they reach the network only through event.Loop.
-var protocolPackages = []string{"internal/cache", "internal/controller", "internal/store", "internal/witness", "internal/member", "internal/rpc"}
+var protocolPackages = []string{"internal/cache", "internal/control/controller", "internal/store", "internal/witness", "internal/control/member", "internal/net/rpc"}
 
-// findLayer returns the entry of layers that contains path, and its index or -1.
-func findLayer(path string) (entry string, index int) {
+// findLayer returns the longest entry of layers that contains path, and its index or -1.
+func findLayer(path string) (longestEntry string, layerIndex int) {
+	layerIndex = -1
 	for index, layer := range layers {
 		for _, entry := range layer {
-			if strings.HasPrefix(path+"/", modulePrefix+entry+"/") {
-				return entry, index
+			if strings.HasPrefix(path+"/", modulePrefix+entry+"/") && len(entry) > len(longestEntry) {
+				longestEntry, layerIndex = entry, index
 			}
 		}
 	}
-	return "", -1
+	return longestEntry, layerIndex
 }
 
 func TestImportsPointDownward(t *testing.T) {
@@ -61,7 +62,7 @@ func TestImportsPointDownward(t *testing.T) {
 				assert.Greater(t, importedIndex, index, "%s imports %s", paths[0], imported)
 			}
 			if slices.Contains(protocolPackages, entry) {
-				assert.NotContains(t, []string{"net", "net/http", modulePrefix + "internal/transport"}, imported, "imported by %s", paths[0])
+				assert.NotContains(t, []string{"net", "net/http", modulePrefix + "internal/net/transport"}, imported, "imported by %s", paths[0])
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // keyFragments sort differently by bytes, by path segments and in UTF-16, and include the bytes

@@ -17,7 +17,7 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // maxImbalance is the largest distance of a store from the mean, as a fraction of the mean.

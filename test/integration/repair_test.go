@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/client"
-	"github.com/zephyrline/zephyr/internal/adminclient"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 func TestDeadStoreAndTwoDeadWitnessesAreReplaced(t *testing.T) {

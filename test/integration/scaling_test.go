@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/adminclient"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 // The tests of this file log the figures of docs/scaling.md. They need a quiet machine.

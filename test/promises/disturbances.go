@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // disturbance starts a failure of one node and returns the function that ends it.

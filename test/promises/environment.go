@@ -13,8 +13,8 @@ import (
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
-	"github.com/zephyrline/zephyr/internal/certs"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // rollbackAge is how much a restored disk lacks. It exceeds the window in which a rollback is not

@@ -7,7 +7,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 const scrapeInterval = 2 * time.Second

@@ -24,13 +24,13 @@ var mutants = []struct {
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 	}},
 	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
+		File: "internal/store/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/state/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+		File: "internal/store/state/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
 	}},
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
-		File: "internal/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
+		File: "internal/store/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
 		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/zephyrline/zephyr/internal/controller"
-	"github.com/zephyrline/zephyr/internal/member"
-	"github.com/zephyrline/zephyr/internal/rpc"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/test/simulation"
 )

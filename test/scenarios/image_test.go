@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/raftlog"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/state"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 // This file inspects disk images of stores.

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // interceptor records the messages that match it, and may keep them from their receivers.

@@ -4,11 +4,11 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/rpc"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // barrierMonitor checks the invariant behind the read rule, from messages alone: once any store has

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/routing"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // changer requests random splits, merges, moves, witness changes and drains. They race with each

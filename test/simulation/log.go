@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // LogOptions selects what a cluster logs. The zero value logs nothing.

@@ -48,7 +48,7 @@ var mutants = []mutant{
 	{"initialization-after-lost-term", simulationPackage, replace("store/readindex.go", "\t\t\treply(c.lastPosition)\n",
 		"\t\t\treply(c.lastPosition)\n} else {\nreply(r.log.getLastPosition())\n")},
 	{"no-lease", simulationPackage, replace("witness/server.go", "hasLease := s.hasLease()", "hasLease := true")},
-	{"revocation-without-wait", simulationPackage, replace("controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
+	{"revocation-without-wait", simulationPackage, replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
 	{"witness-answers-for-any-id", simulationPackage, replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
 	{"barrier-is-lower-bound", simulationPackage, replace("cache/check.go", "return max(a, b, d)", "return median")},
 	{"cache-skips-check", simulationPackage, replace("cache/read.go", "\tif barrier == 0 {", "\tif barrier = min(barrier, 1); barrier == 0 {")},
@@ -74,7 +74,7 @@ var mutants = []mutant{
 			for i, d := range batch {
 				batch[i].entry = s.config.latest[[2]uint64{d.rangeID, routing.Position(d.entry.announcement.Position).Index()}]
 			}`))},
-	{"revoked-witness-rejoins-under-old-id", simulationPackage, replace("controller/membership.go", "\tcase n == nil || n.IsRevoking:", `
+	{"revoked-witness-rejoins-under-old-id", simulationPackage, replace("control/controller/membership.go", "\tcase n == nil || n.IsRevoking:", `
 		case n == nil && heartbeat.Store == nil:
 			m.nodes = append(m.nodes, newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, c.uptime))
 			slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
@@ -100,7 +100,7 @@ var mutants = []mutant{
 		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
-		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("state/apply.go", " d.FrozenFor != nil ||", ""))},
+		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("store/state/apply.go", " d.FrozenFor != nil ||", ""))},
 	{"announcement-ignores-stamp", scenariosPackage, replace("store/leadership.go", "command.GetWitnesses())", "r.descriptor().Witnesses)")},
 	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/leadership.go", "witness.NewGate(r.log.commit), announcedIndex: r.log.commit",
 		"witness.NewGate(r.log.getLastIndex()), announcedIndex: r.log.getLastIndex()")},
@@ -118,20 +118,20 @@ var mutants = []mutant{
 
 	{"own-acknowledgement-passes-gate", "internal/store", replace("store/scheduler.go", "raftpb.MsgAppResp && !message.GetReject()",
 		"raftpb.MsgAppResp && !message.GetReject() && message.GetFrom() != uint64(r.id)")},
-	{"repeated-write-is-reported-as-shed", "internal/clientcore", replace("clientcore/retry.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
-	{"datagram-is-accepted-twice", "internal/transport", replace("transport/datagram.go", "number <= path.receivedNumber", "number < path.receivedNumber")},
-	{"nonce-omits-direction", "internal/transport", replace("transport/datagram.go", "n[0] = 1", "n[0] = 0")},
-	{"positions-order-by-index", "internal/routing", slices.Concat(
-		replace("routing/position.go", "Position(term<<indexBits | index)", "Position(index<<(64-indexBits) | term)"),
-		replace("routing/position.go", "uint64(p) >> indexBits", "uint64(p) & (1<<(64-indexBits) - 1)"),
-		replace("routing/position.go", "uint64(p) & (1<<indexBits - 1)", "uint64(p) >> (64 - indexBits)"))},
-	{"entry-without-effect-keeps-position", "internal/state", replace("state/apply.go", "\tcase outcome.IsRejected:\n",
+	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore/retry.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
+	{"datagram-is-accepted-twice", "internal/net/transport", replace("net/transport/datagram.go", "number <= path.receivedNumber", "number < path.receivedNumber")},
+	{"nonce-omits-direction", "internal/net/transport", replace("net/transport/datagram.go", "n[0] = 1", "n[0] = 0")},
+	{"positions-order-by-index", "internal/base/routing", slices.Concat(
+		replace("base/routing/position.go", "Position(term<<indexBits | index)", "Position(index<<(64-indexBits) | term)"),
+		replace("base/routing/position.go", "uint64(p) >> indexBits", "uint64(p) & (1<<(64-indexBits) - 1)"),
+		replace("base/routing/position.go", "uint64(p) & (1<<indexBits - 1)", "uint64(p) >> (64 - indexBits)"))},
+	{"entry-without-effect-keeps-position", "internal/store/state", replace("store/state/apply.go", "\tcase outcome.IsRejected:\n",
 		"case outcome.IsRejected || command == nil:\noutcome.State.AppliedPosition = current.AppliedPosition\n")},
-	{"rejected-entry-has-results", "internal/state", replace("state/apply.go", "\tcase outcome.IsRejected:\n",
+	{"rejected-entry-has-results", "internal/store/state", replace("store/state/apply.go", "\tcase outcome.IsRejected:\n",
 		"case outcome.IsRejected:\noutcome.Results = slices.Repeat([]*wire.WriteResult{{IsFinal: true}}, len(command.Writes))\n")},
-	{"spilled-request-is-new", "internal/state", replace("dedup/table.go", "if t.spilled.requestRecord(hash) {", "if false {")},
-	{"condition-misses-earlier-write", "internal/state", replace("state/apply.go", "b.writes.findWrite(key); buffered != nil", "b.writes.findWrite(key); false")},
-	{"snapshot-omits-position", "internal/state", replace("state/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
+	{"spilled-request-is-new", "internal/store/state", replace("store/dedup/table.go", "if t.spilled.requestRecord(hash) {", "if false {")},
+	{"condition-misses-earlier-write", "internal/store/state", replace("store/state/apply.go", "b.writes.findWrite(key); buffered != nil", "b.writes.findWrite(key); false")},
+	{"snapshot-omits-position", "internal/store/state", replace("store/state/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
 	{"floor-can-fall", "internal/witness", replace("witness/table.go", "= max(t.floor, position), ", "= position, ")},
 	{"max-position-can-fall", "internal/witness", replace("witness/table.go", "\tt.maxPosition = max(t.maxPosition, position)", "t.maxPosition = position")},
@@ -140,18 +140,18 @@ var mutants = []mutant{
 	{"announcement-needs-lease", "internal/witness", replace("witness/server.go", "\ts.initializer.addStore(conn)\n",
 		"if !s.hasLease() {\nreturn s.checkAddressee(0)\n}\ns.initializer.addStore(conn)\n")},
 	{"revocation-acknowledges-nothing", "internal/witness", replace("witness/stream.go", "\t\ts.acknowledge(queue)\n", "")},
-	{"data-directory-is-not-locked", "internal/member", replace("member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))", "io.NopCloser(nil), error(nil)")},
-	{"empty-directory-keeps-id", "internal/controller", replace("controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
+	{"data-directory-is-not-locked", "internal/control/member", replace("control/member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))", "io.NopCloser(nil), error(nil)")},
+	{"empty-directory-keeps-id", "internal/control/controller", replace("control/controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
 		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
-	{"intent-to-revoke-is-not-committed", "internal/controller", replace("controller/leases.go", "\tm.save()\n", "")},
-	{"no-drift-margin", "internal/controller", replace("controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
-	{"lease-during-revocation", "internal/controller", slices.Concat(
-		replace("controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:"),
-		replace("controller/leases.go", "IsRetired: n.IsRevoking, ", ""),
-		replace("controller/leases.go", "if !n.IsRevoking {", "{"))},
+	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller/leases.go", "\tm.save()\n", "")},
+	{"no-drift-margin", "internal/control/controller", replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
+	{"lease-during-revocation", "internal/control/controller", slices.Concat(
+		replace("control/controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:"),
+		replace("control/controller/leases.go", "IsRetired: n.IsRevoking, ", ""),
+		replace("control/controller/leases.go", "if !n.IsRevoking {", "{"))},
 	{"failed-write-fills-entry", "internal/cache", replace("cache/write.go", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",
 		"case wire.Code_CODE_FAILED_PRECONDITION:\nw.fillEntry(result, tag, position)\n")},
-	{"lease-without-read-index", "internal/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
+	{"lease-without-read-index", "internal/control/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
 		"\tfunc(done func(confirmation)) { done(confirmation{commitIndex: 1}) }(func(result confirmation) {")},
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness/stream.go", "d.entry.acknowledged |= d.witnessBit", `
 		for _, earlier := range d.entry.gate.entries[:slices.Index(d.entry.gate.entries, d.entry)+1] {
@@ -166,14 +166,14 @@ var mutants = []mutant{
 	{"lease-tested-before-table", "internal/witness", slices.Concat(
 		replace("witness/server.go", "\thasLease := s.hasLease()\n", ""),
 		replace("witness/server.go", "\tcount, keyCount := 0, 0\n", "count, keyCount, hasLease := 0, 0, s.hasLease()\n"))},
-	{"new-controller-skips-revocation-wait", "internal/controller", replace("controller/membership.go", "m.awaitLeaseExpiry(n)",
+	{"new-controller-skips-revocation-wait", "internal/control/controller", replace("control/controller/membership.go", "m.awaitLeaseExpiry(n)",
 		"c.loop.After(0, func() { m.remove(n) })")},
-	{"id-is-reused", "internal/controller", replace("controller/membership.go", "\tm.record.LastIssuedId++",
+	{"id-is-reused", "internal/control/controller", replace("control/controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
-	{"retired-voter-is-not-readmitted", "internal/controller", replace("controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
-	{"store-retires-with-unreported-replica", "internal/controller", replace("store/reporter.go", "if len(r.changedRanges.ids) == 0 {", "{")},
-	{"other-cell-revokes", "internal/routing", replace("routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
-	{"apply-ignores-stamp", "internal/state", replace("state/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
+	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
+	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if len(r.changedRanges.ids) == 0 {", "{")},
+	{"other-cell-revokes", "internal/base/routing", replace("base/routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
+	{"apply-ignores-stamp", "internal/store/state", replace("store/state/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},
 	{"read-joins-sent-check", "internal/cache", slices.Concat(
 		replace("cache/checker.go", "type witnessClient struct {", "type witnessClient struct {\nsent *checkBatch"),
@@ -206,16 +206,16 @@ var mutants = []mutant{
 	{"page-is-recycled-with-its-reply", simulationPackage, replace("cache/readbatch.go", "if batch.request.Scan == nil {", "{")},
 	{"candidate-aliases-reply", simulationPackage, replace("cache/read.go", "value: r.valueBuffer, page", "value: offer.value, page")},
 	{"pooled-command-keeps-writes", simulationPackage, replace("store/applier.go", "decoded.ResetVT()", "")},
-	{"recycled-put-keeps-metadata", "internal/rpc", replace("rpc/decoder.go", "\t\tclear(metadata)\n", "")},
+	{"recycled-put-keeps-metadata", "internal/net/rpc", replace("net/rpc/decoder.go", "\t\tclear(metadata)\n", "")},
 	{"queued-check-aliases-message", simulationPackage, replace("witness/server.go",
 		"append(check.request.KeyHashes[:0], request.KeyHashes...)", "request.KeyHashes")},
-	{"range-index-ignores-updates", "internal/cache", replace("routing/table.go", "t.version++", "")},
+	{"range-index-ignores-updates", "internal/cache", replace("base/routing/table.go", "t.version++", "")},
 	{"batched-advance-ignores-barrier", "internal/cache/entrytable", replace("cache/entrytable/batch.go", "max(1, barrier)", "1")},
-	{"batched-insertion-misses-split", "internal/memtable", replace("memtable/tree.go", "d.node.next != d.next || ", "")},
-	{"boot-trims-unapplied-entries", "internal/raftlog", replace("raftlog/retention.go", "> t.AppliedIndexes[id] {", "> t.AppliedIndexes[id]+1 {")},
-	{"lookup-skips-checksum", "internal/tableindex", replace("tableindex/table.go", " || computeChecksum(data) != r.checksum", "")},
-	{"scan-skips-checksum", "internal/tableindex", replace("tableindex/table_iterator.go", "computeChecksum(i.remaining) != r.checksum", "false")},
-	{"table-is-unmapped-while-in-use", "internal/tableindex", replace("tableindex/index.go", "old.mutex.Lock()", "_ = old")},
+	{"batched-insertion-misses-split", "internal/storage/memtable", replace("storage/memtable/tree.go", "d.node.next != d.next || ", "")},
+	{"boot-trims-unapplied-entries", "internal/store/raftlog", replace("store/raftlog/retention.go", "> t.AppliedIndexes[id] {", "> t.AppliedIndexes[id]+1 {")},
+	{"lookup-skips-checksum", "internal/storage/tableindex", replace("storage/tableindex/table.go", " || computeChecksum(data) != r.checksum", "")},
+	{"scan-skips-checksum", "internal/storage/tableindex", replace("storage/tableindex/table_iterator.go", "computeChecksum(i.remaining) != r.checksum", "false")},
+	{"table-is-unmapped-while-in-use", "internal/storage/tableindex", replace("storage/tableindex/index.go", "old.mutex.Lock()", "_ = old")},
 }
 
 func TestMutantsApply(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/controller"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // Result describes the run of one seed.

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/simloop"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 // createApplyBacklog returns once the leader knows that follower has many unapplied entries.

@@ -17,7 +17,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/transport"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 const connectTimeout = 30 * time.Second

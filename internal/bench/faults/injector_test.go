@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
 // recordingCluster logs each call with its time.

@@ -11,9 +11,9 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/bench/driver"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
-	"github.com/zephyrline/zephyr/internal/localcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
-	"github.com/zephyrline/zephyr/internal/adminclient"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 const adminTimeout = 2 * time.Second

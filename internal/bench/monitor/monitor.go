@@ -10,10 +10,10 @@ import (
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/adminclient"
 	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 // sampleTimeout keeps a paused node from delaying the next sample.

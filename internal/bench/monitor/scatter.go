@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/adminclient"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 // ScatterDataset gives each cell one range with an equal share of each space's preloaded keys, as

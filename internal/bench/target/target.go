@@ -7,8 +7,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/event"
-	"github.com/zephyrline/zephyr/internal/transport"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // Target creates clients, and the loops that they run on.

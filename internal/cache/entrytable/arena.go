@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/zephyrline/zephyr/internal/offheap"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/offheap"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (

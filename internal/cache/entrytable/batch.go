@@ -1,8 +1,8 @@
 package entrytable
 
 import (
-	"github.com/zephyrline/zephyr/internal/prefetch"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (

@@ -1,6 +1,6 @@
 package entrytable
 
-import "github.com/zephyrline/zephyr/internal/prefetch"
+import "github.com/zephyrline/zephyr/internal/base/prefetch"
 
 const (
 	initialSlotCount = 16

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/zephyrline/zephyr/internal/prefetch"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/zephyrline/zephyr/internal/keys"
-	"github.com/zephyrline/zephyr/internal/routing"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 var testTag = routing.Tag{RangeID: 7, WitnessEpoch: 1}

@@ -16,7 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (

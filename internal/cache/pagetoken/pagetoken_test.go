@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/keys"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // Tokens outlive processes, so their format must not change by accident.

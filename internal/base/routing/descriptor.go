@@ -1,0 +1,103 @@
+package routing
+
+import (
+	"bytes"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	serialBits = 18
+	// MaxCell and MaxSerial are the limits of the two parts of a node ID. Both start at 1.
+	MaxCell   = 1<<(32-serialBits) - 1
+	MaxSerial = 1<<serialBits - 1
+
+	// WitnessCount is the size of a witness set, and WitnessQuorum its quorum.
+	WitnessCount  = 3
+	WitnessQuorum = 2
+)
+
+// NewNodeID returns the ID that cell issues with the given serial number.
+func NewNodeID(cell, serial uint32) uint32 { return cell<<serialBits | serial }
+
+// GetIssuingCell returns the cell that issued nodeID.
+func GetIssuingCell(nodeID uint32) uint32 { return nodeID >> serialBits }
+
+// IsRevoked reports whether roster proves that witnessID is revoked. roster may be nil.
+func IsRevoked(roster *wire.Roster, witnessID uint32) bool {
+	return GetIssuingCell(witnessID) == roster.GetCell() && witnessID <= roster.GetLastIssuedId() &&
+		!slices.Contains(roster.GetWitnessIds(), witnessID)
+}
+
+// GetTag returns the tag of d.
+func GetTag(d *wire.Descriptor) Tag { return Tag{RangeID: d.RangeId, WitnessEpoch: d.WitnessEpoch} }
+
+// ContainsKey reports whether key is within the bounds of d.
+func ContainsKey(d *wire.Descriptor, key []byte) bool {
+	return bytes.Compare(d.StartKey, key) <= 0 && bytes.Compare(key, d.EndKey) < 0
+}
+
+// IsOverlapping reports whether a and b share a key.
+func IsOverlapping(a, b *wire.Descriptor) bool {
+	return bytes.Compare(a.StartKey, b.EndKey) < 0 && bytes.Compare(b.StartKey, a.EndKey) < 0
+}
+
+// IsSystem reports whether d is the root range or the system range of a cell.
+func IsSystem(d *wire.Descriptor) bool { return keys.IsSystem(d.StartKey) }
+
+// FindReplica returns the replica of d with the given ID, or nil.
+func FindReplica(d *wire.Descriptor, replicaID uint32) *wire.Replica {
+	for _, replica := range d.Replicas {
+		if replica.Id == replicaID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// FindReplicaOnStore returns the replica of d on the given store, or nil.
+func FindReplicaOnStore(d *wire.Descriptor, storeID uint32) *wire.Replica {
+	for _, replica := range d.Replicas {
+		if replica.Store.GetId() == storeID {
+			return replica
+		}
+	}
+	return nil
+}
+
+// IsSettled reports whether d is neither frozen nor in the middle of a move.
+func IsSettled(d *wire.Descriptor) bool {
+	return d.FrozenFor == nil && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+		return replica.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER
+	})
+}
+
+// CanMerge reports whether right can be frozen for a merge into left.
+func CanMerge(left, right *wire.Descriptor) bool {
+	return left.NextRangeId == right.RangeId && left.Cell == right.Cell &&
+		IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
+		!slices.ContainsFunc(left.Replicas, func(replica *wire.Replica) bool {
+			return FindReplicaOnStore(right, replica.Store.GetId()) == nil
+		})
+}
+
+// IsMergeAborted reports whether evidence proves that the merge of frozen can never apply: the
+// boundary still exists in a generation later than the only one that could have removed it.
+func IsMergeAborted(frozen, evidence *wire.Descriptor) bool {
+	return frozen.FrozenFor != nil && evidence.NextRangeId == frozen.RangeId &&
+		evidence.Generation > frozen.FrozenFor.LeftGeneration
+}
+
+// IsReplicaObsolete reports whether evidence proves that the replica of d on the given store has
+// been removed, or that the range no longer exists. A range keeps its start key for life.
+func IsReplicaObsolete(d *wire.Descriptor, storeID uint32, evidence *wire.Descriptor) bool {
+	if evidence.Generation <= d.Generation {
+		return false
+	}
+	if evidence.RangeId != d.RangeId {
+		return ContainsKey(evidence, d.StartKey)
+	}
+	return FindReplica(evidence, FindReplicaOnStore(d, storeID).GetId()) == nil
+}

@@ -1,0 +1,289 @@
+// Package localcluster runs a cluster on loopback, one process per node, and injects faults into
+// it. `zephyr dev`, `zephyr bench --local` and the integration tests use it.
+//
+// A cluster's directory holds:
+//
+//	layout.json    names and addresses, from which the cluster resumes
+//	cluster.json   the running nodes, for scripts
+//	data/NAME/     data directories
+//	logs/NAME.log  output
+//	certs/         the authority and the certificates, with TLS
+//	saved/NAME/    copies made by SaveDisk
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/net/transport"
+)
+
+// stopTimeout is how long a node may take to exit before it is killed.
+const stopTimeout = 20 * time.Second
+
+// Node is an entry of cluster.json.
+type Node struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Cell int    `json:"cell"`
+	// PID is the ID of the node's latest process, which may have exited.
+	PID         int    `json:"pid"`
+	Address     string `json:"address"`
+	HTTPAddress string `json:"http_address"`
+	// DataDirectory exists for a cache too, and stays empty.
+	DataDirectory string `json:"data_dir"`
+	// Command restarts the node, also on an emptied DataDirectory.
+	Command []string `json:"command"`
+}
+
+// member is a node and its current state.
+type member struct {
+	Node
+	// process is the latest run. It is never nil.
+	process   *process
+	isPaused  bool
+	partition transport.Partition
+}
+
+// Cluster is a running cluster. It is safe for concurrent use.
+type Cluster struct {
+	// These do not change after Start.
+	options       Options
+	resources     resources
+	directoryLock *os.File
+	launcher      *launcher
+	httpClient    *http.Client
+
+	// mutex guards the fields below and the members.
+	mutex   sync.Mutex
+	ports   portAllocator
+	layout  *layout
+	members []*member
+	// processes holds every run, the ended ones too.
+	processes []*process
+	isStopped bool
+}
+
+// Nodes returns all nodes, running or not, oldest first.
+func (c *Cluster) Nodes() []Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.listNodes()
+}
+
+// Endpoints returns the HTTP addresses of the caches.
+func (c *Cluster) Endpoints() (endpoints []string) {
+	for _, node := range c.Nodes() {
+		if node.Role == RoleCache {
+			endpoints = append(endpoints, node.HTTPAddress)
+		}
+	}
+	return endpoints
+}
+
+// CertificateDirectory returns the directory with the certificates of all roles, or "" without TLS.
+func (c *Cluster) CertificateDirectory() string {
+	if !c.options.TLS {
+		return ""
+	}
+	return c.getPath("certs")
+}
+
+// GetLogPath returns the file that holds the output of the named node.
+func (c *Cluster) GetLogPath(name string) string { return c.getPath("logs", name+".log") }
+
+// GetCPUTime returns the CPU time that all nodes have used, those that have exited included.
+func (c *Cluster) GetCPUTime() (total time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, process := range c.processes {
+		total += process.getCPUTime()
+	}
+	return total
+}
+
+// AddNode starts a new node in an existing cell, and returns it once it is ready.
+func (c *Cluster) AddNode(ctx context.Context, role string, cell int) (Node, error) {
+	node, err := c.startNewNode(role, cell)
+	if err != nil {
+		return Node{}, err
+	}
+	return node, c.WaitUntilReady(ctx, node.Name)
+}
+
+func (c *Cluster) startNewNode(role string, cell int) (Node, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if memoryWeights[role] == 0 {
+		return Node{}, fmt.Errorf("role is %q, expected store, witness or cache", role)
+	}
+	if cell < 1 || cell > c.layout.countCells() {
+		return Node{}, fmt.Errorf("cell is %d, expected 1 to %d", cell, c.layout.countCells())
+	}
+	added, err := c.layout.addNode(role, cell, &c.ports)
+	if err != nil {
+		return Node{}, err
+	}
+	if err := c.saveLayout(); err != nil {
+		return Node{}, err
+	}
+	if err := c.addMember(added); err != nil {
+		return Node{}, err
+	}
+	return c.members[len(c.members)-1].Node, c.writeManifest()
+}
+
+// Stop ends all nodes and keeps their data. It is idempotent.
+func (c *Cluster) Stop() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isStopped {
+		return nil
+	}
+	c.isStopped = true
+	var group sync.WaitGroup
+	for _, process := range c.processes {
+		// The second signal skips the drain, since no node remains to take over.
+		group.Go(func() { process.stop(syscall.SIGTERM, syscall.SIGINT, syscall.SIGCONT) })
+	}
+	group.Wait()
+	if c.httpClient != nil {
+		c.httpClient.CloseIdleConnections()
+	}
+	c.ports.close()
+	return errors.Join(c.launcher.close(), c.directoryLock.Close())
+}
+
+func (c *Cluster) addMember(p placement) error {
+	m := &member{Node: Node{
+		Name: p.Name, Role: p.Role, Cell: p.Cell, Address: p.Address, HTTPAddress: p.HTTPAddress,
+		DataDirectory: c.getPath("data", p.Name),
+	}}
+	m.Command = c.buildCommand(m.Node)
+	if err := c.launchMember(m); err != nil {
+		return err
+	}
+	c.members = append(c.members, m)
+	return nil
+}
+
+func (c *Cluster) launchMember(m *member) error {
+	if c.isStopped {
+		return errors.New("the cluster is stopped")
+	}
+	if err := os.MkdirAll(m.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	environment := os.Environ()
+	if c.resources.isOversubscribed {
+		// The runtime's memory and threads grow with GOMAXPROCS. A value from the user wins.
+		environment = slices.Insert(environment, 0, "GOMAXPROCS=4")
+	}
+	process, err := startProcess(c.launcher, m.Node, environment, c.GetLogPath(m.Name))
+	if err != nil {
+		return err
+	}
+	m.process, m.PID, m.isPaused = process, process.command.Process.Pid, false
+	c.processes = append(c.processes, process)
+	if onExit, node := c.options.OnExit, m.Node; onExit != nil {
+		go func() {
+			if <-process.exited; !process.isExitExpected.Load() {
+				onExit(node, process.getExitError())
+			}
+		}()
+	}
+	return nil
+}
+
+func (c *Cluster) buildCommand(node Node) []string {
+	command := []string{
+		c.options.Binary, node.Role,
+		"--name", node.Name,
+		"--cell", strconv.Itoa(node.Cell),
+		"--listen", node.Address,
+		"--http-listen", node.HTTPAddress,
+		"--join", strings.Join(c.layout.getAddresses(RoleStore, node.Cell), ","),
+		// Each process stands for a machine of its own.
+		"--machine", node.Name,
+		"--memory", fmt.Sprintf("%dMiB", c.resources.getMemoryMiB(node.Role)),
+	}
+	if cpus := c.resources.loopCPUs[node.Name]; cpus != nil {
+		command = append(command, "--loop-cpus", cpuset.Format(cpus))
+	} else if node.Role == RoleCache {
+		command = append(command, "--threads", strconv.Itoa(c.resources.threadsPerCache))
+	}
+	if node.Role == RoleCache {
+		if c.resources.entriesPerCache != 0 {
+			command = append(command, "--max-entries", strconv.FormatInt(c.resources.entriesPerCache, 10))
+		}
+	} else {
+		command = append(command, "--data-dir", node.DataDirectory)
+	}
+	if node.Role == RoleStore && c.options.DisableLoadSplits {
+		command = append(command, "--no-load-splits")
+	}
+	if c.options.TLS {
+		command = append(command, "--certs-dir", c.CertificateDirectory())
+	}
+	if c.options.EnableFaults {
+		command = append(command, "--enable-fault-injection")
+	}
+	return append(command, c.options.ExtraArguments[node.Role]...)
+}
+
+// useMember calls use with the named member, under the mutex.
+func (c *Cluster) useMember(name string, use func(*member) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m, err := c.findMember(name)
+	if err != nil {
+		return err
+	}
+	return use(m)
+}
+
+func (c *Cluster) findMember(name string) (*member, error) {
+	index := slices.IndexFunc(c.members, func(m *member) bool { return m.Name == name })
+	if index < 0 {
+		return nil, fmt.Errorf("the cluster has no node named %q", name)
+	}
+	return c.members[index], nil
+}
+
+// copyMember returns the current state of the named member, for use without the mutex.
+func (c *Cluster) copyMember(name string) (copied member, err error) {
+	err = c.useMember(name, func(m *member) error {
+		copied = *m
+		return nil
+	})
+	return copied, err
+}
+
+func (c *Cluster) listNodes() []Node {
+	nodes := make([]Node, len(c.members))
+	for index, m := range c.members {
+		nodes[index] = m.Node
+	}
+	return nodes
+}
+
+func (c *Cluster) writeManifest() error {
+	return writeJSON(c.getPath("cluster.json"), map[string][]Node{"nodes": c.listNodes()})
+}
+
+func (c *Cluster) saveLayout() error { return writeJSON(c.getPath("layout.json"), c.layout) }
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(c.options.Directory, filepath.Join(elements...))
+}

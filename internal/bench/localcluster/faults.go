@@ -1,0 +1,136 @@
+package localcluster
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"syscall"
+
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/net/transport"
+)
+
+// Kill ends the named node with SIGKILL, and returns once it has exited.
+func (c *Cluster) Kill(name string) error {
+	m, err := c.copyMember(name)
+	if err == nil {
+		m.process.stop(syscall.SIGKILL)
+	}
+	return err
+}
+
+// Terminate shuts the named node down gracefully. It returns an error unless the exit status is 0.
+func (c *Cluster) Terminate(name string) error {
+	m, err := c.copyMember(name)
+	if err != nil {
+		return err
+	}
+	if m.process.stop(syscall.SIGTERM, syscall.SIGCONT); !m.process.command.ProcessState.Success() {
+		return m.process.getExitError()
+	}
+	return nil
+}
+
+// Restart starts the named node again, after killing it if it runs. It returns once the node
+// listens, because readiness can depend on nodes that are still down: see WaitUntilReady. The
+// node's partitions take effect again at that point.
+func (c *Cluster) Restart(ctx context.Context, name string) error {
+	if err := c.useMember(name, func(m *member) error {
+		m.process.stop(syscall.SIGKILL)
+		if err := c.launchMember(m); err != nil {
+			return err
+		}
+		return c.writeManifest()
+	}); err != nil {
+		return err
+	}
+	if err := c.waitUntilOK(ctx, name, adminclient.HealthPath); err != nil {
+		return err
+	}
+	return c.useMember(name, c.sendPartition)
+}
+
+// Pause stops the named node with SIGSTOP.
+func (c *Cluster) Pause(name string) error {
+	return c.useMember(name, func(m *member) error {
+		m.isPaused = true
+		m.process.sendSignal(syscall.SIGSTOP)
+		return nil
+	})
+}
+
+// Resume undoes Pause.
+func (c *Cluster) Resume(name string) error {
+	return c.useMember(name, func(m *member) error {
+		m.isPaused = false
+		m.process.sendSignal(syscall.SIGCONT)
+		return c.sendPartition(m)
+	})
+}
+
+// Isolate drops all native traffic to and from the named node.
+func (c *Cluster) Isolate(name string) error {
+	return c.changePartition(name, func(partition *transport.Partition) {
+		*partition = transport.Partition{DropInbound: []string{transport.AllPeers}, DropOutbound: []string{transport.AllPeers}}
+	})
+}
+
+// Partition drops what the node named from sends to the node named to. The other direction works.
+func (c *Cluster) Partition(from, to string) error {
+	receiver, err := c.copyMember(to)
+	if err != nil {
+		return err
+	}
+	return c.changePartition(from, func(partition *transport.Partition) {
+		partition.DropOutbound = append(partition.DropOutbound, receiver.Address)
+	})
+}
+
+// Heal undoes every Isolate and Partition that names the node.
+func (c *Cluster) Heal(name string) error {
+	return c.useMember(name, func(healed *member) error {
+		healed.partition = transport.Partition{}
+		err := c.sendPartition(healed)
+		for _, m := range c.members {
+			if slices.Contains(m.partition.DropOutbound, healed.Address) {
+				m.partition.DropOutbound = slices.DeleteFunc(m.partition.DropOutbound,
+					func(address string) bool { return address == healed.Address })
+				err = errors.Join(err, c.sendPartition(m))
+			}
+		}
+		return err
+	})
+}
+
+func (c *Cluster) changePartition(name string, change func(*transport.Partition)) error {
+	if !c.options.EnableFaults {
+		return errors.New("a partition needs Options.EnableFaults")
+	}
+	return c.useMember(name, func(m *member) error {
+		change(&m.partition)
+		return c.sendPartition(m)
+	})
+}
+
+// sendPartition gives m its rules. A node that is down or paused gets them when it returns.
+func (c *Cluster) sendPartition(m *member) error {
+	if !c.options.EnableFaults || m.isPaused || !m.process.isRunning() {
+		return nil
+	}
+	body, err := json.Marshal(m.partition)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	err = c.sendRequest(ctx, http.MethodPut, m.Node, adminclient.PartitionPath, bytes.NewReader(body))
+	// A node that refuses connections is being killed or restarted by a concurrent call.
+	if err != nil && !errors.Is(err, syscall.ECONNREFUSED) && !m.process.isExitExpected.Load() {
+		return fmt.Errorf("set the partitions of %s: %w", m.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	maxConcurrentSplits = 64
+	maxSplitAttempts    = 3
+	splitRetryDelay     = 250 * time.Millisecond
+)
+
+// Boundary is the first key of a range. An empty Key is the start of the bucket.
+type Boundary struct{ Bucket, Key string }
+
+// ListCells returns the numbers of all cells, including those that do not answer.
+func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (cells []uint32, err error) {
+	response, err := client.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	for _, status := range response.Msg.Cells {
+		cells = append(cells, status.Cell)
+	}
+	return cells, nil
+}
+
+// Scatter prepares a bulk load. It starts a range at each of boundaries, in any order, and assigns
+// those ranges to cells round-robin in key order. The highest boundary only ends the last range, so
+// no key outside the boundaries moves. Scatter is idempotent, and returns the number of ranges.
+func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundaries []Boundary, cells []uint32) (int, error) {
+	boundaries = slices.Compact(slices.SortedFunc(slices.Values(boundaries), func(a, b Boundary) int {
+		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
+	}))
+	if len(boundaries) < 2 || len(cells) == 0 {
+		return 0, errors.New("scattering needs at least 2 distinct boundaries and 1 cell")
+	}
+	rangeCount := len(boundaries) - 1
+	if err := splitWithRetries(ctx, client, boundaries[rangeCount], 0); err != nil {
+		return 0, err
+	}
+	// Each step splits a span in the middle and moves the upper half, and both halves continue in
+	// parallel. So the source cell changes with every step, and the time is logarithmic.
+	group, ctx := errgroup.WithContext(ctx)
+	slots := semaphore.NewWeighted(maxConcurrentSplits)
+	var scatterSpan func(start, end int)
+	scatterSpan = func(start, end int) {
+		if start == end {
+			return
+		}
+		group.Go(func() error {
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer slots.Release(1)
+			middle := (start + end) / 2
+			if err := splitWithRetries(ctx, client, boundaries[middle], cells[middle%len(cells)]); err != nil {
+				return err
+			}
+			scatterSpan(start, middle)
+			scatterSpan(middle+1, end)
+			return nil
+		})
+	}
+	scatterSpan(0, rangeCount)
+	return rangeCount, group.Wait()
+}
+
+func splitWithRetries(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary Boundary, cell uint32) error {
+	request := &zephyrv1.SplitRequest{Bucket: boundary.Bucket, Key: boundary.Key, Cell: cell}
+	for attempt := 1; ; attempt++ {
+		_, err := client.Split(ctx, connect.NewRequest(request))
+		if err == nil {
+			return nil
+		}
+		if attempt == maxSplitAttempts || !IsRetryable(err) || ctx.Err() != nil {
+			return fmt.Errorf("split at %s: %w", keys.Format(keys.Encode(boundary.Bucket, boundary.Key)), err)
+		}
+		time.Sleep(splitRetryDelay)
+	}
+}
+
+// IsRetryable reports whether a call that returned err may succeed if it is repeated.
+func IsRetryable(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+}

@@ -1,0 +1,136 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+const (
+	// A request is held for the cache's mean read latency over latencyPerDelay, and at least for
+	// minBatchDelay. So a saturated cache gets large batches, which are cheaper to serve and to refuse,
+	// and whose delay is small beside its latency.
+	latencyPerDelay = 8
+	minBatchDelay   = 250 * time.Microsecond
+	// maxBatchSize is the number of requests from which waiting for more saves little.
+	maxBatchSize = 16
+	// A connection is busy while the mean gap between its requests is below busyGapFactor times
+	// the delay, so that a held request has a fair chance of being joined by another.
+	busyGapFactor = 2
+	// smoothing is the number of gaps or latencies that a mean averages over.
+	smoothing = 16
+	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
+	concurrencyWindow = 50 * time.Millisecond
+)
+
+// batcher holds first attempts briefly, so that several share one write and one read at the cache.
+//
+// Holding pays only if another request can arrive meanwhile. That needs a busy connection, and a
+// caller that is not already waiting. When the outstanding operations reach their recent peak,
+// probably every caller is waiting, so nothing is held. A sequential caller, or a fixed number of
+// them, is always at its peak, whereas independent arrivals rarely are.
+// journal/client-batching.md has the measurements.
+type batcher struct {
+	loop event.Loop
+	// maxDelay is negative if nothing is ever held.
+	maxDelay time.Duration
+	// holding lists the caches whose batch is not empty.
+	holding []*cacheConn
+
+	// peak and previousPeak are the most outstanding operations in this window and the one before.
+	peak, previousPeak int
+	windowEnd          time.Duration
+}
+
+// batch is the batcher's state for one cache.
+type batch struct {
+	operations   []*Operation
+	timer        *event.Trigger
+	meanLatency  time.Duration
+	lastSubmitAt time.Duration
+	meanGap      time.Duration
+}
+
+// submit sends o to cache, now or within maxDelay. outstandingCount includes o.
+func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
+	if b.maxDelay < 0 {
+		cache.sendAttempt(o)
+		return
+	}
+	delay := min(max(cache.batch.meanLatency/latencyPerDelay, minBatchDelay), b.maxDelay)
+	isBusy := b.recordArrival(&cache.batch, delay)
+	switch {
+	case b.recordConcurrency(outstandingCount):
+		b.flushAll()
+	case isBusy && len(cache.batch.operations)+1 < maxBatchSize && o.deadline > b.loop.Now()+2*delay:
+		b.hold(cache, o, delay)
+		return
+	default:
+		b.flush(cache)
+	}
+	cache.sendAttempt(o)
+}
+
+// recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
+func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
+	if state := &cache.batch; o.message.GetGet() != nil {
+		latency := min(b.loop.Now()-o.sentAt, latencyPerDelay*b.maxDelay)
+		state.meanLatency += (latency - state.meanLatency) / smoothing
+	}
+}
+
+func (b *batcher) recordArrival(state *batch, delay time.Duration) (isBusy bool) {
+	now, busyGap := b.loop.Now(), busyGapFactor*delay
+	if state.lastSubmitAt == 0 {
+		state.meanGap = 2 * busyGap
+	}
+	// The cap lets the mean recover quickly from an idle period.
+	state.meanGap += (min(now-state.lastSubmitAt, 4*busyGap) - state.meanGap) / smoothing
+	state.lastSubmitAt = now
+	return state.meanGap < busyGap
+}
+
+func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {
+	if now := b.loop.Now(); now >= b.windowEnd {
+		b.previousPeak = b.peak
+		if now >= b.windowEnd+concurrencyWindow {
+			b.previousPeak = 0
+		}
+		b.peak, b.windowEnd = 0, now+concurrencyWindow
+	}
+	b.peak = max(b.peak, outstandingCount)
+	return outstandingCount >= max(b.peak, b.previousPeak)
+}
+
+func (b *batcher) hold(cache *cacheConn, o *Operation, delay time.Duration) {
+	state := &cache.batch
+	if state.timer == nil {
+		state.timer = event.NewTrigger(b.loop, func() { b.flush(cache) })
+	}
+	if len(state.operations) == 0 {
+		b.holding = append(b.holding, cache)
+		state.timer.ScheduleAfter(delay)
+	}
+	state.operations = append(state.operations, o)
+}
+
+func (b *batcher) flush(cache *cacheConn) {
+	state := &cache.batch
+	if len(state.operations) == 0 {
+		return
+	}
+	for _, o := range state.operations {
+		cache.sendAttempt(o)
+	}
+	clear(state.operations)
+	state.operations = state.operations[:0]
+	index := slices.Index(b.holding, cache)
+	b.holding = slices.Delete(b.holding, index, index+1)
+}
+
+func (b *batcher) flushAll() {
+	for len(b.holding) > 0 {
+		b.flush(b.holding[len(b.holding)-1])
+	}
+}

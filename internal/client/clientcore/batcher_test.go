@@ -1,0 +1,93 @@
+package clientcore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+)
+
+// schedulingTolerance covers the random delay with which a simulated loop starts an iteration,
+// for up to three iterations.
+const schedulingTolerance = 100 * time.Microsecond
+
+// measureBatching sends open-loop reads to one cache. It returns the mean number of requests per
+// write, and the longest time that a request was held.
+func measureBatching(t *testing.T, config Config, meanGap time.Duration) (batchSize float64, maxDelay time.Duration) {
+	f := newFixture(t, config)
+	f.startGet("videos", 0) // Opens the connection.
+	f.waitForResults(1)
+	f.received = nil
+
+	const requestCount = 2000
+	var submittedAt []time.Duration
+	f.runLoad(requestCount, meanGap, func(index int) {
+		submittedAt = append(submittedAt, f.world.Now())
+		f.startGet("videos", index)
+	})
+	f.waitForResults(1 + requestCount)
+	writeTimes := map[time.Duration]bool{}
+	for index, request := range f.received {
+		require.Equal(t, fmt.Sprint(index), request.message.GetGet().Key)
+		writeTimes[request.arrivedAt] = true
+		maxDelay = max(maxDelay, request.arrivedAt-oneWayLatency-submittedAt[index])
+	}
+	return requestCount / float64(len(writeTimes)), maxDelay
+}
+
+func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
+	batchSize, maxDelay := measureBatching(t, Config{}, minBatchDelay*2/5)
+	require.Greater(t, batchSize, 3.0)
+	require.LessOrEqual(t, maxDelay, minBatchDelay+schedulingTolerance)
+}
+
+func TestBatchDelayFollowsTheReadLatency(t *testing.T) {
+	f := newFixture(t, Config{})
+	const slowLatency = 12 * time.Millisecond
+	f.world.SetLatency(simloop.Interval{Min: slowLatency, Max: slowLatency})
+	const requestCount = 2000
+	f.runLoad(requestCount, time.Millisecond, func(index int) { f.startGet("videos", index) })
+	f.waitForResults(requestCount)
+	writeTimes := map[time.Duration]bool{}
+	for _, request := range f.received {
+		writeTimes[request.arrivedAt] = true
+	}
+	require.Less(t, len(writeTimes), requestCount/2)
+}
+
+func TestIdleConnectionHasNoDelay(t *testing.T) {
+	_, maxDelay := measureBatching(t, Config{}, 20*time.Millisecond)
+	require.Less(t, maxDelay, schedulingTolerance)
+}
+
+func TestNegativeDelayDisablesBatching(t *testing.T) {
+	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, minBatchDelay*2/5)
+	require.Less(t, maxDelay, schedulingTolerance)
+}
+
+func TestSequentialCallersHaveNoDelay(t *testing.T) {
+	for _, callerCount := range []int{1, 8} {
+		f := newFixture(t, Config{})
+		f.startGet("videos", 0)
+		f.waitForResults(1)
+		var readRepeatedly func()
+		readRepeatedly = func() {
+			start := f.world.Now()
+			f.client.Get(&zephyrv1.GetRequest{Bucket: "videos", Key: "k"}, 0, func(*wire.GetReply, *wire.Error) {
+				require.Less(t, f.world.Now()-start, 2*oneWayLatency+schedulingTolerance)
+				readRepeatedly()
+			})
+		}
+		for range callerCount {
+			readRepeatedly()
+			f.world.RunFor(30 * time.Microsecond)
+		}
+		f.world.RunFor(200 * time.Millisecond)
+		require.Greater(t, len(f.received), 400*callerCount)
+	}
+}

@@ -1,0 +1,203 @@
+// Package clientcore is the asynchronous core of the Go client: routing, batching, failover and
+// retries on an [event.Loop]. Package client wraps it in blocking calls, and the load generator
+// and the simulation use it directly.
+package clientcore
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// The defaults of Config.
+const (
+	DefaultMaxBatchDelay  = 8 * time.Millisecond
+	DefaultMaxOutstanding = 1 << 16
+)
+
+const (
+	// failoverCheckInterval is how often a client with outstanding operations looks for
+	// unresponsive caches.
+	failoverCheckInterval = 40 * time.Millisecond
+	// maxAttemptTimeout divides a long timeout into several attempts. The cache learns it as the
+	// request's deadline, so each attempt ends within a second, also one that waits for a leader.
+	maxAttemptTimeout = 900 * time.Millisecond
+	// longAttemptTimeout replaces it after a timeout without retry budget. A cache itself ends an
+	// attempt a second after reading it, unless the attempt waits for a leader.
+	longAttemptTimeout = 4 * time.Second
+	// cutOffAvoidance is how long operations start at other caches after one was cut off.
+	cutOffAvoidance = 5 * time.Second
+)
+
+// Config configures a Client. A zero field means the default.
+type Config struct {
+	// CacheAddresses are the native addresses of some caches, at least one. The client learns
+	// the others from them.
+	CacheAddresses []string
+	// MaxBatchDelay is the longest that a request waits for others to share a write with.
+	// A negative value disables the wait.
+	MaxBatchDelay time.Duration
+	// MaxOutstanding is the number of unfinished operations at which new ones fail with
+	// RESOURCE_EXHAUSTED.
+	MaxOutstanding int
+	Logger         *slog.Logger
+}
+
+// Client sends operations to caches. All its methods must be called on its loop.
+//
+// An operation's callback runs exactly once, with either a reply or an error, and never before the
+// method that started it has returned. A timeout of 0 means rpc.DefaultTimeout. The request is not
+// modified and may be reused at once, but the slices, maps and pointers in it must stay unchanged
+// until the callback runs.
+type Client struct {
+	loop           event.Loop
+	maxOutstanding int
+	// outstandingCount counts the operations that are held, in flight or waiting for a retry.
+	outstandingCount int
+	longestAttempt   time.Duration
+	isClosed         bool
+
+	router        *router
+	watcher       *routingWatcher
+	batcher       batcher
+	retryBudgets  map[uint32]*retryBudget
+	failoverCheck *event.Trigger
+}
+
+// New returns a client and starts to watch routing. It panics if config has no cache address.
+func New(loop event.Loop, config Config) *Client {
+	if len(config.CacheAddresses) == 0 {
+		panic("clientcore.Config.CacheAddresses is empty")
+	}
+	seeds := slices.Compact(slices.Sorted(slices.Values(config.CacheAddresses)))
+	c := &Client{
+		loop:           loop,
+		maxOutstanding: cmp.Or(config.MaxOutstanding, DefaultMaxOutstanding),
+		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
+		retryBudgets:   map[uint32]*retryBudget{},
+	}
+	c.failoverCheck = event.NewTrigger(loop, c.failOverUnresponsiveCaches)
+	c.router = newRouter(loop, seeds, func(address string) *cacheConn {
+		return newCacheConn(loop, address, c.handleReply)
+	})
+	c.watcher = startRoutingWatcher(loop, c.router, cmp.Or(config.Logger, slog.Default()))
+	return c
+}
+
+// IsReady reports whether the client has received the whole routing map. Until then, operations
+// go to the configured caches, which forward them.
+func (c *Client) IsReady() bool { return c.watcher.hasCompleted }
+
+// GetRoutingError returns why the last connection for routing updates failed, or nil.
+func (c *Client) GetRoutingError() error { return c.watcher.lastError }
+
+// TakeLongestAttempt returns the duration of the longest attempt that has ended since the last call,
+// whether by a reply, a timeout or a failover.
+func (c *Client) TakeLongestAttempt() time.Duration {
+	longest := c.longestAttempt
+	c.longestAttempt = 0
+	return longest
+}
+
+// Close closes all connections. Outstanding and later operations fail with UNAVAILABLE; one that is
+// waiting for a retry does so when its delay ends.
+func (c *Client) Close() {
+	if !c.isClosed {
+		c.isClosed = true
+		c.watcher.close()
+		c.batcher.flushAll()
+		c.router.close()
+	}
+}
+
+// startOperation sends the first attempt of o, whose message and keyHash are set.
+func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation {
+	switch {
+	case c.isClosed:
+		return c.rejectOperation(o, newClosedError())
+	case c.outstandingCount >= c.maxOutstanding:
+		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
+	}
+	cache := c.router.pickCache(o)
+	if cache.isBackedUp() {
+		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
+	}
+	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
+	c.outstandingCount++
+	if cache.isAwaitingProbe() {
+		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
+		return o
+	}
+	c.batcher.submit(cache, o, c.outstandingCount)
+	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
+	return o
+}
+
+// rejectOperation fails o, which is not outstanding, in a later iteration.
+func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
+	c.loop.Post(func() { o.complete(nil, failure) })
+	return o
+}
+
+func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
+	c.outstandingCount--
+	o.complete(reply, failure)
+}
+
+func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+	c.detectLoss(cache, o, reply)
+	c.batcher.recordReply(cache, o)
+	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
+	failure := reply.GetError()
+	if failure.GetIsCutOff() {
+		o.cutOffCache = cache
+	}
+	switch {
+	case failure == nil && o.receiver.isExpectedReply(reply):
+		// Only a success elsewhere blames the cache: a range without a majority fails at all of them.
+		if o.cutOffCache != nil && o.cutOffCache != cache {
+			o.cutOffCache.avoidUntil = c.loop.Now() + cutOffAvoidance
+		}
+		c.getRetryBudget(o.cell).recordSuccess(c.loop.Now())
+		c.finishOperation(o, reply, nil)
+	case failure == nil:
+		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
+			"%s answered %T with %T", cache.peer.Address(), o.message.Body, reply.Body))
+	case !isRetryable(failure.Code):
+		c.finishOperation(o, nil, failure)
+	case c.isClosed:
+		c.finishOperation(o, nil, newClosedError())
+	default:
+		c.retryOperation(o, failure, !cache.peer.IsResponsive())
+	}
+}
+
+// failOverUnresponsiveCaches retries the attempts that a silent cache holds, if another cache can
+// take them. The connection stays open, because a cache that is only slow needs no new handshakes.
+func (c *Client) failOverUnresponsiveCaches() {
+	if c.isClosed || c.outstandingCount == 0 {
+		return
+	}
+	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
+	for _, cache := range c.router.caches {
+		c.repeatOverdueAttempts(cache, 0)
+		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() {
+			cache.abandonAttempts(func(o *Operation) bool { return !c.isClosed && c.tryFailOver(cache, o) })
+		}
+	}
+}
+
+func newError(code wire.Code, format string, arguments ...any) *wire.Error {
+	return rpc.NewError(code, format, arguments...).GetError()
+}
+
+func newClosedError() *wire.Error {
+	return newError(wire.Code_CODE_UNAVAILABLE, "the client is closed")
+}

@@ -1,0 +1,188 @@
+package clientcore
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// Operation is a request with all its attempts.
+type Operation struct {
+	message  wire.Message
+	receiver receiver
+	deadline time.Duration
+	// sentAt is the start of the latest attempt.
+	sentAt time.Duration
+
+	// cell and keyHash select the caches, and rank the first of them to try.
+	cell    uint32
+	keyHash uint64
+	rank    int
+	// hasAdvancedRank is set once a failure has raised rank. Overload then no longer moves the
+	// operation, which could return it to the cache that failed.
+	hasAdvancedRank bool
+
+	// firstSentAt is nil for a read.
+	firstSentAt  *timestamppb.Timestamp
+	failureCount int
+	// cutOffCache is the last cache that said that it does not reach the key's range, or nil.
+	cutOffCache *cacheConn
+	// isOutcomeUnknown is set once an attempt of a write may have been applied.
+	isOutcomeUnknown bool
+	// isRepeated is set while the current attempt has a second copy in the stream.
+	isRepeated bool
+	// hasLongAttempts is set once an attempt has timed out without retry budget.
+	hasLongAttempts bool
+	isCanceled      bool
+}
+
+// Cancel prevents further attempts and the callback. The client no longer reads the request.
+// A write that was already sent may still be applied.
+func (o *Operation) Cancel() { o.isCanceled = true }
+
+func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
+	if !o.isCanceled {
+		o.receiver.receive(reply, failure)
+	}
+}
+
+// receiver is the typed callback of an operation.
+type receiver interface {
+	isExpectedReply(reply *wire.Message) bool
+	receive(reply *wire.Message, failure *wire.Error)
+}
+
+type (
+	getReceiver   func(*wire.GetReply, *wire.Error)
+	writeReceiver func(*wire.WriteReply, *wire.Error)
+	listReceiver  func(*wire.ListReply, *wire.Error)
+)
+
+func (getReceiver) isExpectedReply(reply *wire.Message) bool   { return reply.GetGetReply() != nil }
+func (writeReceiver) isExpectedReply(reply *wire.Message) bool { return reply.GetWriteReply() != nil }
+func (listReceiver) isExpectedReply(reply *wire.Message) bool  { return reply.GetListReply() != nil }
+
+func (r getReceiver) receive(reply *wire.Message, failure *wire.Error) {
+	r(reply.GetGetReply(), failure)
+}
+
+func (r writeReceiver) receive(reply *wire.Message, failure *wire.Error) {
+	r(reply.GetWriteReply(), failure)
+}
+
+func (r listReceiver) receive(reply *wire.Message, failure *wire.Error) {
+	r(reply.GetListReply(), failure)
+}
+
+// allocation holds an operation and its copy of the request in one heap object.
+type allocation[Body, Request any] struct {
+	operation   Operation
+	body        Body
+	request     Request
+	firstSentAt timestamppb.Timestamp
+}
+
+// Get reads a key. A missing key is a reply with an empty value, not an error.
+func (c *Client) Get(
+	request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error),
+) *Operation {
+	if err := keys.ValidateGet(request); err != nil {
+		return c.rejectInvalidRequest(getReceiver(done), err)
+	}
+	a := &allocation[wire.Message_Get, zephyrv1.GetRequest]{
+		request: zephyrv1.GetRequest{Bucket: request.Bucket, Key: request.Key, Account: request.Account},
+	}
+	o := &a.operation
+	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
+	c.router.locateKey(o, request.Bucket, request.Key)
+	c.router.spreadHotKey(o)
+	return c.startOperation(o, timeout)
+}
+
+// Put writes a key. It sets request_id and first_sent_at unless request has them.
+func (c *Client) Put(
+	request *zephyrv1.PutRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error),
+) *Operation {
+	if err := keys.ValidatePut(request); err != nil {
+		return c.rejectInvalidRequest(writeReceiver(done), err)
+	}
+	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious,
+		RequestId: c.chooseRequestID(request.RequestId),
+	}}
+	o := &a.operation
+	a.body.Put, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
+	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
+	a.request.FirstSentAt = o.firstSentAt
+	c.router.locateKey(o, request.Bucket, request.Key)
+	return c.startOperation(o, timeout)
+}
+
+// Delete removes a key. It sets request_id and first_sent_at unless request has them.
+func (c *Client) Delete(
+	request *zephyrv1.DeleteRequest, timeout time.Duration, done func(*wire.WriteReply, *wire.Error),
+) *Operation {
+	if err := keys.ValidateDelete(request); err != nil {
+		return c.rejectInvalidRequest(writeReceiver(done), err)
+	}
+	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
+		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
+		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious,
+		RequestId: c.chooseRequestID(request.RequestId),
+	}}
+	o := &a.operation
+	a.body.Delete, o.message.Body, o.receiver = &a.request, &a.body, writeReceiver(done)
+	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
+	a.request.FirstSentAt = o.firstSentAt
+	c.router.locateKey(o, request.Bucket, request.Key)
+	return c.startOperation(o, timeout)
+}
+
+// List reads one page.
+func (c *Client) List(
+	request *zephyrv1.ListRequest, timeout time.Duration, done func(*wire.ListReply, *wire.Error),
+) *Operation {
+	if err := keys.ValidateList(request); err != nil {
+		return c.rejectInvalidRequest(listReceiver(done), err)
+	}
+	o := &Operation{receiver: listReceiver(done)}
+	o.message.Body = &wire.Message_List{List: request.CloneVT()}
+	c.router.locateKey(o, request.Bucket, max(request.Prefix, request.StartAfter))
+	o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
+	return c.startOperation(o, timeout)
+}
+
+func (c *Client) rejectInvalidRequest(receiver receiver, err error) *Operation {
+	return c.rejectOperation(&Operation{receiver: receiver}, newError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
+}
+
+// chooseRequestID returns given, or else 96 random bits as text.
+func (c *Client) chooseRequestID(given string) string {
+	if given != "" {
+		return given
+	}
+	var random [12]byte
+	binary.LittleEndian.PutUint64(random[:], c.loop.Rand().Uint64())
+	binary.LittleEndian.PutUint32(random[8:], c.loop.Rand().Uint32())
+	var text [16]byte
+	base64.RawURLEncoding.Encode(text[:], random[:])
+	return string(text[:])
+}
+
+// chooseFirstSentAt returns given, or else storage set to the current time.
+func (c *Client) chooseFirstSentAt(given, storage *timestamppb.Timestamp) *timestamppb.Timestamp {
+	if given != nil {
+		return given
+	}
+	now := c.loop.WallTime()
+	storage.Seconds, storage.Nanos = now.Unix(), int32(now.Nanosecond())
+	return storage
+}

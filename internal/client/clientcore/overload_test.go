@@ -1,0 +1,79 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+)
+
+func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
+	t.Parallel()
+	f := newFleetFixture(t, 1, 500, 0.5)
+	slow := f.cells[0][0]
+	f.world.RunFor(2 * time.Second)
+	slow.serviceTime *= 3 // It can serve two thirds of its third of the keys.
+	f.world.RunFor(6 * time.Second)
+	for range 6 {
+		counts := f.measureCounts(2 * time.Second)
+		t.Logf("%+v", counts)
+		require.Zero(t, counts.failures)
+		require.InDelta(t, 0.12, counts.getRatio(counts.movedAttempts), 0.02)
+	}
+	slow.serviceTime /= 3
+	f.world.RunFor(6 * time.Second)
+	require.Zero(t, f.measureCounts(time.Second).movedAttempts)
+}
+
+func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowdown      int
+		isShed        func(keyIndex int) bool
+		maxMovedShare float64
+	}{
+		"all are healthy":    {slowdown: 2},
+		"all are overloaded": {slowdown: 3, maxMovedShare: 0.03},
+		"a tenant is shed":   {slowdown: 1, isShed: func(keyIndex int) bool { return keyIndex%3 == 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleetFixture(t, 2, 100, 0.4)
+			f.world.RunFor(2 * time.Second)
+			f.forEachCache(func(cache *modelCache, _ int) { cache.serviceTime *= time.Duration(test.slowdown) })
+			f.isShed = test.isShed
+			f.world.RunFor(8 * time.Second)
+			counts := f.measureCounts(5 * time.Second)
+			t.Logf("%+v", counts)
+			require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare)
+		})
+	}
+}
+
+func TestRetryOfMovedOperationReachesEveryCache(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.world.SetFilter(func(packet *simloop.Packet) bool {
+		if packet.From == "a" {
+			packet.Message.OverloadPercent = 75
+		}
+		return true
+	})
+	f.runLoad(30, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(30)
+	f.takeCounts()
+	f.runLoad(1200, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(1230)
+	require.InDelta(t, 100, f.takeCounts()["a"], 30)
+
+	f.respond = func(cache string) *wire.Message {
+		if cache == "a" {
+			return nil
+		}
+		return &wire.Message{Body: &wire.Message_Error{Error: &wire.Error{Code: unavailable}}}
+	}
+	f.runLoad(30, 100*time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(1260)
+	require.Empty(t, f.failures)
+}

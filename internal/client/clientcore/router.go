@@ -1,0 +1,163 @@
+package clientcore
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// router chooses the cache for an operation: key to cell by the span map, and cell to cache by
+// rendezvous hashing. Any cache can answer for any key, so a stale map costs only time.
+type router struct {
+	loop event.Loop
+	// seeds are the configured addresses. They serve the keys whose cell is unknown, and are the last fallback.
+	seeds   []string
+	spans   *routing.SpanMap
+	hotKeys hotKeyDetector
+	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
+	bypassedAt map[uint32]time.Duration
+
+	newCache func(address string) *cacheConn
+	// caches holds the values of cachesByAddress in a deterministic order.
+	caches          []*cacheConn
+	cachesByAddress map[string]*cacheConn
+
+	keyBuffer []byte
+}
+
+func newRouter(loop event.Loop, seeds []string, newCache func(address string) *cacheConn) *router {
+	return &router{
+		loop: loop, seeds: seeds, spans: routing.NewSpanMap(), bypassedAt: map[uint32]time.Duration{},
+		newCache: newCache, cachesByAddress: map[string]*cacheConn{},
+	}
+}
+
+// locateKey sets the cell and the key hash of o.
+func (r *router) locateKey(o *Operation, bucket, key string) {
+	r.keyBuffer = keys.Append(r.keyBuffer[:0], bucket, key)
+	o.cell, o.keyHash = r.spans.FindCellID(r.keyBuffer), keys.Hash(r.keyBuffer)
+}
+
+// spreadHotKey records the read o, and gives it a random rank if its key is hot.
+func (r *router) spreadHotKey(o *Operation) {
+	if cacheCount := r.hotKeys.recordRead(o.keyHash, r.loop.Now()); cacheCount > 1 {
+		o.rank = r.loop.Rand().IntN(min(cacheCount, len(r.getCellAddresses(o.cell))))
+	}
+}
+
+// pickCache returns the first responsive cache of o's cell from o's rank on, else a responsive
+// cache elsewhere if that is permitted, else the cache of o's rank.
+func (r *router) pickCache(o *Operation) *cacheConn {
+	listed := r.spans.GetCell(o.cell).GetCacheAddresses()
+	if cache := r.findResponsiveCache(listed, o.keyHash, o.rank, nil); cache != nil {
+		return r.substituteCache(cache, listed, o)
+	}
+	if len(listed) == 0 || r.tryBypassCell(o.cell) {
+		if cache := r.findFallbackCache(o); cache != nil {
+			return cache
+		}
+	}
+	return r.getRankedCache(r.getCellAddresses(o.cell), o.keyHash, o.rank)
+}
+
+// substituteCache returns cache, or the key's next one in addresses if cache is avoided, or is
+// overloaded and the key is among those that move. The hash selects these, so that all clients
+// move the same keys, and a key is cached in one place.
+func (r *router) substituteCache(cache *cacheConn, addresses []string, o *Operation) *cacheConn {
+	isAvoided := o.failureCount == 0 && cache.isAvoided()
+	if !isAvoided && (cache.overloadPercent == 0 || o.hasAdvancedRank) {
+		return cache
+	}
+	next := r.findResponsiveCache(addresses, o.keyHash, o.rank, func(other *cacheConn) bool { return other == cache || other.isAvoided() })
+	if next != nil && (isAvoided || uint32(o.keyHash%100)+next.overloadPercent < cache.overloadPercent) {
+		return next
+	}
+	return cache
+}
+
+// findResponsiveCache returns the key's first responsive cache in addresses from firstRank on, or nil.
+// isExcluded may be nil.
+func (r *router) findResponsiveCache(addresses []string, keyHash uint64, firstRank int, isExcluded func(*cacheConn) bool) *cacheConn {
+	for offset := range addresses {
+		cache := r.getRankedCache(addresses, keyHash, firstRank+offset)
+		if (isExcluded == nil || !isExcluded(cache)) && cache.peer.IsResponsive() {
+			return cache
+		}
+	}
+	return nil
+}
+
+func (r *router) getRankedCache(addresses []string, keyHash uint64, rank int) *cacheConn {
+	return r.getCache(addresses[routing.PickCache(keyHash, addresses, rank)])
+}
+
+// isInCell reports whether cache is listed in o's cell.
+func (r *router) isInCell(cache *cacheConn, o *Operation) bool {
+	return slices.Contains(r.spans.GetCell(o.cell).GetCacheAddresses(), cache.peer.Address())
+}
+
+// getKnownAddresses yields the caches of all cells, then the seeds. An address may repeat.
+func (r *router) getKnownAddresses() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, cell := range r.spans.Cells() {
+			for _, address := range cell.CacheAddresses {
+				if !yield(address) {
+					return
+				}
+			}
+		}
+		slices.Values(r.seeds)(yield)
+	}
+}
+
+func (r *router) getCellAddresses(cell uint32) []string {
+	if addresses := r.spans.GetCell(cell).GetCacheAddresses(); len(addresses) > 0 {
+		return addresses
+	}
+	return r.seeds
+}
+
+func (r *router) getCache(address string) *cacheConn {
+	cache := r.cachesByAddress[address]
+	if cache == nil {
+		cache = r.newCache(address)
+		r.cachesByAddress[address] = cache
+		r.caches = append(r.caches, cache)
+	}
+	return cache
+}
+
+func (r *router) applyUpdate(update *wire.RoutingUpdate) {
+	if r.spans.Apply(update) && len(update.Cells) > 0 {
+		r.removeUnlistedCaches()
+	}
+}
+
+// removeUnlistedCaches closes the connections to caches that have left service. One that is still
+// in use stays until a later update.
+func (r *router) removeUnlistedCaches() {
+	isListed := map[string]bool{}
+	for address := range r.getKnownAddresses() {
+		isListed[address] = true
+	}
+	r.caches = slices.DeleteFunc(r.caches, func(cache *cacheConn) bool {
+		if isListed[cache.peer.Address()] || !cache.isIdle() {
+			return false
+		}
+		cache.peer.Close()
+		delete(r.cachesByAddress, cache.peer.Address())
+		return true
+	})
+}
+
+func (r *router) close() {
+	for _, cache := range r.caches {
+		cache.releaseHeldAttempts()
+		cache.peer.Close()
+	}
+}

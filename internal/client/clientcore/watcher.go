@@ -1,0 +1,103 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// watchCheckInterval is how long the watched cache may be silent before the watcher pings it, and
+// then before it moves to another cache.
+const watchCheckInterval = time.Second
+
+var errWatchTimeout = errors.New("no routing update or ping response in time")
+
+// routingWatcher keeps a router current from one cache, and moves to another when that one fails.
+// It has its own connection, so that a large map does not delay operations.
+type routingWatcher struct {
+	loop   event.Loop
+	router *router
+	logger *slog.Logger
+
+	conn    event.Conn // nil between connections
+	address string
+	// nextIndex rotates over the known addresses, from a random start that spreads clients.
+	nextIndex int
+	// isComplete is set once conn has delivered the whole map, and hasCompleted once any has.
+	isComplete, hasCompleted bool
+	// hasReceived is set if a message has arrived on conn since the last check.
+	hasReceived bool
+	isPinging   bool
+	// failureCount counts the connections that have failed since the map was last complete.
+	failureCount int
+	lastError    error
+	isClosed     bool
+}
+
+func startRoutingWatcher(loop event.Loop, router *router, logger *slog.Logger) *routingWatcher {
+	w := &routingWatcher{loop: loop, router: router, logger: logger, nextIndex: loop.Rand().IntN(1 << 20)}
+	w.connect()
+	return w
+}
+
+func (w *routingWatcher) connect() {
+	if w.isClosed {
+		return
+	}
+	addresses := slices.Compact(slices.Sorted(w.router.getKnownAddresses()))
+	w.nextIndex++
+	w.address = addresses[w.nextIndex%len(addresses)]
+	conn := w.loop.Dial(w.address, w)
+	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}})
+	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
+	// The interval grows with failures, in case handshakes are slow because the caches are busy.
+	event.Every(w.loop, watchCheckInterval*time.Duration(min(1+w.failureCount, 5)), func() bool {
+		if w.conn == conn {
+			w.checkProgress()
+		}
+		return w.conn == conn
+	})
+}
+
+func (w *routingWatcher) checkProgress() {
+	switch {
+	case w.hasReceived:
+		w.hasReceived, w.isPinging = false, false
+	case w.isComplete && !w.isPinging:
+		w.isPinging = true
+		w.conn.Send(&wire.Message{CallId: 1, Body: &wire.Message_Ping{Ping: &wire.Ping{}}})
+	default:
+		w.conn.Close()
+		w.HandleClose(w.conn, errWatchTimeout)
+	}
+}
+
+func (w *routingWatcher) HandleMessage(_ event.Conn, message *wire.Message) {
+	w.hasReceived = true
+	if update := message.GetRoutingUpdate(); update != nil {
+		w.router.applyUpdate(update)
+		if update.IsComplete {
+			w.isComplete, w.hasCompleted, w.failureCount, w.lastError = true, true, 0, nil
+		}
+	}
+}
+
+func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
+	w.conn, w.lastError = nil, fmt.Errorf("watch routing at %s: %w", w.address, err)
+	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
+	w.failureCount++
+	w.loop.After(addJitter(w.loop, getBackoff(w.failureCount)), w.connect)
+}
+
+func (w *routingWatcher) close() {
+	w.isClosed = true
+	if w.conn != nil {
+		w.conn.Close()
+		w.conn = nil
+	}
+}

@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const tickInterval = 250 * time.Millisecond
+
+// cellController connects the parts of a cell's controller and dispatches its messages.
+type cellController struct {
+	*environment
+	// uptime counts ticks, not clock time, so that a pause of this process is not held against
+	// the nodes whose heartbeats it delayed.
+	uptime time.Duration
+	// hasAllReports becomes true, for good, once every store has reported all its replicas or
+	// has been silent for the suspect timeout. Nothing is planned or removed before that.
+	hasAllReports bool
+
+	events    *eventLog
+	directory *directory
+	members   *membership
+	caches    *cacheSet
+	feed      *feed
+	ranges    *rangeTable
+	coverage  *coverage
+	pins      *pinSet
+	uplink    *uplink
+	stores    *storeCaller
+	scheduler *scheduler
+	operator  *operator
+	cleaner   *cleaner
+	verifier  *verifier
+}
+
+func newCellController(env *environment, state *persistentState) *cellController {
+	c := &cellController{environment: env, events: &eventLog{environment: env}, directory: state.directory}
+	c.scheduler = newScheduler(c)
+	c.pins = &pinSet{cell: c, expiries: state.pins}
+	c.ranges = newRangeTable(c)
+	c.coverage = newCoverage(c)
+	c.feed = newFeed(c)
+	c.stores = &storeCaller{cell: c, peers: rpc.NewPool(env.loop)}
+	c.operator = &operator{cell: c, finishingMerges: map[uint64]bool{}}
+	c.cleaner = &cleaner{cell: c, isQueued: map[uint64]bool{}}
+	c.members = newMembership(c, state.membership)
+	c.caches = newCacheSet(c)
+	c.uplink = newUplink(c)
+	c.verifier = newVerifier(c, state.inconsistentRangeIDs)
+	c.metrics.isLeader.Set(1)
+	c.caches.publishCell()
+	event.Every(c.loop, tickInterval, func() bool {
+		c.tick()
+		return true
+	})
+	return c
+}
+
+func (c *cellController) tick() {
+	c.uptime += tickInterval
+	c.members.tick()
+	c.caches.tick()
+	c.checkReports()
+	if c.hasAllReports {
+		c.pins.tick()
+		c.cleaner.tick()
+		c.scheduler.tick()
+	}
+}
+
+// checkReports starts what has been waiting for the stores' reports, if they are complete.
+func (c *cellController) checkReports() {
+	if !c.hasAllReports && c.members.haveAllStoresReported() {
+		c.hasAllReports = true
+		c.scheduler.requestPlan()
+	}
+	c.coverage.check()
+	c.feed.resumeSynchronization()
+}
+
+func (c *cellController) handleRequest(r request, control *wire.Control) {
+	if control.Cell != c.term.Cell {
+		c.redirectRequest(r, control.Cell)
+		return
+	}
+	switch body := control.Body.(type) {
+	case *wire.Control_Heartbeat:
+		c.handleHeartbeat(r, body.Heartbeat)
+	case *wire.Control_ListCells:
+		c.directory.handleListCells(r, body.ListCells)
+	case *wire.Control_LookupRange:
+		c.ranges.handleLookup(r, body.LookupRange)
+	default:
+		if c.scheduler.assessment == nil {
+			r.fail(wire.Code_CODE_UNAVAILABLE, "the controller is waiting for the stores' reports")
+		} else {
+			c.handleOperation(r, control)
+		}
+	}
+}
+
+// handleOperation handles the requests that need a complete view of the cell.
+func (c *cellController) handleOperation(r request, control *wire.Control) {
+	switch body := control.Body.(type) {
+	case *wire.Control_ImportRange:
+		c.scheduler.handleImport(r, body.ImportRange)
+	case *wire.Control_GetStatus:
+		c.scheduler.runAfterAssessment(func() { handleGetStatus(c, r) })
+	case *wire.Control_ListRanges:
+		handleListRanges(c, r, body.ListRanges)
+	case *wire.Control_Split:
+		handleSplit(c, r, body.Split)
+	case *wire.Control_Drain:
+		handleDrain(c, r, body.Drain)
+	case *wire.Control_Verify:
+		c.verifier.handleVerify(r, body.Verify)
+	case *wire.Control_Recover:
+		handleRecover(c, r, body.Recover)
+	default:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell controller does not accept %T", body)
+	}
+}
+
+func (c *cellController) redirectRequest(r request, cell uint32) {
+	reply := rpc.NewError(wire.Code_CODE_NOT_LEADER, "the store does not run the controller of cell %d", cell)
+	if cell != rootCell && c.directory.GetCell(cell) == nil {
+		reply = rpc.NewError(wire.Code_CODE_NOT_LEADER, "cell %d is unknown; it needs \"zephyr init\"", cell)
+	} else {
+		reply.GetError().RedirectAddresses = c.uplink.getSeeds(cell)
+	}
+	r.send(reply)
+}
+
+func (c *cellController) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
+	clusterID, node := c.term.Bootstrap.ClusterId, heartbeat.GetNode()
+	switch {
+	case node.GetAddress() == "" || node.Cell != c.term.Cell || heartbeat.Incarnation == 0:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "a heartbeat needs an address, an incarnation and cell %d", c.term.Cell)
+	case heartbeat.ClusterId != 0 && heartbeat.ClusterId != clusterID:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node %s belongs to cluster %016x, not %016x", node.Address, heartbeat.ClusterId, clusterID)
+	case heartbeat.NodeId == 0 && c.directory.header.Version == 0:
+		// A cell that the root refuses must not take in the nodes of the one that it accepted.
+		r.fail(wire.Code_CODE_UNAVAILABLE, "the root controller has not accepted cell %d yet", c.term.Cell)
+	case node.Role == wire.NodeRole_NODE_ROLE_CACHE:
+		c.caches.handleHeartbeat(r, heartbeat)
+	case node.Role == wire.NodeRole_NODE_ROLE_STORE || node.Role == wire.NodeRole_NODE_ROLE_WITNESS:
+		c.members.handleHeartbeat(r, heartbeat)
+	default:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node %s has the unknown role %d", node.Address, node.Role)
+	}
+}
+
+// getIdleInterval returns the heartbeat interval of a node that has no load to report. Each
+// heartbeat wakes two processes, and a witness's also wakes the stores of the system range.
+func (c *cellController) getIdleInterval() (milliseconds uint32) {
+	const heartbeatsPerTimeout = 4
+	return uint32(min(c.config.SuspectTimeout, c.config.DeadTimeout/2, c.config.LeaseDuration).Milliseconds() / heartbeatsPerTimeout)
+}
+
+// replyToHeartbeat completes response and sends it once all that it may reveal is committed.
+func (c *cellController) replyToHeartbeat(r request, response *wire.HeartbeatResponse) {
+	response.ClusterId, response.ControllerAddresses = c.term.Bootstrap.ClusterId, c.getAddresses()
+	c.storage.runAfterCommits(func() {
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: response}})
+	})
+}
+
+func (c *cellController) handleClose(conn event.Conn) {
+	c.members.handleClose(conn)
+	c.feed.unsubscribe(conn)
+}
+
+func (c *cellController) stop() {
+	c.stores.peers.Close()
+	c.uplink.caller.Close()
+	c.metrics.clearCell()
+}

@@ -1,0 +1,96 @@
+// Package controller implements the two levels of control. Each controller is the leader of a
+// system range, runs on that store's loop, and lasts for one Raft term.
+//
+// A cell controller persists the cell's members and a copy of the directory, grants witness leases,
+// rebuilds the table of ranges from the stores' reports, and carries out the plans of package
+// placement. The root controller persists the directory, which lists the cells and assigns key
+// spans to them, and pairs the cells that should exchange ranges.
+//
+// A deposed controller may keep running for a while. That is harmless: whatever it tells a node
+// has been committed, a lease needs a ReadIndex round, and every request to change a range names
+// the generation or carries the evidence that makes it valid.
+package controller
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
+)
+
+// MinDeadTimeout is the lowest Config.DeadTimeout. A witness is revoked after half of it, which
+// must span several of the controller's ticks and a node's search for a new controller. Otherwise
+// healthy witnesses are revoked, and so are their replacements.
+const MinDeadTimeout = 2 * time.Second
+
+const defaultMergeMaxRate = 20
+
+// Config configures the controllers that one store may run. A zero field means the default.
+type Config struct {
+	// SuspectTimeout is the silence after which a node receives no new work. Default: 3 s.
+	SuspectTimeout time.Duration
+	// DeadTimeout is the silence after which a store's replicas are rebuilt. A witness is revoked
+	// after half as long, because two dead ones block writes. At least MinDeadTimeout.
+	// Default: 30 s.
+	DeadTimeout time.Duration
+	// LeaseDuration is the length of a witness's lease. It must be the same on all stores of a
+	// cell, because a controller waits out the leases of its predecessors. Default: 10 s.
+	LeaseDuration time.Duration
+	// VerifyInterval is the time in which every range's checksums are compared once. A negative
+	// value disables it. Default: 24 h.
+	VerifyInterval time.Duration
+	// ImportCooldown keeps a range in its new cell until the caches are warm. Default: 10 s.
+	ImportCooldown time.Duration
+	// SplitPinDuration is how long a manual split is exempt from merges. Default: 1 h.
+	SplitPinDuration time.Duration
+	// MergeMaxRate is the most operations per second of a range that may be merged. Default: 20.
+	MergeMaxRate float64
+	// Policy holds the thresholds of balancing and merging.
+	Policy placement.Policy
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// NewStarter returns the function with which a store starts controllers on loop. It registers
+// the metrics, so a process calls it once.
+func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
+	config.SuspectTimeout = cmp.Or(config.SuspectTimeout, 3*time.Second)
+	config.DeadTimeout = cmp.Or(config.DeadTimeout, 30*time.Second)
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, 10*time.Second)
+	config.ImportCooldown = cmp.Or(config.ImportCooldown, 10*time.Second)
+	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)
+	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, defaultMergeMaxRate)
+	config.VerifyInterval = cmp.Or(config.VerifyInterval, 24*time.Hour)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	metrics := newMetrics(config.Metrics)
+	return func(term systemrange.Term) systemrange.Controller {
+		records := term.Records
+		term.Records = nil
+		env := &environment{
+			loop: &termLoop{Loop: loop}, term: term, config: config, metrics: metrics,
+			logger: config.Logger.With("controller", term.Cell, "term", term.Number), storage: &storage{target: term.Range},
+		}
+		return startHost(env, records)
+	}
+}
+
+// environment is what all parts of one controller share.
+type environment struct {
+	loop    *termLoop
+	term    systemrange.Term
+	config  Config
+	logger  *slog.Logger
+	metrics *metrics
+	storage *storage
+}
+
+// getAddresses returns the stores of the controller's own system range, its host first.
+func (e *environment) getAddresses() []string {
+	return getStoreAddresses(e.term.Range.GetDescriptor(), e.term.Host.Id)
+}

@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// coverage tells whether the controller knows every range of its cell. Reports alone cannot: a
+// range whose stores are all down is in none of them. The directory says which keys to expect.
+type coverage struct {
+	cell *cellController
+	// The spans from nextKey on have not been examined yet. It is nil once all have been.
+	nextKey []byte
+	// missing holds spans of the cell whose keys lacked a route when last checked.
+	missing []*wire.Span
+}
+
+func newCoverage(c *cellController) *coverage {
+	v := &coverage{cell: c, nextKey: []byte(keys.UserStart)}
+	systemCells := []uint32{c.term.Cell}
+	if len(c.term.Bootstrap.JoinAddresses) == 0 {
+		systemCells = append(systemCells, rootCell)
+	}
+	for _, cell := range systemCells {
+		start, end := keys.GetSystemSpan(cell)
+		v.missing = append(v.missing, &wire.Span{StartKey: start, EndKey: end})
+	}
+	c.loop.Post(v.examineDirectory)
+	return v
+}
+
+// examineDirectory reads one chunk of the directory per iteration.
+func (v *coverage) examineDirectory() {
+	var spans []*wire.Span
+	spans, v.nextKey = v.cell.directory.ExportSpans(v.nextKey)
+	v.expect(spans)
+	if v.nextKey != nil {
+		v.cell.loop.Post(v.examineDirectory)
+	} else {
+		v.cell.checkReports()
+		v.cell.scheduler.requestPlan()
+	}
+}
+
+// expect adds those of spans that belong to the cell.
+func (v *coverage) expect(spans []*wire.Span) {
+	for _, span := range spans {
+		if span.Cell == v.cell.term.Cell && !v.isCovered(span) {
+			v.missing = append(v.missing, span)
+		}
+	}
+}
+
+// check drops the missing spans up to the first that still lacks a route.
+func (v *coverage) check() {
+	for len(v.missing) > 0 && v.isCovered(v.missing[0]) {
+		if v.missing = v.missing[1:]; len(v.missing) == 0 {
+			v.cell.scheduler.requestPlan()
+		}
+	}
+}
+
+// isCovered ignores the parts of span that the directory has since assigned to other cells.
+func (v *coverage) isCovered(span *wire.Span) bool {
+	c := v.cell
+	if keys.IsSystem(span.StartKey) {
+		return c.ranges.routes.Covers(span)
+	}
+	return !slices.ContainsFunc(c.directory.FindOverlaps(span.StartKey, span.EndKey), func(current *wire.Span) bool {
+		return current.Cell == c.term.Cell && !c.ranges.routes.Covers(current)
+	})
+}
+
+func (v *coverage) isComplete() bool {
+	return v.cell.directory.header.Version > 0 && v.nextKey == nil && len(v.missing) == 0
+}

@@ -1,0 +1,38 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+func TestOnlyLastingOrLargeImbalancesCauseExports(t *testing.T) {
+	var gate exportGate
+	for index, step := range []struct {
+		now             time.Duration
+		writesPerSecond float64 // of cell 1, where three other cells have 10,000
+		isExporting     bool
+	}{
+		{0, 13_000, false},
+		{exportDelay - 1, 10_000, false},
+		{exportDelay, 13_000, false},
+		{2*exportDelay - 1, 13_000, false},
+		{2 * exportDelay, 13_000, true},
+		{2*exportDelay + 1, 10_000, false},
+		{2*exportDelay + 2, 50_000, true},
+		{2*exportDelay + 3, 13_000, true},
+	} {
+		var cells []*wire.CellUsage
+		for cell := range uint32(4) {
+			cells = append(cells, &wire.CellUsage{Cell: cell + 1, StoreCount: 3, CapacityBytes: 1 << 40, WritesPerSecond: 10_000})
+		}
+		cells[0].WritesPerSecond = step.writesPerSecond
+		total, targets := placement.PairCells(cells, placement.Policy{})
+		gate.filterTargets(targets, placement.FindOverloadedCells(cells, total, placement.Policy{}), step.now)
+		require.Equal(t, step.isExporting, len(targets) > 0, "step %d", index)
+	}
+}

@@ -1,0 +1,161 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+const (
+	// catchUpDelay is how long a store that has reconnected receives no work.
+	catchUpDelay = 2 * time.Second
+	// A dead store that nothing needs keeps its ID for retireTimeoutFactor dead timeouts. If it
+	// returns in that time, it only drops its obsolete replicas.
+	retireTimeoutFactor = 10
+	retireCheckInterval = 5 * time.Second
+)
+
+// node is a store or witness, and what this term has heard from it. Times are controller uptimes.
+type node struct {
+	*wire.MemberRecord
+	state placement.State
+	// conn carried the last heartbeat with the node's ID. It is nil once closed.
+	conn       event.Conn
+	lastSeenAt time.Duration
+	// hasConnected tells a reconnection from the first connection of the term.
+	hasConnected bool
+
+	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
+	replicas                      map[uint64]*wire.Descriptor
+	hasReportedAll, isStopping    bool
+	capacityBytes, availableBytes uint64
+	shedPerSecond                 float64
+	catchUpEndsAt                 time.Duration
+	// lastActiveAt is when the store last reported a change.
+	lastActiveAt time.Duration
+}
+
+func newNode(record *wire.MemberRecord, now time.Duration) *node {
+	return &node{MemberRecord: record, state: placement.Suspect, lastSeenAt: now}
+}
+
+func (n *node) isStore() bool { return n.Node.Role == wire.NodeRole_NODE_ROLE_STORE }
+
+func (n *node) isWorking() bool { return n.state >= placement.Draining }
+
+func (n *node) getName() string { return getNodeName(n.Node) }
+
+func (n *node) getMember() *wire.Member { return &wire.Member{Id: n.Id, Address: n.Node.Address} }
+
+func getNodeName(n *wire.Node) string { return cmp.Or(n.Name, n.Address) }
+
+func (n *node) recordHeartbeat(conn event.Conn, now time.Duration) {
+	if n.isStore() && n.hasConnected && n.conn != conn {
+		n.catchUpEndsAt = now + catchUpDelay
+	}
+	n.conn, n.lastSeenAt, n.hasConnected = conn, now, true
+}
+
+func (n *node) recordReport(report *wire.StoreReport) {
+	if report.IsFirst {
+		n.replicas, n.hasReportedAll = map[uint64]*wire.Descriptor{}, false
+	}
+	n.hasReportedAll = n.hasReportedAll || report.IsComplete
+	n.isStopping, n.shedPerSecond = report.IsStopping, report.ShedPerSecond
+	n.capacityBytes, n.availableBytes = report.DiskCapacityBytes, report.DiskAvailableBytes
+}
+
+func (m *membership) computeState(n *node) placement.State {
+	now, config := m.cell.uptime, &m.cell.config
+	silence := now - n.lastSeenAt
+	switch {
+	case n.IsRevoking || silence >= config.DeadTimeout:
+		return placement.Dead
+	case n.conn == nil || silence >= config.SuspectTimeout:
+		return placement.Suspect
+	case n.isStore() && (!n.hasReportedAll || n.isStopping || now < n.catchUpEndsAt):
+		return placement.Suspect
+	case n.IsDraining:
+		return placement.Draining
+	}
+	return placement.Live
+}
+
+func (m *membership) updateState(n *node) {
+	state := m.computeState(n)
+	if state == n.state {
+		return
+	}
+	role := member.FormatRole(n.Node.Role)
+	switch {
+	case state == placement.Dead && !n.IsRevoking:
+		m.cell.events.add("dead", 0, "%s %s has been silent for %s", role, n.getName(), m.cell.config.DeadTimeout)
+	case state == placement.Suspect && n.isWorking():
+		m.cell.events.add("suspect", 0, "%s %s is stopping or unreachable", role, n.getName())
+	}
+	n.state = state
+	m.cell.scheduler.requestPlan()
+}
+
+func (m *membership) tick() {
+	c := m.cell
+	for _, n := range slices.Clone(m.nodes) {
+		switch silence := c.uptime - n.lastSeenAt; {
+		case !n.isStore() && silence >= c.config.DeadTimeout/2:
+			m.retire(n, "it is silent")
+		case n.state == placement.Dead && (n.IsDraining || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
+			c.uptime%retireCheckInterval == 0 && !m.isNeeded(n):
+			m.retire(n, "it is silent and has no ranges")
+			continue
+		}
+		m.updateState(n)
+	}
+}
+
+// isNeeded reports whether a range may have a replica on store. A retired store gives up its data,
+// so a range of which no replica has been reported counts as needing every store.
+func (m *membership) isNeeded(store *node) bool {
+	c := m.cell
+	assessment := c.scheduler.assessment
+	return assessment == nil || assessment.Nodes[store.Id].RangeCount > 0 || !c.coverage.isComplete() || c.ranges.isStoreNamed(store.Id)
+}
+
+func (m *membership) haveAllStoresReported() bool {
+	return !slices.ContainsFunc(m.nodes, func(n *node) bool {
+		return n.isStore() && !n.hasReportedAll && m.cell.uptime-n.lastSeenAt < m.cell.config.SuspectTimeout
+	})
+}
+
+// isReported reports whether a working store has a replica of the range.
+func (m *membership) isReported(rangeID uint64) bool {
+	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isWorking() && n.replicas[rangeID] != nil })
+}
+
+// summarize returns the members as placement sees them.
+func (m *membership) summarize() (stores, witnesses []placement.Node) {
+	for _, n := range m.nodes {
+		summary := placement.Node{
+			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.state,
+			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes,
+		}
+		if n.isStore() {
+			stores = append(stores, summary)
+		} else {
+			witnesses = append(witnesses, summary)
+		}
+	}
+	return stores, witnesses
+}
+
+// getName returns the name of a node that a descriptor lists. It may be retired or in another cell.
+func (m *membership) getName(listed *wire.Member) string {
+	if n := m.find(listed.Id); n != nil {
+		return n.getName()
+	}
+	return listed.Address
+}

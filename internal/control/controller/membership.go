@@ -1,0 +1,221 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
+)
+
+// membership is the persistent list of the cell's stores and witnesses. An ID is issued once. One
+// that was issued and is no longer listed is retired, and for a witness revoked for good.
+type membership struct {
+	cell *cellController
+	// record may be ahead of what is committed. Its members are those of nodes.
+	record *wire.MembershipRecord
+	nodes  []*node // by ID
+}
+
+func newMembership(c *cellController, record *wire.MembershipRecord) *membership {
+	m := &membership{cell: c, record: record}
+	if record == nil {
+		m.record = newFoundingRecord(c.term.Bootstrap)
+	}
+	for _, memberRecord := range m.record.Members {
+		m.nodes = append(m.nodes, newNode(memberRecord, c.uptime))
+	}
+	if record == nil {
+		m.save()
+	}
+	for _, n := range m.nodes {
+		if n.IsRevoking {
+			m.awaitLeaseExpiry(n)
+		}
+	}
+	return m
+}
+
+func newFoundingRecord(bootstrap *wire.Bootstrap) *wire.MembershipRecord {
+	record := &wire.MembershipRecord{}
+	for index, store := range bootstrap.Stores {
+		record.LastIssuedId = store.Id
+		record.Members = append(record.Members, &wire.MemberRecord{
+			Id: store.Id, Incarnation: bootstrap.Incarnations[index],
+			Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: bootstrap.Cell, Address: store.Address},
+		})
+	}
+	return record
+}
+
+// save commits the current membership.
+func (m *membership) save() {
+	m.record.Version++
+	m.record.Members = nil
+	for _, n := range m.nodes {
+		m.record.Members = append(m.record.Members, n.MemberRecord)
+	}
+	m.cell.storage.commit(newRecord(membershipKey, m.record))
+	m.cell.scheduler.requestPlan()
+}
+
+// find returns the member with the given ID, or nil.
+func (m *membership) find(id uint32) *node {
+	if index, ok := slices.BinarySearchFunc(m.nodes, id, func(n *node, id uint32) int { return cmp.Compare(n.Id, id) }); ok {
+		return m.nodes[index]
+	}
+	return nil
+}
+
+func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
+	if heartbeat.NodeId == 0 {
+		m.register(r, heartbeat)
+		return
+	}
+	c, id := m.cell, heartbeat.NodeId
+	n := m.find(id)
+	switch {
+	case routing.GetIssuingCell(id) != c.term.Cell:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d was not issued by cell %d", id, c.term.Cell)
+	case id > m.record.LastIssuedId:
+		// Calling it retired would make a store give up its data on the word of a deposed leader.
+		r.fail(wire.Code_CODE_UNAVAILABLE, "node ID %d was issued by a later controller", id)
+	case n == nil && m.mustReadmit(heartbeat):
+		m.handleStoreHeartbeat(r, m.readmit(heartbeat), heartbeat.Store)
+	case n == nil || n.IsRevoking:
+		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true})
+	case n.Incarnation != heartbeat.Incarnation || n.Node.Role != heartbeat.Node.Role || n.Node.Address != heartbeat.Node.Address:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d belongs to another data directory, at %s; was cell %d initialized twice?",
+			id, n.Node.Address, c.term.Cell)
+	default:
+		if !n.Node.EqualVT(heartbeat.Node) {
+			n.Node = detachNode(heartbeat.Node)
+			m.save()
+		}
+		if n.isStore() {
+			m.handleStoreHeartbeat(r, n, heartbeat.Store)
+		} else {
+			m.renewLease(r, n)
+		}
+	}
+}
+
+// register issues an ID, or repeats the one that the incarnation was given.
+func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
+	c := m.cell
+	if slices.Contains(c.term.Bootstrap.Incarnations, heartbeat.Incarnation) {
+		r.fail(wire.Code_CODE_UNAVAILABLE, "store %s is a founder of the cell and waits for \"zephyr init\"", heartbeat.Node.Address)
+		return
+	}
+	if index := slices.IndexFunc(m.nodes, func(n *node) bool { return n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {
+		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: m.nodes[index].Id})
+		return
+	}
+	if m.record.LastIssuedId == routing.NewNodeID(c.term.Cell, routing.MaxSerial) {
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "cell %d has issued all of its %d node IDs", c.term.Cell, routing.MaxSerial)
+		return
+	}
+	for _, old := range slices.Clone(m.nodes) {
+		if old.Node.Address == heartbeat.Node.Address {
+			m.retire(old, "a new data directory has its address")
+		}
+	}
+	m.record.LastIssuedId++
+	n := m.add(m.record.LastIssuedId, heartbeat)
+	c.events.add("join", 0, "%s %s joined with ID %d", member.FormatRole(n.Node.Role), n.getName(), n.Id)
+	c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id})
+}
+
+// mustReadmit reports whether heartbeat is from a retired store whose data a range may need. A move
+// that was planned before the retirement can have added the store since.
+func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
+	if heartbeat.Node.Role != wire.NodeRole_NODE_ROLE_STORE ||
+		slices.ContainsFunc(m.nodes, func(n *node) bool { return n.Node.Address == heartbeat.Node.Address }) {
+		return false
+	}
+	id, ranges := heartbeat.NodeId, m.cell.ranges
+	return ranges.isStoreNamed(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
+		held := route.GetRange()
+		if held == nil {
+			return false
+		}
+		newest := ranges.routes.Find(held.StartKey).GetRange()
+		return newest == nil || !routing.IsReplicaObsolete(held, id, newest)
+	})
+}
+
+// readmit lists a retired store under its ID again.
+func (m *membership) readmit(heartbeat *wire.Heartbeat) *node {
+	n := m.add(heartbeat.NodeId, heartbeat)
+	m.cell.events.add("join", 0, "store %s keeps its retired ID %d, because a range names it", n.getName(), n.Id)
+	return n
+}
+
+// add lists the sender of heartbeat under id.
+func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
+	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, m.cell.uptime)
+	m.nodes = append(m.nodes, n)
+	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
+	m.save()
+	return n
+}
+
+// retire ends the ID of n: a store's at once, and a witness's once its lease has run out.
+func (m *membership) retire(n *node, reason string) {
+	switch {
+	case n.isStore():
+		m.cell.events.add("retire", 0, "store %s with ID %d is retired: %s", n.getName(), n.Id, reason)
+		m.remove(n)
+	case !n.IsRevoking:
+		m.startRevocation(n, reason)
+	}
+}
+
+func (m *membership) remove(n *node) {
+	m.nodes = slices.DeleteFunc(m.nodes, func(other *node) bool { return other == n })
+	m.save()
+}
+
+func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.StoreReport) {
+	c := m.cell
+	if report == nil || !report.IsFirst && n.conn != r.conn {
+		r.fail(wire.Code_CODE_UNAVAILABLE, "the controller needs the first report of store %s", n.Node.Address)
+		return
+	}
+	n.recordHeartbeat(r.conn, c.uptime)
+	n.recordReport(report)
+	c.ranges.applyReport(n, report)
+	m.updateState(n)
+	c.checkReports()
+	response := &wire.HeartbeatResponse{
+		NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
+	}
+	if len(report.Loads)+len(report.Replicas) > 0 {
+		n.lastActiveAt = c.uptime
+	}
+	if c.uptime-n.lastActiveAt > activePeriod {
+		response.IntervalMilliseconds = c.getIdleInterval()
+	}
+	c.replyToHeartbeat(r, response)
+}
+
+func (m *membership) handleClose(conn event.Conn) {
+	for _, n := range m.nodes {
+		if n.conn == conn {
+			n.conn = nil
+			m.updateState(n)
+		}
+	}
+}
+
+// detachNode returns a copy of n that does not retain the frame in which n arrived.
+func detachNode(n *wire.Node) *wire.Node {
+	detached := n.CloneVT()
+	for _, field := range []*string{&detached.Name, &detached.Address, &detached.HttpAddress, &detached.Zone, &detached.Machine} {
+		*field = strings.Clone(*field)
+	}
+	return detached
+}

@@ -1,0 +1,266 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+const (
+	// maxOperations bounds the operations in progress. The plan's own limits are per store.
+	maxOperations    = 1024
+	operationTimeout = 5 * time.Second
+	// A copy gets minCopyTimeout, and time for its size. Each failure doubles that timeout, and the
+	// delay before the range's next operation, up to the given number of times.
+	minCopyTimeout        = 20 * time.Second
+	minCopyBytesPerSecond = 8 << 20
+	maxTimeoutDoublings   = 3
+	failureDelay          = 250 * time.Millisecond
+	maxDelayDoublings     = 6
+
+	// After a success the range counts at its target and is left alone, until the reports show
+	// the result. Balancing also waits for the load to be measured again.
+	repairCooldown  = 200 * time.Millisecond
+	balanceCooldown = time.Second
+	// Each move for balance doubles the delay before the range's next one, up to maxMoveBackoff,
+	// so load that shifts faster than data can follow causes few moves. A pause as long resets it.
+	maxMoveBackoff = 64 * time.Second
+
+	offerTimeout = 2 * time.Second
+)
+
+// operator carries out actions, one at a time per range. It persists nothing: a leader settles an
+// abandoned move by itself, and an abandoned merge is finished from the descriptors.
+type operator struct {
+	cell         *cellController
+	runningCount int
+	// lastChangeAt is the controller's uptime when an operation other than a transfer last succeeded.
+	lastChangeAt time.Duration
+	// finishingMerges holds the frozen ranges for which a request is in flight.
+	finishingMerges map[uint64]bool
+}
+
+// operation is an action from its start to the end of its cooldown.
+type operation struct {
+	// target is nil after a failure.
+	target    *placement.Placement
+	isCopying bool
+}
+
+// startAction starts action unless its range has changed since the summary. total is the
+// summary's.
+func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
+	record := o.cell.ranges.find(action.Range.ID)
+	if record == nil || record.operation != nil ||
+		record.route.Range.Generation != action.Range.Generation || o.runningCount >= maxOperations {
+		o.cell.scheduler.requestPlan()
+		return
+	}
+	switch action.Kind {
+	case placement.Transfer, placement.Move, placement.ChangeWitnesses:
+		o.startReconfiguration(record, action)
+	case placement.Split:
+		o.beginOperation(record, action.Target, false)
+		request := &wire.StoreRequest{RangeId: record.id, Operation: &wire.StoreRequest_Split{Split: &wire.Split{IsByLoad: action.IsByLoad}}}
+		o.cell.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
+			o.endOperation(record, "split", reply.GetError(), balanceCooldown)
+		})
+	case placement.Merge:
+		o.startMerge(record)
+	case placement.Export:
+		o.startExport(record, action.Cell, &wire.ImportRange{Source: action.Source, Total: total}, action.Imbalance)
+	case placement.Import:
+	}
+}
+
+func (o *operator) beginOperation(record *rangeRecord, target placement.Placement, isCopying bool) {
+	o.runningCount++
+	o.setOperation(record, &operation{target: &target, isCopying: isCopying})
+}
+
+// endOperation starts the cooldown of the range, or its backoff if failure is not nil.
+func (o *operator) endOperation(record *rangeRecord, kind string, failure *wire.Error, cooldown time.Duration) {
+	o.runningCount--
+	next := &operation{target: record.operation.target}
+	if failure == nil {
+		record.failureCount = 0
+		if kind != placement.Transfer.String() {
+			o.lastChangeAt = o.cell.uptime
+		}
+	} else {
+		next.target, cooldown = nil, failureDelay<<min(record.failureCount, maxDelayDoublings)
+		record.failureCount++
+		o.cell.metrics.failedOperations.WithLabelValues(kind).Inc()
+		o.cell.logger.Info("operation failed", "kind", kind, "range", record.id, "error", failure.Message)
+	}
+	o.setOperation(record, next)
+	o.clearOperationAfter(record, cooldown)
+}
+
+func (o *operator) setOperation(record *rangeRecord, next *operation) {
+	record.operation = next
+	o.cell.ranges.refresh(record)
+}
+
+func (o *operator) clearOperationAfter(record *rangeRecord, delay time.Duration) {
+	o.cell.loop.After(delay, func() { o.setOperation(record, nil) })
+}
+
+func (o *operator) startReconfiguration(record *rangeRecord, action placement.Action) {
+	c, d, target := o.cell, record.route.Range, action.Target
+	change := &wire.Reconfigure{Generation: d.Generation}
+	kind := action.Kind.String()
+	var before, after []*wire.Member
+	switch action.Kind {
+	case placement.Move:
+		change.Stores, change.LeaderStoreId = o.resolveMembers(d, target.Stores), target.Leader
+		before, after = o.resolveMembers(d, action.Range.Stores), change.Stores
+	case placement.ChangeWitnesses:
+		change.Witnesses = o.resolveMembers(d, target.Witnesses)
+		before, after = d.Witnesses, change.Witnesses
+	default:
+		change.LeaderStoreId = target.Leader
+		before, after = o.resolveMembers(d, []uint32{action.Range.Leader}), o.resolveMembers(d, []uint32{target.Leader})
+	}
+	if after == nil {
+		return // A target was retired, which has requested another plan.
+	}
+	timeout, cooldown := operationTimeout, repairCooldown
+	if action.Kind == placement.Move {
+		timeout = getCopyTimeout(action.Range.Load, record.failureCount)
+	}
+	if action.Reason == placement.ForBalance {
+		cooldown = balanceCooldown
+	}
+	o.beginOperation(record, target, action.Kind == placement.Move)
+	c.stores.callLeader(newReconfigureRequest(record.id, change), timeout, func(reply *wire.Message) {
+		if reply.GetError() == nil {
+			c.events.add(kind, record.id, "from %s to %s (%s)", o.formatDifference(before, after), o.formatDifference(after, before),
+				cmp.Or(action.Imbalance, string(action.Reason)))
+		}
+		if action.Kind == placement.Move && action.Reason == placement.ForBalance {
+			o.delayNextMove(record)
+		}
+		o.endOperation(record, kind, reply.GetError(), cooldown)
+	})
+}
+
+func (o *operator) delayNextMove(record *rangeRecord) {
+	loop := o.cell.loop
+	if loop.Now()-record.movableAt > maxMoveBackoff {
+		record.moveBackoff = 0
+	}
+	record.moveBackoff = min(max(2*record.moveBackoff, balanceCooldown), maxMoveBackoff)
+	record.movableAt = loop.Now() + record.moveBackoff
+	loop.After(record.moveBackoff, o.cell.scheduler.requestPlan)
+}
+
+func newReconfigureRequest(rangeID uint64, change *wire.Reconfigure) *wire.StoreRequest {
+	return &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Reconfigure{Reconfigure: change}}
+}
+
+func getCopyTimeout(load placement.Load, failureCount int) time.Duration {
+	return (minCopyTimeout + time.Duration(load.SizeBytes/minCopyBytesPerSecond)*time.Second) << min(failureCount, maxTimeoutDoublings)
+}
+
+// resolveMembers finds ids among the cell's members and in d, which may be nil. It returns nil if
+// one is in neither.
+func (o *operator) resolveMembers(d *wire.Descriptor, ids []uint32) (members []*wire.Member) {
+	listed := slices.Clone(d.GetWitnesses())
+	for _, replica := range d.GetReplicas() {
+		listed = append(listed, replica.Store)
+	}
+	for _, id := range ids {
+		if n := o.cell.members.find(id); n != nil {
+			members = append(members, n.getMember())
+		} else if index := slices.IndexFunc(listed, func(m *wire.Member) bool { return m.GetId() == id }); index >= 0 {
+			members = append(members, listed[index])
+		} else {
+			return nil
+		}
+	}
+	return members
+}
+
+// formatDifference names those of members that are not in others.
+func (o *operator) formatDifference(members, others []*wire.Member) string {
+	var names []string
+	for _, m := range members {
+		if !slices.ContainsFunc(others, func(other *wire.Member) bool { return other.Id == m.Id }) {
+			names = append(names, o.cell.members.getName(m))
+		}
+	}
+	if names == nil {
+		return "none"
+	}
+	return strings.Join(names, ", ")
+}
+
+// startManualExport moves the range to cell, unless the range is busy or cell refuses.
+func (o *operator) startManualExport(record *rangeRecord, cell uint32) {
+	c := o.cell
+	if !c.ranges.getSummary(record).IsBusy && o.runningCount < maxOperations {
+		o.startExport(record, cell, &wire.ImportRange{IsManual: true}, "manual")
+	}
+}
+
+// startExport adds the range's load to offer, obtains a placement from cell and moves the range there.
+func (o *operator) startExport(record *rangeRecord, cell uint32, offer *wire.ImportRange, reason string) {
+	c, generation := o.cell, record.route.Range.Generation
+	load := c.ranges.getSummary(record).Load
+	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
+	o.beginOperation(record, placement.Placement{}, true)
+	c.uplink.caller.Call(&wire.Control{
+		Cell: cell, Body: &wire.Control_ImportRange{ImportRange: offer},
+	}, offerTimeout, func(reply *wire.Message) {
+		change := reply.GetControlResponse().GetImportRange()
+		if change == nil {
+			// A refusal says nothing about the range, so the target waits and the range does not.
+			c.uplink.dropExportTarget(cell)
+			o.runningCount--
+			o.setOperation(record, nil)
+			return
+		}
+		change.Generation = generation
+		c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
+			if reply.GetError() == nil {
+				c.events.add("export", record.id, "to cell %d (%s)", cell, reason)
+			}
+			o.endOperation(record, "export", reply.GetError(), balanceCooldown)
+		})
+	})
+}
+
+// reserveImport counts a range of another cell at its granted placement, until it arrives or its
+// copy must have timed out. It returns that placement, or nil if it is no longer possible.
+func (o *operator) reserveImport(action placement.Action) *wire.Reconfigure {
+	c, target := o.cell, action.Target
+	grant := &wire.Reconfigure{
+		Cell: c.term.Cell, LeaderStoreId: target.Leader,
+		Stores: o.resolveMembers(nil, target.Stores), Witnesses: o.resolveMembers(nil, target.Witnesses),
+	}
+	if grant.Stores == nil || grant.Witnesses == nil || c.ranges.records[action.Range.ID] != nil {
+		return nil
+	}
+	record := c.ranges.add(action.Range.ID)
+	record.load.addReport(0, action.Range.Load)
+	o.setOperation(record, &operation{target: &target, isCopying: true})
+	c.loop.After(getCopyTimeout(action.Range.Load, 0), func() {
+		if record.route == nil && record.index >= 0 {
+			c.ranges.remove(record)
+		}
+	})
+	return grant
+}
+
+// finishImport starts the cooldown of a reserved range that has arrived.
+func (o *operator) finishImport(record *rangeRecord) {
+	o.cell.events.add("import", record.id, "from another cell")
+	record.exportableAt = o.cell.loop.Now() + o.cell.config.ImportCooldown
+	record.operation = &operation{target: record.operation.target}
+	o.clearOperationAfter(record, balanceCooldown)
+}

@@ -1,0 +1,177 @@
+package controller
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
+)
+
+const (
+	// maxRetainedChanges is how far a cell can lag and still catch up without a full export.
+	// The changes are persistent, so a new root controller does not resend the map to every cell.
+	maxRetainedChanges = 8192
+	// usageTimeout is how long a cell's summary counts, and how long a new root controller waits
+	// for the cells that it has not heard from.
+	usageTimeout    = 3 * time.Second
+	pairingInterval = 100 * time.Millisecond
+)
+
+// rootController owns the directory. It keeps nothing per connection: each cell polls it with a
+// report, and the response carries the changes that the cell lacks.
+type rootController struct {
+	*environment
+	directory *directory
+	// changes holds the newest changes, oldest first. The last made the directory's version.
+	changes []*wire.RoutingUpdate
+	// founders identifies the cell that first reported each cell number.
+	founders map[uint32]uint64
+
+	startedAt     time.Duration
+	summaries     map[uint32]cellSummary
+	pairedAt      time.Duration
+	total         *wire.CellUsage
+	exportTargets map[uint32][]*wire.CellUsage
+	exportGate    exportGate
+}
+
+type cellSummary struct {
+	usage      *wire.CellUsage // nil if the cell takes no part in moves
+	receivedAt time.Duration
+}
+
+func newRootController(env *environment, state *persistentState) *rootController {
+	c := &rootController{
+		environment: env, directory: state.directory, changes: state.changes, founders: state.founders,
+		startedAt: env.loop.Now(), summaries: map[uint32]cellSummary{},
+	}
+	if c.directory.header.Version == 0 {
+		first := env.term.Bootstrap
+		c.addCell(first.Cell, first.Incarnations[0])
+		c.updateDirectory(&wire.RoutingUpdate{Spans: []*wire.Span{{
+			StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Cell: first.Cell,
+		}}})
+	}
+	c.publishMetrics()
+	return c
+}
+
+func (c *rootController) handleRequest(r request, control *wire.Control) {
+	switch body := control.Body.(type) {
+	case *wire.Control_CellReport:
+		c.handleCellReport(r, body.CellReport)
+	case *wire.Control_ListCells:
+		c.directory.handleListCells(r, body.ListCells)
+	default:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "the root controller does not accept %T", body)
+	}
+}
+
+func (c *rootController) handleClose(event.Conn) {}
+
+func (c *rootController) stop() { c.metrics.clearRoot() }
+
+func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
+	cell := report.GetCell().GetId()
+	founder, isKnown := c.founders[cell]
+	switch {
+	case report.GetClusterId() != c.term.Bootstrap.ClusterId:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell %d belongs to cluster %016x, not %016x",
+			cell, report.GetClusterId(), c.term.Bootstrap.ClusterId)
+		return
+	case cell == rootCell || cell > routing.MaxCell:
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "cell number %d is not between 1 and %d", cell, routing.MaxCell)
+		return
+	case isKnown && founder != report.FounderIncarnation:
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the cluster already has another cell with number %d", cell)
+		return
+	case report.DirectoryVersion > c.directory.header.Version:
+		r.fail(wire.Code_CODE_UNAVAILABLE, "directory version %d is from a later root controller", report.DirectoryVersion)
+		return
+	case !isKnown:
+		c.addCell(cell, report.FounderIncarnation)
+	}
+	c.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{report.Cell}, Spans: report.Spans})
+	c.summaries[cell] = cellSummary{usage: report.Usage, receivedAt: c.loop.Now()}
+	c.pairCells()
+
+	response := c.getMissingChanges(report)
+	response.RootAddresses, response.Total, response.ExportTargets = c.getAddresses(), c.total, c.exportTargets[cell]
+	c.storage.runAfterCommits(func() {
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_CellReport{CellReport: response}})
+	})
+}
+
+func (c *rootController) addCell(cell uint32, founder uint64) {
+	c.logger.Info("adding a cell", "cell", cell)
+	c.founders[cell] = founder
+	c.storage.commit(systemrange.Record{Key: newNumberKey(founderPrefix, uint64(cell)), Value: encodeNumber(founder)})
+}
+
+func (c *rootController) updateDirectory(update *wire.RoutingUpdate) {
+	change, records := c.directory.merge(update)
+	if len(records) == 0 {
+		return
+	}
+	header := c.directory.header
+	header.Version++
+	records = append(records, newRecord(directoryKey, header), newRecord(newNumberKey(changePrefix, header.Version), change))
+	if c.changes = append(c.changes, change); len(c.changes) > maxRetainedChanges {
+		c.changes = c.changes[1:]
+		records = append(records, systemrange.Record{Key: newNumberKey(changePrefix, header.Version-maxRetainedChanges)})
+	}
+	c.storage.commit(records...)
+	c.publishMetrics()
+}
+
+// getMissingChanges returns the next changes after the cell's version or, if they are no longer
+// retained, the next page of the whole directory. After the last page the cell continues with the
+// changes since the first.
+func (c *rootController) getMissingChanges(report *wire.CellReport) *wire.CellReportResponse {
+	update := &wire.RoutingUpdate{}
+	response := &wire.CellReportResponse{Update: update, DirectoryVersion: report.DirectoryVersion}
+	version := c.directory.header.Version
+	missingCount := version - report.DirectoryVersion
+	switch {
+	case len(report.ExportKey) > 0:
+		update.Spans, response.ExportKey = c.directory.ExportSpans(report.ExportKey)
+	case missingCount > uint64(len(c.changes)):
+		update.Cells, response.DirectoryVersion = c.directory.Cells(), version
+		update.Spans, response.ExportKey = c.directory.ExportSpans(nil)
+	default:
+		for _, change := range c.changes[len(c.changes)-int(missingCount):] {
+			if len(update.Spans)+len(update.Cells) >= routing.SpansPerUpdate {
+				break
+			}
+			update.Spans, update.Cells = append(update.Spans, change.Spans...), append(update.Cells, change.Cells...)
+			response.DirectoryVersion++
+		}
+	}
+	update.IsComplete = response.ExportKey == nil && response.DirectoryVersion == version
+	return response
+}
+
+func (c *rootController) pairCells() {
+	now := c.loop.Now()
+	if now-c.pairedAt < pairingInterval || len(c.summaries) < len(c.founders) && now-c.startedAt < usageTimeout {
+		return
+	}
+	var usages []*wire.CellUsage
+	for _, cell := range c.directory.Cells() {
+		if summary := c.summaries[cell.Id]; summary.usage != nil && now-summary.receivedAt < usageTimeout {
+			usages = append(usages, summary.usage)
+		}
+	}
+	c.pairedAt = now
+	c.total, c.exportTargets = placement.PairCells(usages, c.config.Policy)
+	c.exportGate.filterTargets(c.exportTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
+}
+
+func (c *rootController) publishMetrics() {
+	c.metrics.cells.Set(float64(len(c.directory.Cells())))
+	c.metrics.spans.Set(float64(c.directory.Len()))
+}

@@ -1,0 +1,162 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+)
+
+const (
+	// Plans are minPlanInterval apart, and planIntervalPerRange more for each range, which keeps
+	// their share of a core small. Without any change they are idlePlanFactor times as far apart:
+	// time alone makes ranges mergeable and disks full.
+	minPlanInterval      = 50 * time.Millisecond
+	planIntervalPerRange = 10 * time.Microsecond
+	idlePlanFactor       = 40
+
+	maxPendingImports = 256
+)
+
+// scheduler runs placement off the loop whenever the cell has changed, and starts its actions.
+type scheduler struct {
+	cell    *cellController
+	trigger *event.Trigger
+	// isOutdated means that something has changed since the last summary was taken.
+	isOutdated, isRunning bool
+	lastFinishedAt        time.Duration
+	imports               []pendingImport
+	waiters               []func()
+
+	// assessment is from the last summary. It is nil before the first.
+	assessment *placement.Assessment
+	// assessedMembershipVersion is the membership in that summary, or 0 if it may have lacked ranges.
+	assessedMembershipVersion uint64
+}
+
+type pendingImport struct {
+	request request
+	offer   *wire.ImportRange
+}
+
+func newScheduler(c *cellController) *scheduler {
+	s := &scheduler{cell: c}
+	s.trigger = event.NewTrigger(c.loop, s.startPlan)
+	return s
+}
+
+func (s *scheduler) getInterval() time.Duration {
+	return minPlanInterval + planIntervalPerRange*time.Duration(len(s.cell.ranges.summaries))
+}
+
+func (s *scheduler) requestPlan() {
+	s.isOutdated = true
+	if s.cell.hasAllReports && !s.isRunning {
+		s.trigger.ScheduleAfter(s.lastFinishedAt + s.getInterval() - s.cell.loop.Now())
+	}
+}
+
+func (s *scheduler) tick() {
+	if s.cell.loop.Now()-s.lastFinishedAt >= idlePlanFactor*s.getInterval() {
+		s.requestPlan()
+	}
+}
+
+// runAfterAssessment calls callback once the assessment includes every change so far.
+func (s *scheduler) runAfterAssessment(callback func()) {
+	if s.isOutdated || s.isRunning {
+		s.waiters = append(s.waiters, callback)
+		s.requestPlan()
+	} else {
+		callback()
+	}
+}
+
+// isFullyReplicated reports whether every range is known to have all its voters on working stores.
+func (s *scheduler) isFullyReplicated() bool {
+	return s.assessedMembershipVersion == s.cell.members.record.Version && s.assessment.IsFullyReplicated
+}
+
+// getTotalUsage returns the usage of the cluster, or else that of the cell, or else nil.
+func (s *scheduler) getTotalUsage() *wire.CellUsage {
+	if total := s.cell.uplink.total; total != nil || s.assessment == nil {
+		return total
+	}
+	return s.assessment.Usage
+}
+
+func (s *scheduler) handleImport(r request, offer *wire.ImportRange) {
+	ranges := s.cell.ranges
+	record := ranges.records[offer.GetLoad().GetRangeId()]
+	switch {
+	case offer.GetLoad() == nil || !offer.IsManual && (offer.Source == nil || offer.Total == nil):
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an ImportRange needs load, and either is_manual or source and total")
+	case record != nil && record.route != nil:
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in cell %d already", record.id, s.cell.term.Cell)
+	case len(s.imports) == maxPendingImports:
+		r.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d has %d offers to decide", s.cell.term.Cell, len(s.imports))
+	default:
+		if record != nil {
+			ranges.remove(record) // the reservation of an attempt that failed
+		}
+		s.imports = append(s.imports, pendingImport{r, offer})
+		s.requestPlan()
+	}
+}
+
+func (s *scheduler) startPlan() {
+	c := s.cell
+	summary := &placement.Summary{
+		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
+		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, ExportTargets: c.uplink.exportTargets,
+		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod,
+	}
+	summary.Stores, summary.Witnesses = c.members.summarize()
+	imports, waiters := s.imports, s.waiters
+	for _, pending := range imports {
+		summary.Imports = append(summary.Imports, pending.offer)
+	}
+	var membershipVersion uint64
+	if c.coverage.isComplete() {
+		membershipVersion = c.members.record.Version
+	}
+	s.isOutdated, s.isRunning, s.imports, s.waiters = false, true, nil, nil
+
+	var actions []placement.Action
+	var assessment *placement.Assessment
+	c.loop.Go(func() { actions, assessment = placement.Plan(summary), placement.Assess(summary) }, func() {
+		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
+		for _, action := range actions {
+			if action.Kind != placement.Import {
+				c.operator.startAction(action, summary.Total)
+			}
+		}
+		s.answerImports(imports, actions)
+		publishMetrics(c)
+		for _, waiter := range waiters {
+			waiter()
+		}
+		if s.isRunning, s.lastFinishedAt = false, c.loop.Now(); s.isOutdated {
+			s.requestPlan()
+		}
+	})
+}
+
+func (s *scheduler) answerImports(imports []pendingImport, actions []placement.Action) {
+	for _, pending := range imports {
+		index := slices.IndexFunc(actions, func(action placement.Action) bool {
+			return action.Kind == placement.Import && action.Range.ID == pending.offer.Load.RangeId
+		})
+		var grant *wire.Reconfigure
+		if index >= 0 {
+			grant = s.cell.operator.reserveImport(actions[index])
+		}
+		if grant == nil {
+			pending.request.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d is busy or has its share", s.cell.term.Cell)
+		} else {
+			pending.request.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ImportRange{ImportRange: grant}})
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
+)
+
+const (
+	pinCheckInterval = time.Second
+	splitRetryDelay  = 10 * time.Millisecond
+	exportRetryDelay = 100 * time.Millisecond
+)
+
+// pinSet holds the boundaries that an operator has asked for, by key. It is persistent.
+type pinSet struct {
+	cell     *cellController
+	expiries map[string]time.Time
+}
+
+func (p *pinSet) contains(key []byte) bool {
+	_, ok := p.expiries[string(key)]
+	return ok
+}
+
+func (p *pinSet) add(key []byte) {
+	expiry := p.cell.loop.WallTime().Add(p.cell.config.SplitPinDuration)
+	p.expiries[string(key)] = expiry
+	p.cell.storage.commit(systemrange.Record{Key: pinPrefix + string(key), Value: encodeNumber(uint64(expiry.Unix()))})
+	p.refreshRange(key)
+}
+
+func (p *pinSet) tick() {
+	if p.cell.uptime%pinCheckInterval != 0 {
+		return
+	}
+	var expired []string
+	for key, expiry := range p.expiries {
+		if expiry.Before(p.cell.loop.WallTime()) {
+			expired = append(expired, key)
+		}
+	}
+	slices.Sort(expired)
+	for _, key := range expired {
+		delete(p.expiries, key)
+		p.cell.storage.commit(systemrange.Record{Key: pinPrefix + key})
+		p.refreshRange([]byte(key))
+	}
+}
+
+func (p *pinSet) refreshRange(key []byte) {
+	if record := p.cell.ranges.find(p.cell.ranges.routes.Find(key).GetRange().GetRangeId()); record != nil {
+		p.cell.ranges.refresh(record)
+	}
+}
+
+// handleSplit replies once the table has a range that starts at the requested key. If the request
+// names another cell, it exports that range and answers RANGE_MISMATCH once the range has left, so
+// that the caller repeats the request at the new cell, which pins the boundary.
+func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
+	key := keys.Encode(split.GetBucket(), split.GetKey())
+	if string(key) <= keys.UserStart || string(key) >= keys.UserEnd {
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%s is not a user key", keys.Format(key))
+		return
+	}
+	isPinned := false
+	var attempt func()
+	attempt = func() {
+		d := c.ranges.routes.Find(key).GetRange()
+		switch {
+		case d == nil || c.ranges.find(d.RangeId) == nil:
+			r.fail(wire.Code_CODE_RANGE_MISMATCH, "cell %d has no range for %s", c.term.Cell, keys.Format(key))
+		case !isPinned:
+			isPinned = true
+			c.pins.add(key)
+			c.storage.runAfterCommits(attempt)
+		case !bytes.Equal(d.StartKey, key) || d.FrozenFor != nil:
+			request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Split{Split: &wire.Split{Keys: [][]byte{key}}}}
+			c.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
+				if failure := reply.GetError(); failure != nil && r.deadline-c.loop.Now() < tickInterval {
+					r.fail(wire.Code_CODE_UNAVAILABLE, "split range %d: %s", d.RangeId, failure.Message)
+				} else {
+					c.loop.After(splitRetryDelay, attempt)
+				}
+			})
+		case split.Cell == 0 || split.Cell == c.term.Cell:
+			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Split{Split: &zephyrv1.SplitResponse{RangeId: d.RangeId}}})
+		case r.deadline-c.loop.Now() < tickInterval:
+			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", d.RangeId, split.Cell)
+		default:
+			c.operator.startManualExport(c.ranges.find(d.RangeId), split.Cell)
+			c.loop.After(exportRetryDelay, attempt)
+		}
+	}
+	attempt()
+}

@@ -1,0 +1,205 @@
+package controller
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
+)
+
+const (
+	// A cell polls the root once per reportInterval, or per activeReportInterval for activePeriod
+	// after the directory has changed, because changes come in bursts.
+	reportInterval       = 500 * time.Millisecond
+	activeReportInterval = 100 * time.Millisecond
+	activePeriod         = time.Second
+	reportTimeout        = 3 * time.Second
+	// maxFallbackCells is how many other cells are asked for the root if its stores have changed.
+	maxFallbackCells = 3
+)
+
+// uplink reports the cell to the root controller, keeps the cell's copy of the directory current,
+// and carries calls to other cells.
+type uplink struct {
+	cell   *cellController
+	caller *member.Caller
+	// unconfirmedSpans holds ranges whose cell has changed without the directory knowing. They
+	// are derived from descriptors, so a new controller finds them again.
+	unconfirmedSpans []*wire.Span
+	// exportVersion and exportKey continue a full export, while exportKey is not empty.
+	exportVersion uint64
+	exportKey     []byte
+	// total and exportTargets are from the last response, and empty while the root is down.
+	total         *wire.CellUsage
+	exportTargets []*wire.CellUsage
+
+	lastChangeAt time.Duration
+	lastFailure  string
+	// timerID identifies the only timer that may still send a report.
+	timerID                 uint64
+	isInFlight, isExpedited bool
+}
+
+func newUplink(c *cellController) *uplink {
+	u := &uplink{cell: c}
+	u.caller = member.NewCaller(c.loop, u.getSeeds)
+	return u
+}
+
+// getSeeds returns the stores most likely to run the controller of the given cell, or to know it.
+func (u *uplink) getSeeds(cell uint32) []string {
+	c := u.cell
+	if cell != rootCell {
+		return c.directory.GetCell(cell).GetControllerAddresses()
+	}
+	if len(c.term.Bootstrap.JoinAddresses) == 0 {
+		start, _ := keys.GetSystemSpan(rootCell)
+		if route := c.ranges.routes.Find(start); route != nil {
+			return getStoreAddresses(route.Range, route.LeaderStoreId)
+		}
+		return slices.Concat(c.directory.header.RootAddresses, c.getAddresses())
+	}
+	seeds := slices.Concat(c.directory.header.RootAddresses, c.term.Bootstrap.JoinAddresses)
+	for _, other := range c.directory.Cells()[:min(maxFallbackCells, len(c.directory.Cells()))] {
+		seeds = append(seeds, other.ControllerAddresses...)
+	}
+	return seeds
+}
+
+// expedite sends the next report as soon as possible.
+func (u *uplink) expedite() {
+	if !u.isExpedited && !u.isInFlight {
+		u.scheduleReport(0)
+	}
+	u.isExpedited = true
+}
+
+func (u *uplink) scheduleReport(delay time.Duration) {
+	u.timerID++
+	timerID := u.timerID
+	u.cell.loop.After(delay, func() {
+		if timerID == u.timerID {
+			u.sendReport()
+		}
+	})
+}
+
+func (u *uplink) sendReport() {
+	c := u.cell
+	u.isInFlight, u.isExpedited = true, false
+	report := &wire.CellReport{
+		ClusterId: c.term.Bootstrap.ClusterId, FounderIncarnation: c.term.Bootstrap.Incarnations[0], Cell: c.caches.published,
+		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
+		DirectoryVersion: c.directory.header.Version,
+	}
+	if c.scheduler.assessment != nil {
+		report.Usage = c.scheduler.assessment.Usage
+	}
+	if len(u.exportKey) > 0 {
+		report.DirectoryVersion, report.ExportKey = u.exportVersion, u.exportKey
+	}
+	u.caller.Call(&wire.Control{
+		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
+	}, reportTimeout, func(reply *wire.Message) {
+		response := reply.GetControlResponse().GetCellReport()
+		u.total, u.exportTargets = response.GetTotal(), response.GetExportTargets()
+		if response != nil {
+			u.handleResponse(response)
+		} else if failure := reply.GetError(); failure.GetMessage() != u.lastFailure {
+			u.lastFailure = failure.GetMessage()
+			c.logger.Warn("report to the root controller failed", "error", u.lastFailure)
+		}
+		// The next report waits for the commit, which bounds the records in flight.
+		c.storage.runAfterCommits(u.finishReport)
+	})
+}
+
+func (u *uplink) finishReport() {
+	u.isInFlight = false
+	switch {
+	case u.isExpedited:
+		u.scheduleReport(0)
+	case u.cell.loop.Now()-u.lastChangeAt < activePeriod:
+		u.scheduleReport(activeReportInterval)
+	default:
+		u.scheduleReport(reportInterval)
+	}
+}
+
+func (u *uplink) handleResponse(response *wire.CellReportResponse) {
+	c := u.cell
+	u.lastFailure = ""
+	header := &wire.DirectoryRecord{Version: response.DirectoryVersion, RootAddresses: response.RootAddresses}
+	if u.exportVersion, u.exportKey = response.DirectoryVersion, response.ExportKey; len(u.exportKey) > 0 {
+		header.Version = c.directory.header.Version
+	}
+	var records []systemrange.Record
+	if !header.EqualVT(c.directory.header) {
+		c.directory.header = header
+		records = append(records, newRecord(directoryKey, header))
+	}
+	u.updateDirectory(response.Update, records...)
+	u.isExpedited = u.isExpedited || !response.Update.GetIsComplete()
+	c.checkReports()
+	if len(u.exportTargets) > 0 {
+		c.scheduler.requestPlan()
+	}
+}
+
+// updateDirectory applies update, commits it together with extraRecords, and passes it on.
+func (u *uplink) updateDirectory(update *wire.RoutingUpdate, extraRecords ...systemrange.Record) {
+	c := u.cell
+	change, records := c.directory.merge(update)
+	c.storage.commit(append(records, extraRecords...)...)
+	if len(records) == 0 {
+		return
+	}
+	u.lastChangeAt = c.loop.Now()
+	c.feed.publish(change)
+	c.coverage.expect(change.Spans)
+	u.unconfirmedSpans = slices.DeleteFunc(u.unconfirmedSpans, func(span *wire.Span) bool {
+		return !c.directory.isOutdatedBy(&wire.Descriptor{
+			StartKey: span.StartKey, EndKey: span.EndKey, Cell: span.Cell, Generation: span.Generation,
+		})
+	})
+	for _, span := range change.Spans {
+		c.ranges.reviewSpan(span)
+	}
+}
+
+// reportMove tells the root about the cell of d, if the directory is out of date. Caches get the span
+// only from the directory, and follow the range's route until then. A span that the root never
+// recorded would outrank the directory's in a cache, and nothing would replace it if the range moved back.
+func (u *uplink) reportMove(d *wire.Descriptor) {
+	if !u.cell.directory.isOutdatedBy(d) {
+		return
+	}
+	span := newSpan(d)
+	if slices.ContainsFunc(u.unconfirmedSpans, span.EqualVT) {
+		return
+	}
+	u.unconfirmedSpans = append(slices.DeleteFunc(u.unconfirmedSpans, func(old *wire.Span) bool {
+		return bytes.Equal(old.StartKey, span.StartKey) && bytes.Compare(old.EndKey, span.EndKey) <= 0 && old.Generation < span.Generation
+	}), span)
+	u.expedite()
+}
+
+// dropExportTarget stops offers to a cell until the root names it again.
+func (u *uplink) dropExportTarget(cell uint32) {
+	u.exportTargets = slices.DeleteFunc(slices.Clone(u.exportTargets), func(target *wire.CellUsage) bool { return target.Cell == cell })
+}
+
+// lookUpRange adds another cell's route for a key to the table.
+func (u *uplink) lookUpRange(cell uint32, lookup *wire.LookupRange) {
+	if cell == rootCell || cell == u.cell.term.Cell {
+		return
+	}
+	u.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_LookupRange{LookupRange: lookup}}, time.Second, func(reply *wire.Message) {
+		u.cell.ranges.updateRoute(reply.GetControlResponse().GetLookupRange())
+	})
+}

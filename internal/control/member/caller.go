@@ -1,0 +1,85 @@
+package member
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// Caller delivers Control messages to whichever store runs the addressed controller. It belongs
+// to one loop.
+type Caller struct {
+	loop     event.Loop
+	getSeeds func(cell uint32) []string
+	peers    *rpc.Pool
+	// lastAddresses holds, by cell, the store that answered last.
+	lastAddresses map[uint32]string
+	isClosed      bool
+}
+
+// NewCaller returns a caller that starts each search for a cell's controller at getSeeds(cell).
+func NewCaller(loop event.Loop, getSeeds func(cell uint32) []string) *Caller {
+	return &Caller{loop: loop, getSeeds: getSeeds, peers: rpc.NewPool(loop), lastAddresses: map[uint32]string{}}
+}
+
+// Call sends control and later calls done exactly once with the reply. Until timeout, it follows
+// redirects and retries after UNAVAILABLE, so control must be idempotent.
+func (c *Caller) Call(control *wire.Control, timeout time.Duration, done func(reply *wire.Message)) {
+	now := c.loop.Now()
+	call := &controlCall{caller: c, control: control, deadline: now + timeout, done: done}
+	call.search = search{startedAt: now, queue: call.getSeeds()}
+	call.retry(&wire.Error{Message: "no store address is known"})
+}
+
+// Close closes the connections. Outstanding calls end with an error.
+func (c *Caller) Close() {
+	c.isClosed = true
+	c.peers.Close()
+}
+
+type controlCall struct {
+	caller   *Caller
+	control  *wire.Control
+	deadline time.Duration
+	done     func(reply *wire.Message)
+	search   search
+}
+
+func (c *controlCall) getSeeds() []string {
+	seeds := appendMissing(nil, c.caller.lastAddresses[c.control.Cell])
+	return appendMissing(seeds, c.caller.getSeeds(c.control.Cell)...)
+}
+
+func (c *controlCall) retry(failure *wire.Error) {
+	loop := c.caller.loop
+	address, delay := c.search.advance(loop.Now(), failure.RedirectAddresses, c.getSeeds)
+	loop.After(min(delay, c.deadline-loop.Now()), func() {
+		switch {
+		case c.caller.isClosed || loop.Now() >= c.deadline:
+			c.done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "controller of cell %d: %s", c.control.Cell, failure.Message))
+		case address == "":
+			c.retry(failure)
+		default:
+			c.send(address)
+		}
+	})
+}
+
+func (c *controlCall) send(address string) {
+	request := &wire.Message{Body: &wire.Message_Control{Control: c.control}}
+	c.caller.peers.Get(address).Call(request, c.deadline-c.caller.loop.Now(), func(reply *wire.Message) {
+		failure := reply.GetError()
+		switch failure.GetCode() {
+		case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED:
+			if c.caller.lastAddresses[c.control.Cell] == address {
+				delete(c.caller.lastAddresses, c.control.Cell)
+			}
+			c.retry(failure)
+		default:
+			c.caller.lastAddresses[c.control.Cell] = address
+			c.done(reply)
+		}
+	})
+}

@@ -1,0 +1,272 @@
+package member
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const (
+	// HeartbeatInterval is the time from a response to the next heartbeat, unless it is expedited
+	// or the response names another.
+	HeartbeatInterval = 250 * time.Millisecond
+	heartbeatTimeout  = 1500 * time.Millisecond
+	// warningInterval is how long heartbeats fail before each warning in the log.
+	warningInterval = 5 * time.Second
+)
+
+// LinkConfig configures a Link. Each callback runs on the loop and may be nil.
+type LinkConfig struct {
+	Node *wire.Node
+	// Identity is nil for a cache, whose identity lasts as long as its process.
+	Identity *IdentityFile
+	// JoinAddresses are native addresses of any stores of the cluster.
+	JoinAddresses []string
+	Logger        *slog.Logger
+
+	// FillHeartbeat adds the node's report. isFirst means that the controller knows none of the
+	// earlier reports: the connection is new or the last heartbeat failed.
+	FillHeartbeat func(heartbeat *wire.Heartbeat, isFirst bool)
+	// OnResponse receives each response after a changed identity has been saved, and the clocks
+	// as read before the heartbeat was sent. If is_retired is set, it must reset the identity,
+	// or have more to report.
+	OnResponse func(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time)
+	// OnRoutingUpdate receives the updates that the controller pushes to a cache.
+	OnRoutingUpdate func(update *wire.RoutingUpdate)
+}
+
+// Link registers a node with its cell's controller and keeps it alive with heartbeats, one at a
+// time. It belongs to one loop.
+type Link struct {
+	loop   event.Loop
+	config LinkConfig
+	logger *slog.Logger
+	caller *Caller
+	// cacheIdentity replaces config.Identity if that is nil.
+	cacheIdentity *wire.Identity
+	// controllerAddresses comes from the last response.
+	controllerAddresses []string
+
+	// address is where the next heartbeat goes. It is empty if no store is known.
+	address string
+	// peers holds the heartbeat connections. A response closes all but its own.
+	peers map[string]*rpc.Peer
+	// search is nil while heartbeats succeed.
+	search   *search
+	warnedAt time.Duration
+	// reportedIncarnation is the incarnation whose reports the controller has, or 0.
+	reportedIncarnation uint64
+
+	// timerID identifies the only timer that may still send a heartbeat.
+	timerID     uint64
+	isInFlight  bool
+	isExpedited bool
+	isClosed    bool
+}
+
+// NewLink returns a link that sends its first heartbeat in a later iteration.
+func NewLink(loop event.Loop, config LinkConfig) *Link {
+	l := &Link{loop: loop, config: config, logger: cmp.Or(config.Logger, slog.Default()), peers: map[string]*rpc.Peer{}}
+	if config.Identity == nil {
+		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64())}
+	}
+	l.caller = NewCaller(loop, func(uint32) []string { return l.getSeeds() })
+	l.search = &search{startedAt: loop.Now(), queue: l.getSeeds()}
+	l.address, _ = l.search.advance(loop.Now(), nil, l.getSeeds)
+	l.scheduleHeartbeat(0)
+	return l
+}
+
+// Expedite sends the next heartbeat as soon as possible. It does not shorten the delays of a
+// search for the controller.
+func (l *Link) Expedite() {
+	if !l.isExpedited && !l.isInFlight && l.search == nil {
+		l.scheduleHeartbeat(0)
+	}
+	l.isExpedited = true
+}
+
+// GetControllerAddresses returns the last known stores of the cell's system range, leader first.
+// The caller must not modify the slice.
+func (l *Link) GetControllerAddresses() []string {
+	if l.controllerAddresses != nil {
+		return l.controllerAddresses
+	}
+	return l.getIdentity().ControllerAddresses
+}
+
+// GetCell returns the number of the node's cell. It may be called from any goroutine.
+func (l *Link) GetCell() uint32 { return l.config.Node.Cell }
+
+// Call sends control to the controller of any cell, or to the root. See [Caller.Call].
+func (l *Link) Call(control *wire.Control, timeout time.Duration, done func(reply *wire.Message)) {
+	l.caller.Call(control, timeout, done)
+}
+
+// Close stops the heartbeats and the callbacks of the configuration.
+func (l *Link) Close() {
+	l.isClosed = true
+	l.caller.Close()
+	l.closePeersExcept("")
+}
+
+func (l *Link) getIdentity() *wire.Identity {
+	if l.config.Identity == nil {
+		return l.cacheIdentity
+	}
+	return l.config.Identity.Get()
+}
+
+func (l *Link) getSeeds() []string {
+	seeds := appendMissing(nil, l.GetControllerAddresses()...)
+	if l.config.Node.Role == wire.NodeRole_NODE_ROLE_STORE {
+		seeds = appendMissing(seeds, l.config.Node.Address)
+	}
+	for _, founder := range l.getIdentity().Bootstrap.GetStores() {
+		seeds = appendMissing(seeds, founder.Address)
+	}
+	return appendMissing(seeds, l.config.JoinAddresses...)
+}
+
+func (l *Link) scheduleHeartbeat(delay time.Duration) {
+	l.timerID++
+	timerID := l.timerID
+	l.loop.After(delay, func() {
+		if timerID == l.timerID && !l.isClosed {
+			l.sendHeartbeat()
+		}
+	})
+}
+
+func (l *Link) sendHeartbeat() {
+	if l.address == "" {
+		l.handleFailure(&wire.Error{Message: "no join address is configured"})
+		return
+	}
+	l.isInFlight, l.isExpedited = true, false
+	identity := l.getIdentity()
+	heartbeat := &wire.Heartbeat{
+		Node: l.config.Node, Incarnation: identity.Incarnation, ClusterId: identity.ClusterId, NodeId: identity.NodeId,
+	}
+	if l.config.FillHeartbeat != nil {
+		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
+	}
+	l.reportedIncarnation = identity.Incarnation
+	control := &wire.Control{Cell: l.config.Node.Cell, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}}
+	sentSinceBoot, sentWallTime := l.loop.ReadClocks()
+	l.getPeer().Call(&wire.Message{Body: &wire.Message_Control{Control: control}}, heartbeatTimeout, func(reply *wire.Message) {
+		response := reply.GetControlResponse().GetHeartbeat()
+		if l.isClosed {
+			return
+		}
+		if response == nil {
+			l.handleFailure(reply.GetError())
+			return
+		}
+		l.search, l.controllerAddresses = nil, response.ControllerAddresses
+		l.closePeersExcept(l.address)
+		l.saveIdentity(identity.Incarnation, response, func() {
+			if l.config.OnResponse != nil && l.getIdentity().Incarnation == identity.Incarnation {
+				l.config.OnResponse(response, sentSinceBoot, sentWallTime)
+			}
+			l.finishHeartbeat(cmp.Or(time.Duration(response.IntervalMilliseconds)*time.Millisecond, HeartbeatInterval))
+		})
+	})
+}
+
+func (l *Link) finishHeartbeat(interval time.Duration) {
+	if l.isInFlight = false; l.isExpedited {
+		interval = 0
+	}
+	l.scheduleHeartbeat(interval)
+}
+
+func (l *Link) handleFailure(failure *wire.Error) {
+	now := l.loop.Now()
+	if l.search == nil {
+		l.search = &search{startedAt: now, queue: l.getSeeds(), tried: []string{l.address}}
+	}
+	if now-max(l.warnedAt, l.search.startedAt) >= warningInterval ||
+		failure.GetCode() == wire.Code_CODE_INVALID_ARGUMENT && l.warnedAt == 0 {
+		l.warnedAt = now
+		l.logger.Warn("heartbeat to the cell controller failed", "address", l.address, "error", failure.GetMessage())
+	}
+	l.isInFlight, l.reportedIncarnation = false, 0
+	var delay time.Duration
+	l.address, delay = l.search.advance(now, failure.GetRedirectAddresses(), l.getSeeds)
+	l.scheduleHeartbeat(delay)
+}
+
+// saveIdentity stores what response adds to the identity, if that still has the given
+// incarnation, and then calls done. If the write fails, the heartbeat counts as failed.
+func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse, done func()) {
+	// The stored addresses are sorted, so that a change of leader causes no write.
+	addresses := slices.Sorted(slices.Values(response.ControllerAddresses))
+	modify := func(identity *wire.Identity) *wire.Identity {
+		if identity.Incarnation == incarnation {
+			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
+		}
+		return identity
+	}
+	if l.config.Identity == nil {
+		modify(l.cacheIdentity)
+	}
+	identity := l.getIdentity()
+	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) {
+		done()
+		return
+	}
+	var err error
+	l.loop.Go(func() { err = l.config.Identity.Update(modify) }, func() {
+		switch {
+		case l.isClosed:
+		case err != nil:
+			l.logger.Error("cannot save the node's identity", "error", err)
+			l.reportedIncarnation, l.isExpedited = 0, false
+			l.finishHeartbeat(HeartbeatInterval)
+		default:
+			// The controller gives a node work only once a heartbeat has carried its ID.
+			l.isExpedited = true
+			done()
+		}
+	})
+}
+
+func (l *Link) getPeer() *rpc.Peer {
+	address := l.address
+	if peer := l.peers[address]; peer != nil {
+		return peer
+	}
+	peer := rpc.NewPeer(l.loop, address)
+	peer.OnMessage = func(message *wire.Message) {
+		if update := message.GetRoutingUpdate(); update != nil && l.config.OnRoutingUpdate != nil {
+			l.config.OnRoutingUpdate(update)
+		}
+	}
+	peer.OnDisconnect = func(error) {
+		if l.address == address {
+			l.reportedIncarnation = 0
+			l.Expedite()
+		}
+	}
+	l.peers[address] = peer
+	return peer
+}
+
+func (l *Link) closePeersExcept(retained string) {
+	if len(l.peers) == 1 && l.peers[retained] != nil {
+		return
+	}
+	for _, address := range slices.Sorted(maps.Keys(l.peers)) {
+		if address != retained {
+			l.peers[address].Close()
+			delete(l.peers, address)
+		}
+	}
+}

@@ -1,0 +1,211 @@
+// Package placement decides where ranges belong. Its functions are pure: equal summaries give
+// equal plans, and nothing is remembered between calls. docs/placement.md describes the policy.
+package placement
+
+import (
+	"cmp"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+)
+
+// State is what placement may do with a store or witness.
+type State uint8
+
+// The states of a node. A node that a summary does not list is Dead.
+const (
+	// Dead nodes are replaced.
+	Dead State = iota
+	// Suspect nodes keep what they have and receive nothing.
+	Suspect
+	// Draining nodes work and are replaced.
+	Draining
+	// Live nodes receive work.
+	Live
+)
+
+func (s State) String() string { return [...]string{"dead", "suspect", "draining", "live"}[s] }
+
+// Node is a store or a witness.
+type Node struct {
+	ID            uint32
+	Machine, Zone string
+	State         State
+	// CapacityBytes and AvailableBytes describe a store's disk. Both are 0 if unknown.
+	CapacityBytes, AvailableBytes uint64
+}
+
+// Load is what one range costs. Rates are per second, and the size is that of one replica.
+type Load struct {
+	Reads, Writes float64
+	SizeBytes     uint64
+}
+
+// IsHot reports whether the load makes the range's leader look for split keys. total is the
+// usage of all stores, or nil.
+func (l Load) IsHot(total *wire.CellUsage) bool {
+	return splitpolicy.IsHot(l.Reads, l.Writes, total)
+}
+
+// Placement names the nodes of a range.
+type Placement struct {
+	// Stores holds the voters, without those that a joint configuration is removing.
+	Stores []uint32
+	// Leader is 0 if unknown.
+	Leader    uint32
+	Witnesses []uint32
+}
+
+// Range is one range of the cell, or one that is moving into it. It is never modified once it is
+// in a summary.
+type Range struct {
+	ID, Generation uint64
+	// NextID is the range that starts where this one ends, or 0.
+	NextID uint64
+	Placement
+	Load
+	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.
+	IsSystem bool
+
+	// IsBusy ranges are left alone.
+	IsBusy bool
+	// Target is set while an operation is in progress or has just succeeded. It is where that
+	// operation puts the range, and the load counts there. It has no stores if the range is
+	// leaving the cell.
+	Target *Placement
+	// IsCopying means that the operation is still creating replicas.
+	IsCopying bool
+
+	// IsCold means that the load has been negligible from ColdSince on.
+	IsCold    bool
+	ColdSince time.Duration
+	// IsPinned forbids a merge into the left neighbour.
+	IsPinned bool
+	// MovableAt and ExportableAt are the earliest times at which balancing may move the range
+	// within the cell and out of it.
+	MovableAt, ExportableAt time.Duration
+	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
+	// a move would block its leader's split, and a transfer would discard the leader's samples.
+	IsAboutToSplit bool
+	// IsFluctuating means that the load has changed recently, as it does throughout a bulk load. The
+	// imbalance may then pass, and a split would outlast it.
+	IsFluctuating bool
+}
+
+// Policy holds the thresholds that depend on the size of a deployment. Zero means the default.
+type Policy struct {
+	// MinStoreBytes and MinStoreLoad are the lowest means against which an imbalance is measured,
+	// so that a nearly empty or idle cell stays still. The load is CPU microseconds per second.
+	MinStoreBytes uint64
+	MinStoreLoad  float64
+	// MinSplitBytes is the smallest range that is split to make balancing finer.
+	MinSplitBytes uint64
+	// DisableLoadSplits allows such splits only for an imbalance of bytes.
+	DisableLoadSplits bool
+	// MaxRangeBytes is the size at which stores split a range. Merges stay far below it.
+	MaxRangeBytes uint64
+	// MergeDelay is how long two nearly empty neighbours must be cold before they merge.
+	MergeDelay time.Duration
+}
+
+func (p Policy) applyDefaults() Policy {
+	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 128<<20)
+	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
+	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
+	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 1<<30)
+	p.MergeDelay = cmp.Or(p.MergeDelay, defaultMergeDelay)
+	return p
+}
+
+// SettlePeriod is longer than the pauses within one round of balancing.
+const SettlePeriod = 8 * time.Second
+
+// Summary is the state of one cell.
+type Summary struct {
+	Cell              uint32
+	Now               time.Duration
+	Policy            Policy
+	ReplicationFactor int
+	Stores, Witnesses []Node
+	Ranges            []*Range
+	// IsSettled means that nothing but transfers has run for SettlePeriod. Balancing then resumes
+	// only at wider tolerances, so that noise and drift do not keep it going.
+	IsSettled bool
+
+	// Total and ExportTargets come from the root controller, and are empty without it.
+	Total         *wire.CellUsage
+	ExportTargets []*wire.CellUsage
+	// Imports are requests of other cells. Each gets an Import action or is refused by omission.
+	Imports []*wire.ImportRange
+}
+
+// Kind is the operation of an action.
+type Kind uint8
+
+// The kinds of actions.
+const (
+	// Transfer changes the leader to that of Target.
+	Transfer Kind = iota
+	// Move changes the stores to those of Target.
+	Move
+	// ChangeWitnesses changes the witnesses to those of Target.
+	ChangeWitnesses
+	// Split halves the range.
+	Split
+	// Merge makes the range absorb its right neighbour, which has the same stores.
+	Merge
+	// Export offers the range to Cell.
+	Export
+	// Import grants Target to a range of another cell.
+	Import
+)
+
+func (k Kind) String() string {
+	return [...]string{"transfer", "move", "witnesses", "split", "merge", "export", "import"}[k]
+}
+
+// Reason is why an action is needed.
+type Reason string
+
+// The reasons for actions.
+const (
+	ForRepair    Reason = "repair"
+	ForDrain     Reason = "drain"
+	ForDiversity Reason = "diversity"
+	ForBalance   Reason = "balance"
+	ForMerge     Reason = "merge"
+)
+
+// Action is one step of a plan. No two actions of a plan involve the same range.
+type Action struct {
+	Kind   Kind
+	Reason Reason
+	// Imbalance names what a transfer, move or export for balance corrects most, such as "bytes".
+	Imbalance string
+	// Range is from the summary. For an Import it has only an ID and a load.
+	Range *Range
+	// Target is the whole placement after the action, unchanged parts included.
+	Target Placement
+	// IsByLoad makes a Split halve the range's load and not its bytes.
+	IsByLoad bool
+	// Cell is the destination of an Export.
+	Cell uint32
+	// Source is this cell's usage just before an Export.
+	Source *wire.CellUsage
+}
+
+// Plan returns the actions to start now, most urgent first. It returns none once the cell is
+// repaired and balanced.
+func Plan(summary *Summary) []Action {
+	p := newPlanner(summary)
+	p.repairReplicas()
+	p.repairWitnesses()
+	p.planImports()
+	p.planExports()
+	p.planMerges()
+	if isStable := p.balanceStores(); isStable && p.isQuiet() {
+		p.balanceWitnesses()
+	}
+	return p.actions
+}

@@ -1,0 +1,258 @@
+package rpc
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+const (
+	// sweepInterval is the resolution of call timeouts.
+	sweepInterval = 20 * time.Millisecond
+	// A peer that owes a reply is pinged after pingDelay of silence, is unresponsive after
+	// unresponsiveDelay, and is dialed again after reconnectDelay. The last one matters after a
+	// partition, when TCP's retransmission backoff would keep the old connection silent.
+	pingDelay         = 60 * time.Millisecond
+	unresponsiveDelay = 300 * time.Millisecond
+	reconnectDelay    = 2 * time.Second
+	// A handshake with a busy peer can outlast reconnectDelay, and each new one adds to its load.
+	// So the delay doubles after a connection that was silent, up to maxReconnectDoublings times.
+	maxReconnectDoublings = 2
+	// Pings and failovers add load to a peer that is only slow, so both delays are extended by a
+	// multiple of a ping's round trip or of the silence before a reply, up to maxExtraDelay. Each
+	// message takes 1/extraDelayDecay off the extension.
+	pingRoundTripFactor = 3
+	replySilencePercent = 150
+	maxExtraDelay       = 600 * time.Millisecond
+	extraDelayDecay     = 32
+	// redialDelay is the pause between a failed connection and the next attempt.
+	redialDelay = 50 * time.Millisecond
+)
+
+var (
+	errSilent = errors.New("no response to a ping")
+	errClosed = errors.New("closed locally")
+)
+
+// Peer is an outbound connection that reconnects on demand. It belongs to one loop.
+type Peer struct {
+	// OnMessage, if set, receives the messages that are not replies.
+	OnMessage func(message *wire.Message)
+	// OnDisconnect, if set, is called after a connection or an attempt to connect has failed.
+	OnDisconnect func(err error)
+
+	loop    event.Loop
+	address string
+	conn    event.Conn // nil between connections
+
+	// lastError is why the last connection ended. It is nil once a message has arrived since.
+	lastError error
+	redialAt  time.Duration
+
+	calls      map[uint64]call
+	lastCallID uint64
+	sweeper    *event.Trigger
+	// silence is how long the peer has owed a reply and sent nothing. It counts sweeps, not
+	// clock time, so that a pause of this process does not count against the peer.
+	silence   time.Duration
+	isPinging bool
+	// extraDelay extends pingDelay and unresponsiveDelay. It is 0 on a new connection.
+	extraDelay time.Duration
+	// silentConnectionCount counts the connections closed for silence since the last message.
+	silentConnectionCount int
+}
+
+type call struct {
+	deadline time.Duration
+	done     func(reply *wire.Message)
+}
+
+// NewPeer returns a peer that dials address when it first sends.
+func NewPeer(loop event.Loop, address string) *Peer {
+	p := &Peer{loop: loop, address: address, calls: map[uint64]call{}}
+	p.sweeper = event.NewTrigger(loop, p.sweepCalls)
+	return p
+}
+
+// Address returns the address that the peer dials.
+func (p *Peer) Address() string { return p.address }
+
+// BufferedBytes returns the number of bytes that are waiting to be sent.
+func (p *Peer) BufferedBytes() int {
+	if p.conn == nil {
+		return 0
+	}
+	return p.conn.BufferedBytes()
+}
+
+// IsResponsive reports whether a call is likely to be answered. It probes a peer that is not, so
+// a caller that avoids the peer still notices its return.
+func (p *Peer) IsResponsive() bool {
+	if p.lastError == nil {
+		return p.silence < unresponsiveDelay+p.extraDelay
+	}
+	if p.loop.Now() >= p.redialAt {
+		p.sendPing()
+	}
+	return false
+}
+
+// Send sends a message that expects no reply. The message is lost if the connection fails.
+func (p *Peer) Send(message *wire.Message) {
+	if p.connect() {
+		p.conn.Send(message)
+	}
+}
+
+// Call sends request, and later calls done exactly once with the reply. A timeout becomes a reply
+// with DEADLINE_EXCEEDED, and a failed connection one with UNAVAILABLE. It overwrites the call ID
+// and the timeout of request, which may be reused once Call returns.
+func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) {
+	if !p.connect() {
+		reply := p.newConnectionError()
+		p.loop.Post(func() { done(reply) })
+		return
+	}
+	p.lastCallID++
+	p.calls[p.lastCallID] = call{deadline: p.loop.Now() + timeout, done: done}
+	request.CallId = p.lastCallID
+	request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
+	p.conn.Send(request)
+	p.sweeper.ScheduleAfter(sweepInterval)
+}
+
+// TryDatagrams is event.Conn.TryDatagrams of the current connection.
+func (p *Peer) TryDatagrams() bool { return p.conn != nil && p.conn.TryDatagrams() }
+
+// RepeatCall sends the request of a pending call again, this time reliably. The first reply to
+// either copy ends the call.
+func (p *Peer) RepeatCall(request *wire.Message) {
+	if pending, ok := p.calls[request.CallId]; ok {
+		request.MayBeLost = false
+		request.TimeoutMilliseconds = uint32(max(1, (pending.deadline - p.loop.Now()).Milliseconds()))
+		p.conn.Send(request)
+	}
+}
+
+// Close closes the connection and fails its calls in a later iteration, without OnDisconnect.
+// The next message dials again.
+func (p *Peer) Close() {
+	if p.conn != nil {
+		p.conn.Close()
+		p.loop.Post(p.detachConnection(errClosed))
+		p.redialAt = 0
+	}
+}
+
+func (p *Peer) connect() bool {
+	if p.conn == nil && p.loop.Now() >= p.redialAt {
+		p.conn = p.loop.Dial(p.address, peerHandler{p})
+	}
+	return p.conn != nil
+}
+
+func (p *Peer) sendPing() {
+	if !p.isPinging {
+		p.isPinging = true
+		ping := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
+		sentAt := p.loop.Now()
+		p.Call(ping, 2*p.getReconnectDelay(), func(reply *wire.Message) {
+			p.isPinging = false
+			if reply.GetError() == nil {
+				p.raiseExtraDelay(pingRoundTripFactor * (p.loop.Now() - sentAt))
+			}
+		})
+	}
+}
+
+func (p *Peer) raiseExtraDelay(delay time.Duration) {
+	p.extraDelay = max(p.extraDelay, min(delay, maxExtraDelay))
+}
+
+func (p *Peer) getReconnectDelay() time.Duration {
+	return reconnectDelay << min(p.silentConnectionCount, maxReconnectDoublings)
+}
+
+func (p *Peer) sweepCalls() {
+	if len(p.calls) == 0 {
+		p.silence = 0
+		return
+	}
+	p.sweeper.ScheduleAfter(sweepInterval)
+	p.silence += sweepInterval
+	if p.silence >= p.getReconnectDelay() {
+		p.silentConnectionCount++
+		p.conn.Close()
+		p.disconnect(errSilent)
+		return
+	}
+	if p.silence >= pingDelay+p.extraDelay {
+		p.sendPing()
+	}
+	var expired []uint64
+	now := p.loop.Now()
+	for id, pending := range p.calls {
+		if pending.deadline <= now {
+			expired = append(expired, id)
+		}
+	}
+	slices.Sort(expired)
+	for _, id := range expired {
+		p.finishCall(id, NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "no reply from %s before the deadline", p.address))
+	}
+}
+
+func (p *Peer) finishCall(id uint64, reply *wire.Message) {
+	if pending, ok := p.calls[id]; ok {
+		delete(p.calls, id)
+		pending.done(reply)
+	}
+}
+
+func (p *Peer) disconnect(err error) {
+	p.detachConnection(err)()
+	if p.OnDisconnect != nil {
+		p.OnDisconnect(err)
+	}
+}
+
+// detachConnection forgets the connection and returns a function that fails its calls.
+func (p *Peer) detachConnection(err error) (failCalls func()) {
+	calls := p.calls
+	p.conn, p.calls, p.silence = nil, map[uint64]call{}, 0
+	p.extraDelay = 0
+	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
+	failure := p.newConnectionError().GetError()
+	return func() {
+		for _, id := range slices.Sorted(maps.Keys(calls)) {
+			calls[id].done(WrapError(failure))
+		}
+	}
+}
+
+func (p *Peer) newConnectionError() *wire.Message {
+	return NewError(wire.Code_CODE_UNAVAILABLE, "connection to %s: %v", p.address, p.lastError)
+}
+
+// peerHandler keeps the methods of event.Handler out of the exported API of Peer.
+type peerHandler struct{ peer *Peer }
+
+func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
+	p := h.peer
+	p.extraDelay -= p.extraDelay / extraDelayDecay
+	if message.Body != nil { // The reply to a ping has no body.
+		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
+	}
+	p.lastError, p.silence, p.silentConnectionCount = nil, 0, 0
+	if message.CallId != 0 {
+		p.finishCall(message.CallId, message)
+	} else if p.OnMessage != nil {
+		p.OnMessage(message)
+	}
+}
+
+func (h peerHandler) HandleClose(_ event.Conn, err error) { h.peer.disconnect(err) }

@@ -1,0 +1,74 @@
+// Package rpc adds calls, timeouts, reconnection and authorization to the connections of an
+// event loop.
+package rpc
+
+import (
+	"fmt"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// DefaultTimeout applies to a call that states none.
+const DefaultTimeout = 5 * time.Second
+
+// Serve wraps the handler of a node's inbound connections. It answers pings, and refuses the
+// messages that the peer's role does not permit.
+func Serve(handler event.Handler) event.Handler { return server{handler} }
+
+type server struct{ event.Handler }
+
+func (s server) HandleMessage(conn event.Conn, message *wire.Message) {
+	switch {
+	case message.GetPing() != nil:
+		conn.Send(&wire.Message{CallId: message.CallId})
+	case conn.Role()&getPermittedRoles(message) == 0:
+		Reply(conn, message, NewError(wire.Code_CODE_PERMISSION_DENIED,
+			"the role in the certificate does not permit %T", message.Body))
+	default:
+		s.Handler.HandleMessage(conn, message)
+	}
+}
+
+func getPermittedRoles(message *wire.Message) event.Role {
+	switch body := message.Body.(type) {
+	case *wire.Message_Get, *wire.Message_Put, *wire.Message_Delete, *wire.Message_List, *wire.Message_WatchRouting:
+		return event.RoleAny
+	case *wire.Message_StoreRequest:
+		if body.StoreRequest.GetProbe() != nil || body.StoreRequest.GetBootstrap() != nil {
+			return event.RoleNode | event.RoleAdmin
+		}
+	case *wire.Message_Control:
+		if body.Control.GetListCells() != nil {
+			return event.RoleNode | event.RoleAdmin
+		}
+	}
+	return event.RoleNode
+}
+
+// Reply sends reply as the answer to request, unless request expects none.
+func Reply(conn event.Conn, request, reply *wire.Message) {
+	if request.CallId != 0 {
+		reply.CallId = request.CallId
+		conn.Send(reply)
+	}
+}
+
+// NewError returns a message that holds an error.
+func NewError(code wire.Code, format string, arguments ...any) *wire.Message {
+	return WrapError(&wire.Error{Code: code, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// WrapError returns a message that holds failure.
+func WrapError(failure *wire.Error) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Error{Error: failure}}
+}
+
+// GetTimeout returns how long the sender of request waits for a reply.
+func GetTimeout(request *wire.Message) time.Duration {
+	if request.TimeoutMilliseconds == 0 {
+		return DefaultTimeout
+	}
+	return time.Duration(request.TimeoutMilliseconds) * time.Millisecond
+}

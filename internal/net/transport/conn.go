@@ -1,0 +1,303 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const (
+	// maxBufferedBytes is the unsent output at which a connection is closed.
+	maxBufferedBytes = 64 << 20
+	// readPauseBytes is the backlog at which an inbound connection is no longer read, so that a
+	// peer that reads no replies cannot cause more. Outbound connections are always read;
+	// otherwise two nodes could wait for each other.
+	readPauseBytes = 1 << 20
+	// maxReadBytes and maxClientReadBytes bound what one connection delivers in one iteration.
+	maxReadBytes       = 256 << 10
+	maxClientReadBytes = 32 << 10
+	// maxHeldBytes is the output from which a write costs mostly by the byte, so waiting saves little.
+	maxHeldBytes = 16 << 10
+	// Linux delays acknowledgements by itself only after a write that follows a read within 40 ms.
+	// maxInteractiveGap is below that by the time for which input may have waited.
+	maxInteractiveGap = 30 * time.Millisecond
+	// maxRetainedBytes is the largest output buffer that is kept for reuse.
+	maxRetainedBytes = 1 << 20
+)
+
+// conn implements event.Conn. It belongs to one loop.
+type conn struct {
+	set     *connSet
+	handler event.Handler
+	// socket is noSocket before the connection is established and after it is closed.
+	socket socket
+	tls    *tlsSession // nil without TLS
+	// interest is the event mask that socket has in the poller.
+	interest uint32
+	// roundTrip is the shortest round trip that the kernel measured during the handshake.
+	roundTrip  time.Duration
+	lastReadAt time.Duration
+
+	role      event.Role
+	isInbound bool
+	isClosed  bool
+	// isDirty is set while the connection is in set.dirty.
+	isDirty bool
+	// needsStream is set if a message in frames must not be lost.
+	needsStream bool
+	// hasTLSOutput is set if decrypting has left a record to send.
+	hasTLSOutput bool
+	// flushAt is when the frames that SendWithin holds are due, or 0 if it holds none.
+	flushAt    time.Duration
+	flushIfDue func()
+	blocked    blockedDirections
+
+	datagrams datagramPath
+	decoder   frameDecoder
+	// frames holds the plaintext of messages that have not been flushed.
+	frames []byte
+	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
+	backlog bytes.Buffer
+
+	// closeError is the failure that the handler is yet to receive.
+	closeError error
+	// peerAddress is the dialed address, or the advertised one of an inbound connection.
+	peerAddress string
+	cancelDial  context.CancelFunc // nil for an inbound connection
+}
+
+func (c *conn) Role() event.Role { return c.role }
+
+func (c *conn) BufferedBytes() int { return len(c.frames) + c.backlog.Len() }
+
+func (c *conn) Send(message *wire.Message) { c.SendWithin(message, 0) }
+
+func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
+	if c.isClosed {
+		return
+	}
+	var err error
+	if c.frames, err = appendFrame(c.frames, message, &c.set.pool); err == nil && c.BufferedBytes() > maxBufferedBytes {
+		err = fmt.Errorf("%d unsent bytes exceed the limit of %d bytes", c.BufferedBytes(), maxBufferedBytes)
+	}
+	if err != nil {
+		c.set.loop.config.Logger.Warn("closing a connection", "peer", c.peerAddress, "error", err)
+		c.fail(err)
+		return
+	}
+	c.set.counts.sentMessages++
+	c.needsStream = c.needsStream || !message.MayBeLost
+	if delay > 0 && len(c.frames) < maxHeldBytes {
+		c.set.scheduleFlush(c, delay)
+	} else {
+		c.set.markDirty(c)
+	}
+}
+
+// Close sends as much of the pending output as the socket accepts at once.
+func (c *conn) Close() {
+	c.needsStream = true // A datagram would arrive after the peer has seen the end of the stream.
+	c.flush()
+	c.release()
+	c.closeError = nil
+}
+
+// attach starts I/O on an established socket.
+func (c *conn) attach(result *handshakeResult) {
+	if c.isClosed {
+		result.socket.close()
+		return
+	}
+	c.socket, c.tls, c.datagrams = result.socket, result.tls, result.datagrams
+	c.roundTrip = c.socket.getMinRoundTrip()
+	c.set.add(c)
+	if c.tls != nil && !c.blocked.inbound {
+		c.decryptInput(nil) // The handshake may have read beyond the preamble.
+	}
+}
+
+// fail closes the connection, and tells the handler in the next iteration.
+func (c *conn) fail(err error) {
+	if c.isClosed {
+		return
+	}
+	c.release()
+	c.closeError = err
+	c.set.loop.Post(func() {
+		if c.closeError != nil {
+			c.handler.HandleClose(c, c.closeError)
+		}
+	})
+}
+
+func (c *conn) release() {
+	c.isClosed = true
+	if c.socket != noSocket {
+		c.closeDatagramSocket()
+		c.set.remove(c)
+	} else if c.cancelDial != nil {
+		c.cancelDial()
+	}
+	c.socket, c.decoder, c.frames, c.backlog = noSocket, frameDecoder{}, nil, bytes.Buffer{}
+}
+
+// receive reads the socket once. The poller is level-triggered, so it reports any remainder.
+func (c *conn) receive() {
+	buffer := c.set.readBuffer
+	if c.role == event.RoleClient {
+		buffer = buffer[:maxClientReadBytes]
+	}
+	count, err := c.socket.receive(buffer)
+	c.lastReadAt = c.set.loop.now
+	c.set.counts.reads++
+	c.set.counts.receivedBytes += count
+	switch {
+	case err != nil:
+		c.fail(err)
+	case c.tls != nil:
+		c.decryptInput(buffer[:count])
+	default:
+		c.deliverMessages(&c.decoder, buffer[:count])
+	}
+}
+
+func (c *conn) decryptInput(ciphertext []byte) {
+	c.tls.setInput(ciphertext)
+	for !c.isClosed {
+		plaintext, err := c.tls.decrypt(c.set.plaintextBuffer)
+		if err != nil {
+			c.fail(err)
+		}
+		if len(plaintext) == 0 {
+			break
+		}
+		c.deliverMessages(&c.decoder, plaintext)
+	}
+	if len(c.tls.stream.output) > 0 {
+		c.hasTLSOutput = true
+		c.set.markDirty(c)
+	}
+}
+
+func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
+	// Only replies are recycled. A request, such as a log entry, may keep its whole buffer for long.
+	pool := &c.set.pool
+	if c.isInbound {
+		pool = &bufferPool{}
+	}
+	for len(data) > 0 && !c.isClosed {
+		message, rest, err := decoder.decode(data, pool, &c.set.messages)
+		if err != nil {
+			c.set.loop.config.Metrics.invalidFrames.Inc()
+			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
+			c.flush()
+			c.fail(err)
+		}
+		if message == nil {
+			return
+		}
+		data = rest
+		c.set.counts.receivedMessages++
+		c.handler.HandleMessage(c, message)
+	}
+}
+
+// flush writes the socket at most once, and updates the events that the poller watches.
+func (c *conn) flush() {
+	c.flushAt = 0
+	if c.socket == noSocket {
+		return
+	}
+	if frames := c.frames; c.canSendAsDatagram() && !c.blocked.outbound {
+		c.frames = frames[:0]
+		if c.sendDatagram(frames); c.isClosed {
+			return
+		}
+	}
+	var err error
+	if !c.blocked.outbound {
+		err = c.writeOutput()
+	}
+	if err == nil {
+		err = c.setInterest(c.computeInterest())
+	}
+	if err != nil {
+		c.fail(err)
+	}
+}
+
+func (c *conn) writeOutput() (err error) {
+	data := c.frames
+	c.frames, c.needsStream = c.frames[:0], false
+	if cap(data) >= minPooledBytes {
+		// Thousands of connections that each kept a large buffer would hold gigabytes.
+		c.frames = nil
+		defer c.set.pool.put(data)
+	}
+	if c.tls != nil && (len(data) > 0 || c.hasTLSOutput) {
+		c.hasTLSOutput = false
+		if data, err = c.tls.encrypt(c.set.ciphertextBuffer, data); err != nil {
+			return err
+		}
+		c.set.ciphertextBuffer = recycleBuffer(data)
+	}
+	hasBacklog := c.backlog.Len() > 0
+	if hasBacklog {
+		c.backlog.Write(data)
+		data = c.backlog.Bytes()
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	count, err := c.socket.send(data)
+	if c.set.loop.now-c.lastReadAt > maxInteractiveGap {
+		c.socket.delayAcknowledgements()
+	}
+	c.set.loop.pacer.recordWrite(c.roundTrip)
+	c.set.counts.writes++
+	c.set.counts.sentBytes += count
+	switch {
+	case !hasBacklog:
+		c.backlog.Write(data[count:])
+	case count < len(data):
+		c.backlog.Next(count)
+	default:
+		c.backlog = bytes.Buffer{}
+	}
+	return err
+}
+
+func (c *conn) isReading() bool {
+	return !c.blocked.inbound && (!c.isInbound || c.backlog.Len() < readPauseBytes)
+}
+
+func (c *conn) computeInterest() (mask uint32) {
+	if c.isReading() {
+		mask |= unix.EPOLLIN
+	}
+	if !c.blocked.outbound && c.backlog.Len() > 0 {
+		mask |= unix.EPOLLOUT
+	}
+	return mask
+}
+
+func (c *conn) setInterest(mask uint32) error {
+	oldMask := c.interest
+	c.interest = mask
+	return c.set.loop.poller.getEpoll(c.isInbound).changeInterest(int(c.socket), oldMask, mask)
+}
+
+// recycleBuffer returns buffer emptied, or nil if it is too large to keep.
+func recycleBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBytes {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/cache"
+	"github.com/zephyrline/zephyr/internal/server/admin"
+	"github.com/zephyrline/zephyr/internal/server/httpapi"
+	"github.com/zephyrline/zephyr/internal/server/statuspage"
+)
+
+type cacheService struct{ *cache.Cache }
+
+func openCacheService(env *environment) (service, error) {
+	loops := make([]event.Loop, len(env.loops))
+	for index, loop := range env.loops {
+		loops[index] = loop
+	}
+	started, err := cache.New(loops, cache.Config{
+		Node: env.description, JoinAddresses: env.config.JoinAddresses,
+		MemoryBytes: env.config.getTableBytes(), MaxEntries: env.config.Cache.MaxEntries,
+		MaxInFlightCost: env.config.Cache.MaxInFlightCost, Logger: env.logger, Metrics: env.metrics,
+	})
+	if err != nil {
+		return nil, err
+	}
+	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
+	adminService := admin.NewService(loops[0], started.Link())
+	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput()))
+	env.adminRoutes.Handle("GET "+statuspage.Path, statuspage.New(adminService))
+	return cacheService{started}, nil
+}
+
+func (s cacheService) Close(done func()) {
+	s.Cache.Close()
+	done()
+}

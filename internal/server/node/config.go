@@ -1,0 +1,196 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/cgroup"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/control/member"
+)
+
+const minMemoryBytes = 16 << 20
+
+// Config configures a node. A zero value means the default, unless the field is required.
+type Config struct {
+	// Role, Cell, ListenAddress and HTTPListenAddress are required.
+	Role              wire.NodeRole
+	Cell              uint32
+	ListenAddress     string
+	HTTPListenAddress string
+	// AdvertisedAddress is how other nodes reach ListenAddress. It defaults to ListenAddress.
+	AdvertisedAddress string
+	// Name defaults to ROLE@ADDRESS, and Machine to the host name.
+	Name, Zone, Machine string
+	// JoinAddresses are native addresses of any stores. Only a founding store can do without.
+	JoinAddresses []string
+	// DataDirectory is required for a store and a witness.
+	DataDirectory string
+	// CertificateDirectory holds ca.crt, node.crt and node.key. If it is empty, the node uses
+	// plaintext, and only on loopback unless IsInsecure is set.
+	CertificateDirectory string
+	IsInsecure           bool
+	// MemoryBytes sizes the node's tables and caches. It defaults to half of the usable memory.
+	MemoryBytes int64
+	// LoopCPUs pins the event loops to these CPUs, in turn. By default the kernel places them.
+	LoopCPUs []int
+	// EnableFaultInjection lets an admin partition the node through its HTTP port.
+	EnableFaultInjection bool
+
+	Store   StoreConfig
+	Witness WitnessConfig
+	Cache   CacheConfig
+
+	// Logger is required.
+	Logger *slog.Logger
+}
+
+// StoreConfig holds the settings of a store, and of the controllers while it runs them.
+type StoreConfig struct {
+	MaxRangeBytes     int64
+	DisableLoadSplits bool
+	// DeadTimeout is how long a store may be silent before its replicas are rebuilt elsewhere.
+	DeadTimeout time.Duration
+	// Neighbours merge after MergeDelay at no more than MergeMaxRate operations per second each.
+	MergeDelay   time.Duration
+	MergeMaxRate int
+	// SplitPinDuration is how long a manual split is exempt from merges.
+	SplitPinDuration time.Duration
+	// WitnessLease needs EnableFaultInjection: a controller with a shorter lease than its
+	// predecessor's would revoke a witness that still answers.
+	WitnessLease time.Duration
+}
+
+// WitnessConfig holds the settings of a witness.
+type WitnessConfig struct {
+	// MaxSlotsPerRange limits the table of each range. With 1, any write invalidates the range.
+	MaxSlotsPerRange int
+}
+
+// CacheConfig holds the settings of a cache.
+type CacheConfig struct {
+	// ThreadCount is the number of event loops. It defaults to the number of usable CPUs.
+	ThreadCount int
+	// MaxEntries is 0 for no limit besides memory, and negative to turn caching off.
+	MaxEntries int64
+	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
+	MaxInFlightCost int
+	// DisableDatagrams keeps all client traffic on TCP.
+	DisableDatagrams bool
+}
+
+// Validate returns an error that names the flag of the first invalid field.
+func (c *Config) Validate() error {
+	switch {
+	case c.Cell < 1 || c.Cell > routing.MaxCell:
+		return fmt.Errorf("--cell is %d, expected 1 to %d", c.Cell, routing.MaxCell)
+	case c.DataDirectory == "" && c.Role != wire.NodeRole_NODE_ROLE_CACHE:
+		return errors.New("--data-dir is required")
+	case len(c.JoinAddresses) == 0 && c.Role != wire.NodeRole_NODE_ROLE_STORE:
+		return errors.New("--join is required")
+	case c.IsInsecure && c.CertificateDirectory != "":
+		return errors.New("--insecure and --certs-dir are mutually exclusive")
+	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("--memory is %d bytes, expected at least %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+	case c.Store.DeadTimeout != 0 && c.Store.DeadTimeout < controller.MinDeadTimeout:
+		return fmt.Errorf("--dead-timeout is %v, expected at least %v: a shorter one revokes healthy witnesses",
+			c.Store.DeadTimeout, controller.MinDeadTimeout)
+	case c.Store.MergeDelay < 0:
+		return fmt.Errorf("--merge-delay is %v, expected a positive duration", c.Store.MergeDelay)
+	case c.Store.SplitPinDuration < 0:
+		return fmt.Errorf("--split-pin is %v, expected a positive duration", c.Store.SplitPinDuration)
+	case c.Store.WitnessLease != 0 && !c.EnableFaultInjection:
+		return errors.New("--witness-lease is for tests and requires --enable-fault-injection")
+	case c.Store.WitnessLease != 0 && c.Store.WitnessLease < time.Second:
+		return fmt.Errorf("--witness-lease is %v, expected at least 1s", c.Store.WitnessLease)
+	case c.Witness.MaxSlotsPerRange < 0:
+		return fmt.Errorf("--slots-per-range is %d, expected a positive number", c.Witness.MaxSlotsPerRange)
+	case c.Cache.ThreadCount < 0 || c.Cache.ThreadCount > maxThreadCount:
+		return fmt.Errorf("--threads is %d, expected 1 to %d", c.Cache.ThreadCount, maxThreadCount)
+	}
+	err := cmp.Or(
+		c.validateAddress("--listen", c.ListenAddress),
+		c.validateAddress("--http-listen", c.HTTPListenAddress),
+		c.validateAddress("--advertise", c.getAdvertisedAddress()),
+	)
+	for _, address := range c.JoinAddresses {
+		err = cmp.Or(err, c.validateAddress("--join", address))
+	}
+	if host, _, _ := net.SplitHostPort(c.getAdvertisedAddress()); err == nil && isWildcard(host) {
+		return fmt.Errorf("other nodes cannot connect to %s; set --advertise to this machine's HOST:PORT", c.getAdvertisedAddress())
+	}
+	return err
+}
+
+func (c *Config) validateAddress(flag, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected HOST:PORT", flag, address)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("%s is %q, expected a port from 1 to 65535", flag, address)
+	}
+	if c.isLoopbackOnly() && !isLoopback(host) {
+		return fmt.Errorf("%s %s is not a loopback address; use TLS with --certs-dir, or allow plaintext with --insecure", flag, address)
+	}
+	return nil
+}
+
+func (c *Config) applyDefaults() (err error) {
+	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
+	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(cmp.Or(len(c.LoopCPUs), runtime.GOMAXPROCS(0)), maxThreadCount))
+	if c.Machine == "" {
+		if c.Machine, err = os.Hostname(); err != nil {
+			return fmt.Errorf("read the host name for --machine: %w", err)
+		}
+	}
+	if c.MemoryBytes == 0 {
+		usableBytes, err := cgroup.GetUsableMemory()
+		if err != nil {
+			return err
+		}
+		c.MemoryBytes = max(usableBytes/2, minMemoryBytes)
+	}
+	return nil
+}
+
+// describeNode returns what the node tells its controller about itself.
+func (c *Config) describeNode() *wire.Node {
+	httpHost, httpPort, _ := net.SplitHostPort(c.HTTPListenAddress)
+	if isWildcard(httpHost) {
+		httpHost, _, _ = net.SplitHostPort(c.getAdvertisedAddress())
+	}
+	return &wire.Node{
+		Role: c.Role, Cell: c.Cell, Name: c.Name, Zone: c.Zone, Machine: c.Machine,
+		Address: c.getAdvertisedAddress(), HttpAddress: net.JoinHostPort(httpHost, httpPort),
+	}
+}
+
+// getTableBytes returns the size of a cache's or witness's table. The rest of the memory is for
+// connections, requests in flight and garbage.
+func (c *Config) getTableBytes() int64 { return c.MemoryBytes / 4 * 3 }
+
+func (c *Config) getAdvertisedAddress() string { return cmp.Or(c.AdvertisedAddress, c.ListenAddress) }
+
+func (c *Config) isLoopbackOnly() bool { return c.CertificateDirectory == "" && !c.IsInsecure }
+
+// isLoopback resolves no names, because what a name resolves to can change.
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func isWildcard(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "" || err == nil && address.IsUnspecified()
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/transport"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	readTimeout       = time.Minute
+	// writeTimeout covers the slowest call, the verification of a full range.
+	writeTimeout     = 10 * time.Minute
+	idleTimeout      = 2 * time.Minute
+	readinessTimeout = time.Second
+	maxHeaderBytes   = 64 << 10
+	maxPartitionSize = 1 << 20
+)
+
+func (n *Node) startHTTPServer() {
+	n.registerRoutes()
+	handler := restrictToAdmin(n.adminRoutes, n.routes)
+	if n.config.isLoopbackOnly() {
+		handler = requireLoopbackHost(handler)
+	}
+	handler = http.NewCrossOriginProtection().Handler(handler)
+
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(n.credentials == nil)
+	n.httpServer = &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(adminclient.AddressHeader, n.description.Address)
+			handler.ServeHTTP(writer, request)
+		}),
+		Protocols:         &protocols,
+		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+	}
+	listener := n.httpListener
+	if n.credentials != nil {
+		config := n.credentials.ServerConfig()
+		config.NextProtos = []string{"h2", "http/1.1"}
+		listener = tls.NewListener(listener, config)
+	}
+	go func() {
+		if err := n.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			n.reportFatal(fmt.Errorf("serve HTTP: %w", err))
+		}
+	}()
+}
+
+func (n *Node) registerRoutes() {
+	n.routes.HandleFunc("GET "+adminclient.MetricsPath, n.handleMetrics)
+	n.routes.HandleFunc("GET "+adminclient.HealthPath, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(writer, "ok")
+	})
+	n.routes.HandleFunc("GET "+adminclient.ReadinessPath, n.handleReadiness)
+
+	n.adminRoutes.HandleFunc("/debug/pprof/", pprof.Index)
+	n.adminRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	n.adminRoutes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	n.adminRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	if n.faults != nil {
+		n.adminRoutes.HandleFunc("PUT "+adminclient.PartitionPath, n.handlePartition)
+	}
+}
+
+func (n *Node) handleMetrics(writer http.ResponseWriter, request *http.Request) {
+	gatherers := prometheus.Gatherers{n.metrics}
+	if storeMetrics := n.storeMetrics.Load(); storeMetrics != nil {
+		gatherers = append(gatherers, storeMetrics)
+	}
+	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+}
+
+func (n *Node) handleReadiness(writer http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)
+	defer cancel()
+	var isReady bool
+	err := n.waitOnLoop(ctx, func(done func()) {
+		isReady = n.service.IsReady()
+		done()
+	})
+	switch {
+	case n.isDraining.Load():
+		http.Error(writer, "not ready: shutting down", http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(writer, "not ready: the event loop is busy", http.StatusServiceUnavailable)
+	case !isReady:
+		http.Error(writer, "not ready: waiting for the cell's controller or for the disk", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(writer, "ready")
+	}
+}
+
+func (n *Node) handlePartition(writer http.ResponseWriter, request *http.Request) {
+	var partition transport.Partition
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxPartitionSize))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&partition); err != nil {
+		http.Error(writer, "invalid partition: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	n.faults.Set(partition)
+	n.logger.Warn("fault injection: set the partition", "drop_inbound", partition.DropInbound, "drop_outbound", partition.DropOutbound)
+}
+
+// restrictToAdmin serves the requests that match adminRoutes only to the admin role, and passes
+// all others to next. A plaintext connection has every role.
+func restrictToAdmin(adminRoutes *http.ServeMux, next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch _, pattern := adminRoutes.Handler(request); {
+		case pattern == "":
+			next.ServeHTTP(writer, request)
+		case request.TLS == nil || certs.GetRole(*request.TLS)&event.RoleAdmin != 0:
+			adminRoutes.ServeHTTP(writer, request)
+		default:
+			// The write fails only if the peer is gone.
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodePermissionDenied,
+				fmt.Errorf("%s needs a certificate with the admin role", pattern)))
+		}
+	})
+}
+
+// requireLoopbackHost defeats DNS rebinding: a web page can point its own name at 127.0.0.1, and
+// the browser then treats this port as the page's origin, but still sends that name as Host.
+func requireLoopbackHost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isLoopback((&url.URL{Host: request.Host}).Hostname()) {
+			http.Error(writer, fmt.Sprintf("Host is %q; without TLS it must be localhost or a loopback address", request.Host),
+				http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}

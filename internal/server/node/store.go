@@ -1,0 +1,130 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/store"
+)
+
+// storeService runs a store, and replaces it with a new one when its ID is retired.
+type storeService struct {
+	*environment
+	storeConfig store.Config
+	// store is nil while a retired store closes.
+	store *store.Store
+	// onClosed is set if Close was called while store was nil.
+	onClosed func()
+}
+
+func openStoreService(env *environment) (service, error) {
+	identity, err := env.openIdentity()
+	if err != nil {
+		return nil, err
+	}
+	s := &storeService{environment: env}
+	settings := env.config.Store
+	s.storeConfig = store.Config{
+		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
+		JoinAddresses: env.config.JoinAddresses, MemoryBytes: env.config.MemoryBytes,
+		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits,
+		StartController: controller.NewStarter(env.loops[0], controller.Config{
+			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
+			SplitPinDuration: settings.SplitPinDuration, MergeMaxRate: float64(settings.MergeMaxRate),
+			Policy: placement.Policy{
+				MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, MergeDelay: settings.MergeDelay,
+			},
+			Logger: env.logger, Metrics: env.metrics,
+		}),
+		// The store reports from within its own callbacks, where it cannot be closed.
+		OnFatal: func(err error) { env.loops[0].Post(func() { s.handleFatal(err) }) },
+		Logger:  env.logger,
+	}
+	if err := s.openStore(); err != nil {
+		return nil, errors.Join(err, identity.Close())
+	}
+	return s, nil
+}
+
+func (e *environment) openIdentity() (*member.IdentityFile, error) {
+	return member.OpenIdentity(vfs.Default, e.config.DataDirectory, e.description, e.loops[0].Rand())
+}
+
+func (s *storeService) openStore() (err error) {
+	registry := prometheus.NewRegistry()
+	s.storeConfig.Metrics = registry
+	if s.store, err = store.Open(s.loops[0], s.storeConfig); err != nil {
+		return fmt.Errorf("open the store in %s: %w", s.config.DataDirectory, err)
+	}
+	s.storeMetrics.Store(registry)
+	return nil
+}
+
+func (s *storeService) handleFatal(cause error) {
+	if !errors.Is(cause, store.ErrRetired) {
+		s.reportFatal(cause)
+		return
+	}
+	if s.store == nil {
+		return // Close came first.
+	}
+	s.logger.Warn("rejoining as a new store", "cause", cause)
+	s.closeStore(func() {
+		if s.onClosed != nil {
+			s.onClosed()
+		} else if err := s.openStore(); err != nil {
+			s.reportFatal(err)
+		}
+	})
+}
+
+func (s *storeService) closeStore(done func()) {
+	closing := s.store
+	s.store = nil
+	s.storeMetrics.Store(nil)
+	closing.Close(done)
+}
+
+func (s *storeService) Handlers() []event.Handler { return []event.Handler{s} }
+
+func (s *storeService) HandleMessage(conn event.Conn, message *wire.Message) {
+	if s.store == nil {
+		conn.Close()
+		return
+	}
+	s.store.HandleMessage(conn, message)
+}
+
+func (s *storeService) HandleClose(conn event.Conn, err error) {
+	if s.store != nil {
+		s.store.HandleClose(conn, err)
+	}
+}
+
+func (s *storeService) IsReady() bool { return s.store != nil && s.store.IsReady() }
+
+func (s *storeService) Drain(done func()) {
+	if s.store == nil {
+		done()
+		return
+	}
+	s.store.Drain(done)
+}
+
+func (s *storeService) Close(done func()) {
+	s.onClosed = func() {
+		s.storeConfig.Identity.Close()
+		done()
+	}
+	if s.store != nil {
+		s.closeStore(s.onClosed)
+	}
+}

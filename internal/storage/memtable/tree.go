@@ -1,0 +1,257 @@
+package memtable
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+)
+
+const (
+	nodeCapacity     = 64
+	nodeBytes        = int(unsafe.Sizeof(node{}))
+	leafBytes        = int(unsafe.Offsetof(node{}.children))
+	cacheLineBytes   = 64
+	descentGroupSize = 16
+	// noBit is the distinction bit of equal keys.
+	noBit = math.MaxUint32
+)
+
+// node is a B+ tree node that is searched with one key comparison (Ferguson's bit tree). Keys share
+// long prefixes, so a binary search would miss the cache at every step.
+//
+// A key is read as a bit string in which each byte is preceded by a 1, and which continues with
+// zeros. The distinction bits of adjacent keys then describe a Patricia trie of the node's keys.
+type node struct {
+	count uint32
+	// next is the following node of the same height, or 0.
+	next uint32
+	// distinctionBits[i] is the first bit in which the keys of records[i-1] and records[i] differ.
+	distinctionBits [nodeCapacity]uint32
+	// records is in key order. In an inner node, each is the first record below its child.
+	records  [nodeCapacity]uint32
+	children [nodeCapacity]uint32
+}
+
+// The position of a bit is its byte's index times 16, plus 7 for the preceding 1 or 8 to 15.
+const (
+	positionsPerByte = 16
+	presencePosition = 7
+)
+
+func hasBit(key []byte, position uint32) bool {
+	index := int(position / positionsPerByte)
+	return index < len(key) && (0x100|uint16(key[index]))<<(position%positionsPerByte)&0x8000 != 0
+}
+
+func findDistinctionBit(a, b []byte) uint32 {
+	const stepBytes = 8
+	index, length := 0, min(len(a), len(b))
+	for index+stepBytes <= length && [stepBytes]byte(a[index:]) == [stepBytes]byte(b[index:]) {
+		index += stepBytes
+	}
+	for ; index < length; index++ {
+		if a[index] != b[index] {
+			return uint32(index*positionsPerByte + bits.LeadingZeros16(uint16(a[index]^b[index])))
+		}
+	}
+	if len(a) == len(b) {
+		return noBit
+	}
+	return uint32(index*positionsPerByte + presencePosition)
+}
+
+// tree orders the records of an arena. Its first record has the empty key and no version, so no key
+// sorts before the first one of the node in which it is searched.
+type tree struct {
+	arena
+	root uint32
+	// height is 0 if the root is a leaf.
+	height int
+}
+
+func (t *tree) initialize() {
+	t.root, t.height = t.addNode(t.addRecord(nil), 0), 0
+}
+
+func (t *tree) getNode(offset uint32) *node {
+	return (*node)(unsafe.Pointer(unsafe.SliceData(t.bytes[offset:][:nodeBytes])))
+}
+
+// addNode returns a node with one entry.
+func (t *tree) addNode(record, child uint32) uint32 {
+	offset := t.allocate(nodeBytes, cacheLineBytes)
+	n := t.getNode(offset)
+	n.count, n.next, n.records[0], n.children[0] = 1, 0, record, child
+	return offset
+}
+
+// findSimilarKey descends the trie of n, and returns the index of a key that shares the longest
+// prefix with key. It reads no record.
+func (n *node) findSimilarKey(key []byte) (similar int) {
+	// Entries with a distinction bit above skipAbove are in a branch not taken.
+	distinctionBits, skipAbove := n.distinctionBits[:n.count], uint32(noBit)
+	for index := 1; index < len(distinctionBits); index++ {
+		if position := distinctionBits[index]; position < skipAbove {
+			if skipAbove = position; hasBit(key, position) {
+				similar, skipAbove = index, noBit
+			}
+		}
+	}
+	return similar
+}
+
+// searchNode returns the number of keys in n that are at most key, and the distinction bit of key
+// and the most similar of all keys in n, whose index is similar.
+func (t *tree) searchNode(n *node, key []byte, similar int) (count int, bit uint32) {
+	distinctionBits := n.distinctionBits[:n.count]
+	// key is on one side of all keys that agree with the similar one up to and including bit.
+	bit = findDistinctionBit(key, t.getData(n.records[similar]))
+	if bit == noBit || hasBit(key, bit) {
+		for count = similar + 1; count < len(distinctionBits) && distinctionBits[count] > bit; {
+			count++
+		}
+		return count, bit
+	}
+	for count = similar; distinctionBits[count] > bit; {
+		count--
+	}
+	return count, bit
+}
+
+// insertRecords adds records, whose keys are distinct and not in the tree.
+//
+// One insertion is a chain of two cache misses per level: the node, and the record of the similar
+// key. So the keys of a group descend together, and each step prefetches for all of them.
+func (t *tree) insertRecords(records []uint32) {
+	for group := range slices.Chunk(records, descentGroupSize) {
+		var buffer [descentGroupSize]descent
+		descents := buffer[:len(group)]
+		for index, record := range group {
+			descents[index] = descent{key: t.getData(record), node: t.getNode(t.root)}
+		}
+		t.findLeaves(descents)
+		for index, d := range descents {
+			switch {
+			case d.node.next != d.next || d.node.count == nodeCapacity-1: // the leaf has split, or will
+				t.insertRecord(group[index])
+			case d.node.count != d.count:
+				t.addEntry(d.node, group[index], 0)
+			default:
+				t.addEntryNear(d.node, d.similar, group[index], 0)
+			}
+		}
+	}
+}
+
+// descent is the search for one key.
+type descent struct {
+	key  []byte
+	node *node
+	// similar is the result of node.findSimilarKey while node had this count and next.
+	similar     int
+	count, next uint32
+}
+
+func (t *tree) findLeaves(descents []descent) {
+	for height := t.height; ; height-- {
+		for index := range descents {
+			d := &descents[index]
+			d.similar, d.count, d.next = d.node.findSimilarKey(d.key), d.node.count, d.node.next
+			t.prefetchRecord(d.node.records[d.similar])
+		}
+		if height == 0 {
+			return
+		}
+		for index := range descents {
+			d := &descents[index]
+			count, _ := t.searchNode(d.node, d.key, d.similar)
+			if d.node = t.getNode(d.node.children[count-1]); height == 1 {
+				prefetch.BytesForWrite(d.node, leafBytes)
+			} else {
+				prefetch.ForRead(d.node)
+			}
+		}
+	}
+}
+
+// insertRecord adds record, whose key is not in the tree.
+func (t *tree) insertRecord(record uint32) {
+	if sibling := t.insertBelow(t.getNode(t.root), t.height, record); sibling != 0 {
+		t.root, t.height = t.addNode(t.getNode(t.root).records[0], t.root), t.height+1
+		t.addEntry(t.getNode(t.root), t.getNode(sibling).records[0], sibling)
+	}
+}
+
+// insertBelow returns the new right sibling of n, or 0 if n has not split.
+func (t *tree) insertBelow(n *node, height int, record uint32) (sibling uint32) {
+	if height == 0 {
+		return t.addEntry(n, record, 0)
+	}
+	child := t.insertBelow(t.findChild(n, t.getData(record)), height-1, record)
+	if child == 0 {
+		return 0
+	}
+	return t.addEntry(n, t.getNode(child).records[0], child)
+}
+
+func (t *tree) findChild(n *node, key []byte) *node {
+	count, _ := t.searchNode(n, key, n.findSimilarKey(key))
+	return t.getNode(n.children[count-1])
+}
+
+// addEntry inserts record, and child unless n is a leaf. It returns the sibling if n splits.
+func (t *tree) addEntry(n *node, record, child uint32) (sibling uint32) {
+	return t.addEntryNear(n, n.findSimilarKey(t.getData(record)), record, child)
+}
+
+// addEntryNear is like addEntry, given the result of n.findSimilarKey.
+func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling uint32) {
+	key := t.getData(record)
+	index, bit := t.searchNode(n, key, similar)
+	insertAt := func(values *[nodeCapacity]uint32, index int, value uint32) {
+		copy(values[index+1:], values[index:n.count])
+		values[index] = value
+	}
+	// bit separates key from the neighbor that it resembles. The other one keeps its distinction bit.
+	if hasBit(key, bit) {
+		insertAt(&n.distinctionBits, index, bit)
+	} else {
+		insertAt(&n.distinctionBits, index+1, bit)
+	}
+	insertAt(&n.records, index, record)
+	if child != 0 {
+		insertAt(&n.children, index, child)
+	}
+	if n.count++; n.count < nodeCapacity {
+		return 0
+	}
+
+	const half = nodeCapacity / 2
+	sibling = t.addNode(0, 0)
+	right := t.getNode(sibling)
+	copy(right.distinctionBits[:], n.distinctionBits[half:])
+	copy(right.records[:], n.records[half:])
+	copy(right.children[:], n.children[half:])
+	n.count, right.count, n.next, right.next = half, half, sibling, n.next
+	return sibling
+}
+
+// findRecords returns the first records after key, starting with key's own if isInclusive is set.
+// They alias one leaf, and are empty only at the end of the tree.
+func (t *tree) findRecords(key []byte, isInclusive bool) []uint32 {
+	n := t.getNode(t.root)
+	for range t.height {
+		n = t.findChild(n, key)
+	}
+	start, bit := t.searchNode(n, key, n.findSimilarKey(key))
+	if isInclusive && bit == noBit {
+		start--
+	}
+	if start == int(n.count) && n.next != 0 {
+		n, start = t.getNode(n.next), 0
+	}
+	return n.records[start:n.count]
+}

@@ -1,0 +1,100 @@
+package raftlog
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// recordType is the first field of a record. The values are part of the disk format.
+type recordType uint64
+
+const (
+	recordHardState recordType = iota + 1
+	recordAppend
+	recordReset
+	recordRebase
+	recordPeerMark
+	recordRangeIDEpoch
+	recordBootEpoch
+)
+
+// appendRecord appends recordType and fields as varints.
+func appendRecord(buffer []byte, recordType recordType, fields ...uint64) []byte {
+	return appendFields(binary.AppendUvarint(buffer, uint64(recordType)), fields...)
+}
+
+func appendFields(buffer []byte, fields ...uint64) []byte {
+	for _, field := range fields {
+		buffer = binary.AppendUvarint(buffer, field)
+	}
+	return buffer
+}
+
+// GroupID names the log of one replica.
+type GroupID struct {
+	RangeID   uint64
+	ReplicaID uint32
+}
+
+// Batch is a list of changes that become durable atomically. It copies its arguments. The zero
+// value is an empty batch.
+type Batch struct {
+	groupRecords []byte
+	// storeRecords are kept apart because Log.Write applies them to its own storeState.
+	storeRecords []byte
+}
+
+// SetHardState records the Raft hard state of the group.
+func (b *Batch) SetHardState(id GroupID, term, vote, commit uint64) {
+	b.addGroupRecord(recordHardState, id, term, vote, commit)
+}
+
+// Append adds entries, which have consecutive indexes, and discards every earlier entry at or
+// above the first index. It has no effect on a group that Reset or Rebase has not created.
+func (b *Batch) Append(id GroupID, entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	b.addGroupRecord(recordAppend, id, entries[0].GetIndex(), uint64(len(entries)))
+	for _, entry := range entries {
+		b.groupRecords = appendFields(b.groupRecords, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
+		b.groupRecords = append(b.groupRecords, entry.Data...)
+	}
+}
+
+// Reset discards all entries of the group and continues its log after base. It keeps the hard
+// state, and creates the group if necessary.
+func (b *Batch) Reset(id GroupID, base routing.Position) {
+	b.addGroupRecord(recordReset, id, uint64(base))
+}
+
+// Rebase lets the log of the group start after base once the older segments are released. Until
+// then recovery still returns the entries up to base, because their effects may not be flushed.
+// If the log does not contain base, Rebase is equivalent to Reset.
+func (b *Batch) Rebase(id GroupID, base routing.Position) {
+	b.addGroupRecord(recordRebase, id, uint64(base))
+}
+
+// SetPeerMark records the newest mark that the given store has advertised.
+func (b *Batch) SetPeerMark(storeID uint32, mark *wire.Mark) {
+	b.storeRecords = appendRecord(b.storeRecords, recordPeerMark, uint64(storeID), mark.GetBootEpoch(), mark.GetSequence())
+}
+
+// SetRangeIDEpoch sets the counter that Log.GetRangeIDEpoch returns.
+func (b *Batch) SetRangeIDEpoch(epoch uint32) {
+	b.storeRecords = appendRecord(b.storeRecords, recordRangeIDEpoch, uint64(epoch))
+}
+
+// Len returns the encoded size in bytes.
+func (b *Batch) Len() int { return len(b.groupRecords) + len(b.storeRecords) }
+
+// Clear empties the batch and keeps its memory.
+func (b *Batch) Clear() { b.groupRecords, b.storeRecords = b.groupRecords[:0], b.storeRecords[:0] }
+
+func (b *Batch) addGroupRecord(recordType recordType, id GroupID, fields ...uint64) {
+	b.groupRecords = appendFields(appendRecord(b.groupRecords, recordType, id.RangeID, uint64(id.ReplicaID)), fields...)
+}

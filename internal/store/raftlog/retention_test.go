@@ -1,0 +1,50 @@
+package raftlog
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+func TestRetentionDropsOnlyTheOldestAppliedEntries(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _ := openLog(t, fs)
+	writeBatch(t, log, true, func(batch *Batch) {
+		batch.Reset(testGroup, routing.NewPosition(1, 1))
+		batch.Append(testGroup, newEntries(1, 2, 30))
+		batch.Append(testGroup, newEntries(2, 10, 20)) // replaces entries that may have lost their data
+	})
+	require.NoError(t, log.Close())
+	log, groups := openLog(t, fs)
+	require.NoError(t, log.Close())
+	all := groups[testGroup].Entries
+
+	for _, appliedIndex := range []uint64{0, 5, 20, 29, 40} {
+		for _, maxBytes := range []int{0, countDataBytes(all) / 4, 2 * countDataBytes(all)} {
+			log, groups, err := Open(fs, testDirectory, Retention{AppliedIndexes: map[GroupID]uint64{testGroup: appliedIndex}, MaxBytes: maxBytes})
+			require.NoError(t, err)
+			require.NoError(t, log.Close())
+			group := groups[testGroup]
+			droppedCount := len(all) - len(group.Entries)
+			require.Equal(t, all[droppedCount:], group.Entries)
+			if droppedCount > 0 {
+				require.Equal(t, routing.NewPosition(all[droppedCount-1].GetTerm(), all[droppedCount-1].GetIndex()), group.Base)
+				require.LessOrEqual(t, group.Base.Index(), appliedIndex)
+				require.Less(t, maxBytes, 2*countDataBytes(all))
+			}
+			appliedCount := min(int(appliedIndex-min(appliedIndex, group.Base.Index())), len(group.Entries))
+			require.LessOrEqual(t, countDataBytes(group.Entries[:appliedCount]), maxBytes)
+		}
+	}
+}
+
+func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
+}

@@ -1,0 +1,169 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
+)
+
+// requestStore keeps the deduplication table and its persistent copy equal. A blob's key starts
+// with the time bucket of its records, so one range deletion mirrors each eviction.
+type requestStore struct {
+	memTables *memTableQueue
+	table     dedup.Table
+	lastBlob  atomic.Uint64
+
+	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
+	// and exclusively to change buckets or to write the horizon. Lookups do not take it.
+	mutex sync.RWMutex
+	// firstStoredBucket is the number below which all blobs have been deleted.
+	firstStoredBucket uint64
+}
+
+func loadRequestStore(memTables *memTableQueue, reader *Reader, maxBytes int64) (*requestStore, error) {
+	s := &requestStore{memTables: memTables, table: dedup.Table{MaxBytes: maxBytes}}
+	horizon, err := reader.readHorizon()
+	if err != nil {
+		return nil, err
+	}
+	s.table.RaiseHorizon(horizon)
+	start, end := getLocalSpan(kindRequestBlob)
+	var nextBucket uint64
+	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
+		if number := getKeyComponent(key, 0); number >= nextBucket {
+			s.table.StartBucket(number)
+			nextBucket = number + 1
+		}
+		err = s.table.Insert(blob)
+		return err == nil
+	})
+	// lastBlob starts at 0 again, so new blobs need a new bucket.
+	s.table.StartBucket(nextBucket)
+	s.firstStoredBucket, _ = s.table.GetBuckets()
+	return s, errors.Join(scanErr, err)
+}
+
+func (r *Reader) readHorizon() (int64, error) {
+	value, err := r.Get(encodeLocalKey(kindHorizon))
+	horizon, _ := binary.Varint(value)
+	return horizon, err
+}
+
+// commitBatch commits batch together with blob, which may be empty.
+func (s *requestStore) commitBatch(batch *memtable.Batch, blob []byte) error {
+	if len(blob) == 0 {
+		return s.memTables.commitBatch(*batch)
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	_, openBucket := s.table.GetBuckets()
+	batch.Set(encodeLocalKey(kindRequestBlob, openBucket, s.lastBlob.Add(1)), blob)
+	if err := s.memTables.commitBatch(*batch); err != nil {
+		return err
+	}
+	return s.table.Insert(blob)
+}
+
+// importRecords adds the horizon and the records of another store. The records describe committed
+// writes, so they are valid even if the snapshot that carried them is never installed.
+func (s *requestStore) importRecords(horizon int64, blob []byte) error {
+	unknown, err := s.table.SelectUnknown(blob)
+	if err != nil {
+		return err
+	}
+	if err := s.commitBatch(&memtable.Batch{}, unknown); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if horizon <= s.table.GetHorizon() {
+		return nil
+	}
+	s.table.RaiseHorizon(horizon)
+	return s.commitHorizon()
+}
+
+// getCommittedHorizon returns the horizon in the memtables or below.
+func (s *requestStore) getCommittedHorizon() int64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.GetHorizon()
+}
+
+// commitHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
+func (s *requestStore) commitHorizon(deletedSpans ...memtable.Span) error {
+	batch := newSingleWrite(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()))
+	batch.DeletedSpans = deletedSpans
+	return s.memTables.commitBatch(batch)
+}
+
+func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.Expire(now, wallTime)
+	firstBucket, _ := s.table.GetBuckets()
+	if firstBucket == s.firstStoredBucket {
+		return nil
+	}
+	s.firstStoredBucket = firstBucket
+	// The span includes the earlier ones, which it replaces in the memtable.
+	return s.commitHorizon(memtable.Span{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, s.firstStoredBucket)})
+}
+
+// restoreSpilledRecords commits the spilled records of retried requests again, in the open bucket.
+func (e *Engine) restoreSpilledRecords() error {
+	misses := e.requests.table.TakeMisses()
+	if len(misses.BucketNumbers) == 0 {
+		return nil
+	}
+	reader, err := e.NewReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	var records []byte
+	for _, number := range misses.BucketNumbers {
+		scanErr := reader.visitSpan(encodeLocalKey(kindRequestBlob, number), encodeLocalKey(kindRequestBlob, number+1), func(_, blob []byte) bool {
+			records, err = misses.AppendRecords(records, blob)
+			return err == nil
+		})
+		if err := errors.Join(scanErr, err); err != nil {
+			return err
+		}
+	}
+	return e.requests.commitBatch(&memtable.Batch{}, records)
+}
+
+// LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as
+// dedup.Table.Lookup does. It sees every committed batch and never waits for the disk.
+func (e *Engine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	return e.requests.table.Lookup(write, wallTime)
+}
+
+// PrefetchRequests makes LookupRequest faster for each of writes, if it follows at once.
+func (e *Engine) PrefetchRequests(writes []*wire.Write) { e.requests.table.PrefetchLookups(writes) }
+
+// GetRequestMemoryUse returns the size of the deduplication records, as dedup.Table.GetMemoryUse does.
+func (e *Engine) GetRequestMemoryUse() (liveBytes, insertedBytes int64) {
+	return e.requests.table.GetMemoryUse()
+}
+
+// ExpireRequests evicts old deduplication records, spills those above Options.MaxRequestBytes, and
+// then restores the spilled ones that LookupRequest has missed, which so stay until the next call. The
+// store calls it about once a second, with a monotonic now. It blocks during a write stall.
+func (e *Engine) ExpireRequests(now time.Duration, wallTime time.Time) error {
+	if err := e.requests.expireRecords(now, wallTime); err != nil {
+		return fmt.Errorf("expire deduplication records: %w", err)
+	}
+	if err := e.restoreSpilledRecords(); err != nil {
+		return fmt.Errorf("restore spilled deduplication records: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,201 @@
+package simloop
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// socketBufferBytes is how much the network accepts from a connection without delivering it.
+const socketBufferBytes = 256 << 10
+
+var (
+	errRefused = errors.New("connection refused")
+	errReset   = errors.New("connection reset by peer")
+)
+
+type segmentKind uint8
+
+const (
+	segmentMessage segmentKind = iota
+	segmentOpen
+	segmentClose
+)
+
+type segment struct {
+	kind      segmentKind
+	frame     []byte
+	arrivesAt time.Duration
+}
+
+// conn is one end of a connection, and owns the segments that it has sent.
+type conn struct {
+	id      uint64
+	loop    *Loop
+	handler event.Handler
+	link    *link
+	// remote is the other end. It is nil until the connection has been accepted.
+	remote   *conn
+	isClosed bool
+
+	unflushed []segment
+	// inFlight is in order of arrival. While it is not empty, either a call of deliverSegments is
+	// scheduled or link.blockedConns holds this connection.
+	inFlight      []segment
+	inFlightBytes int
+}
+
+func newConn(id uint64, loop *Loop, remoteAddress string, handler event.Handler) *conn {
+	p := loop.process
+	c := &conn{id: id, loop: loop, handler: handler, link: p.world.getLink(p.address, remoteAddress), isClosed: p.isCrashed}
+	p.conns = append(p.conns, c)
+	return c
+}
+
+func (c *conn) SendWithin(message *wire.Message, _ time.Duration) { c.Send(message) }
+
+func (c *conn) Send(message *wire.Message) {
+	if c.isClosed {
+		return
+	}
+	if faults := c.loop.process.world.datagrams; faults != nil && message.MayBeLost && c.remote != nil {
+		c.sendDatagram(encodeFrame(message), faults)
+		return
+	}
+	c.appendSegment(segment{kind: segmentMessage, frame: encodeFrame(message)})
+}
+
+func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != nil }
+
+func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
+
+func (c *conn) Role() event.Role { return event.RoleAny }
+
+func (c *conn) Close() {
+	if !c.isClosed {
+		c.appendSegment(segment{kind: segmentClose})
+		c.markClosed()
+		c.flush()
+	}
+}
+
+func (c *conn) markClosed() {
+	c.isClosed = true
+	p := c.loop.process
+	p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
+}
+
+func (c *conn) appendSegment(s segment) {
+	if c.isClosed {
+		return
+	}
+	if len(c.unflushed) == 0 {
+		c.loop.dirtyConns = append(c.loop.dirtyConns, c)
+		c.loop.scheduleIteration()
+	}
+	c.unflushed = append(c.unflushed, s)
+	c.inFlightBytes += len(s.frame)
+}
+
+// flush hands the unflushed segments to the network, which delivers them together.
+func (c *conn) flush() {
+	if len(c.unflushed) == 0 {
+		return
+	}
+	w := c.loop.process.world
+	delay := w.Draw(w.latency) + c.link.delay
+	if len(c.inFlight) == 0 {
+		w.After(delay, c.deliverSegments)
+	}
+	for _, s := range c.unflushed {
+		s.arrivesAt = w.now + delay
+		c.inFlight = append(c.inFlight, s)
+	}
+	c.unflushed = c.unflushed[:0]
+}
+
+func (c *conn) deliverSegments() {
+	w := c.loop.process.world
+	for len(c.inFlight) > 0 {
+		next := c.inFlight[0]
+		target := w.processes[c.link.to]
+		if c.link.isBlocked || target != nil && target.isHostDown {
+			c.link.blockedConns = append(c.link.blockedConns, c)
+			return
+		}
+		if next.arrivesAt > w.now {
+			w.After(next.arrivesAt-w.now, c.deliverSegments)
+			return
+		}
+		if len(c.inFlight) == 1 {
+			c.inFlight = c.inFlight[:0] // keeps the capacity
+		} else {
+			c.inFlight = c.inFlight[1:]
+		}
+		c.inFlightBytes -= len(next.frame)
+		c.deliverSegment(next, target)
+	}
+}
+
+func (c *conn) deliverSegment(s segment, target *Process) {
+	switch {
+	case s.kind == segmentOpen:
+		c.connect(target)
+	case c.remote == nil:
+	case s.kind == segmentClose:
+		c.remote.fail(io.EOF)
+	case c.remote.isClosed:
+		// A peer that closed in order has its last messages, and the close, still in flight.
+		if len(c.remote.inFlight) == 0 {
+			c.fail(errReset)
+		}
+	default:
+		c.loop.process.world.deliverFrame(c, s.frame)
+	}
+}
+
+func (c *conn) connect(target *Process) {
+	var listener *Loop
+	if target != nil {
+		listener = target.pickListener()
+	}
+	if listener == nil {
+		c.fail(errRefused)
+		return
+	}
+	c.remote = newConn(c.id, listener, c.link.from, listener.listener)
+	c.remote.remote = c
+}
+
+// receive passes the message of frame to the handler, behind everything that has arrived before.
+func (c *conn) receive(frame []byte) {
+	c.loop.enqueueTask(func() {
+		if !c.isClosed {
+			c.handler.HandleMessage(c, decodeFrame(&c.loop.decoder, frame))
+		}
+	})
+}
+
+// fail closes the connection and reports err, behind everything that has arrived before.
+func (c *conn) fail(err error) {
+	c.loop.enqueueTask(func() {
+		if !c.isClosed {
+			c.markClosed()
+			c.handler.HandleClose(c, err)
+		}
+	})
+}
+
+// reset loses what is in flight in both directions and fails both ends.
+func (c *conn) reset() {
+	for _, end := range []*conn{c, c.remote} {
+		if end != nil {
+			end.unflushed, end.inFlight, end.inFlightBytes, end.remote = nil, nil, 0, nil
+			end.fail(errReset)
+		}
+	}
+}
