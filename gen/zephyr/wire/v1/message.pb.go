@@ -65,6 +65,7 @@ type Message struct {
 	//	*Message_RangeState
 	//	*Message_VerifyResponse
 	//	*Message_ProbeResponse
+	//	*Message_RecoveryStatus
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -385,6 +386,15 @@ func (x *Message) GetProbeResponse() *ProbeResponse {
 	return nil
 }
 
+func (x *Message) GetRecoveryStatus() *RecoveryStatus {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RecoveryStatus); ok {
+			return x.RecoveryStatus
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -515,6 +525,10 @@ type Message_ProbeResponse struct {
 	ProbeResponse *ProbeResponse `protobuf:"bytes,30,opt,name=probe_response,json=probeResponse,proto3,oneof"`
 }
 
+type Message_RecoveryStatus struct {
+	RecoveryStatus *RecoveryStatus `protobuf:"bytes,34,opt,name=recovery_status,json=recoveryStatus,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -571,6 +585,8 @@ func (*Message_VerifyResponse) isMessage_Body() {}
 
 func (*Message_ProbeResponse) isMessage_Body() {}
 
+func (*Message_RecoveryStatus) isMessage_Body() {}
+
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -612,7 +628,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x92\x0f\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xdd\x0f\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12)\n" +
@@ -649,7 +665,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\vrange_state\x18\x1c \x01(\v2\x1a.zephyr.wire.v1.RangeStateH\x00R\n" +
 	"rangeState\x12D\n" +
 	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12F\n" +
-	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12\x1b\n" +
+	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12I\n" +
+	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLostB\x06\n" +
 	"\x04body\"\x06\n" +
@@ -698,6 +715,7 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*RangeState)(nil),        // 26: zephyr.wire.v1.RangeState
 	(*v1.VerifyResponse)(nil), // 27: zephyr.v1.VerifyResponse
 	(*ProbeResponse)(nil),     // 28: zephyr.wire.v1.ProbeResponse
+	(*RecoveryStatus)(nil),    // 29: zephyr.wire.v1.RecoveryStatus
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -728,11 +746,12 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	26, // 25: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
 	27, // 26: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
 	28, // 27: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	29, // 28: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -745,6 +764,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 	file_zephyr_wire_v1_data_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_error_proto_init()
+	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
 	file_zephyr_wire_v1_store_proto_init()
 	file_zephyr_wire_v1_witness_proto_init()
@@ -777,6 +797,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_RangeState)(nil),
 		(*Message_VerifyResponse)(nil),
 		(*Message_ProbeResponse)(nil),
+		(*Message_RecoveryStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -572,6 +572,8 @@ type StoreRequest struct {
 	//	*StoreRequest_SnapshotChunk
 	//	*StoreRequest_Probe
 	//	*StoreRequest_Bootstrap
+	//	*StoreRequest_DeclareLost
+	//	*StoreRequest_GetRecoveryStatus
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -747,6 +749,24 @@ func (x *StoreRequest) GetBootstrap() *Bootstrap {
 	return nil
 }
 
+func (x *StoreRequest) GetDeclareLost() *DeclareLost {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_DeclareLost); ok {
+			return x.DeclareLost
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetGetRecoveryStatus() *GetRecoveryStatus {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_GetRecoveryStatus); ok {
+			return x.GetRecoveryStatus
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -807,6 +827,14 @@ type StoreRequest_Bootstrap struct {
 	Bootstrap *Bootstrap `protobuf:"bytes,15,opt,name=bootstrap,proto3,oneof"`
 }
 
+type StoreRequest_DeclareLost struct {
+	DeclareLost *DeclareLost `protobuf:"bytes,16,opt,name=declare_lost,json=declareLost,proto3,oneof"`
+}
+
+type StoreRequest_GetRecoveryStatus struct {
+	GetRecoveryStatus *GetRecoveryStatus `protobuf:"bytes,17,opt,name=get_recovery_status,json=getRecoveryStatus,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -834,6 +862,10 @@ func (*StoreRequest_SnapshotChunk) isStoreRequest_Operation() {}
 func (*StoreRequest_Probe) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Bootstrap) isStoreRequest_Operation() {}
+
+func (*StoreRequest_DeclareLost) isStoreRequest_Operation() {}
+
+func (*StoreRequest_GetRecoveryStatus) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -1601,7 +1633,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/state.proto\"A\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"A\n" +
 	"\x04Mark\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
@@ -1659,7 +1691,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x88\a\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x9f\b\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -1676,7 +1708,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x0eoffer_snapshot\x18\f \x01(\v2\x1d.zephyr.wire.v1.OfferSnapshotH\x00R\rofferSnapshot\x12F\n" +
 	"\x0esnapshot_chunk\x18\r \x01(\v2\x1d.zephyr.wire.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12-\n" +
 	"\x05probe\x18\x0e \x01(\v2\x15.zephyr.wire.v1.ProbeH\x00R\x05probe\x129\n" +
-	"\tbootstrap\x18\x0f \x01(\v2\x19.zephyr.wire.v1.BootstrapH\x00R\tbootstrapB\v\n" +
+	"\tbootstrap\x18\x0f \x01(\v2\x19.zephyr.wire.v1.BootstrapH\x00R\tbootstrap\x12@\n" +
+	"\fdeclare_lost\x18\x10 \x01(\v2\x1b.zephyr.wire.v1.DeclareLostH\x00R\vdeclareLost\x12S\n" +
+	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatusB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -1743,31 +1777,33 @@ func file_zephyr_wire_v1_store_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_zephyr_wire_v1_store_proto_goTypes = []any{
-	(*Mark)(nil),           // 0: zephyr.wire.v1.Mark
-	(*StoreBatch)(nil),     // 1: zephyr.wire.v1.StoreBatch
-	(*StoreHeartbeat)(nil), // 2: zephyr.wire.v1.StoreHeartbeat
-	(*RaftMessage)(nil),    // 3: zephyr.wire.v1.RaftMessage
-	(*RaftEntry)(nil),      // 4: zephyr.wire.v1.RaftEntry
-	(*StoreRequest)(nil),   // 5: zephyr.wire.v1.StoreRequest
-	(*Reconfigure)(nil),    // 6: zephyr.wire.v1.Reconfigure
-	(*Split)(nil),          // 7: zephyr.wire.v1.Split
-	(*Freeze)(nil),         // 8: zephyr.wire.v1.Freeze
-	(*CommitMerge)(nil),    // 9: zephyr.wire.v1.CommitMerge
-	(*Unfreeze)(nil),       // 10: zephyr.wire.v1.Unfreeze
-	(*RemoveReplica)(nil),  // 11: zephyr.wire.v1.RemoveReplica
-	(*Verify)(nil),         // 12: zephyr.wire.v1.Verify
-	(*Recover)(nil),        // 13: zephyr.wire.v1.Recover
-	(*InspectReplica)(nil), // 14: zephyr.wire.v1.InspectReplica
-	(*GetChecksum)(nil),    // 15: zephyr.wire.v1.GetChecksum
-	(*OfferSnapshot)(nil),  // 16: zephyr.wire.v1.OfferSnapshot
-	(*Probe)(nil),          // 17: zephyr.wire.v1.Probe
-	(*ProbeResponse)(nil),  // 18: zephyr.wire.v1.ProbeResponse
-	(*Bootstrap)(nil),      // 19: zephyr.wire.v1.Bootstrap
-	(*Member)(nil),         // 20: zephyr.wire.v1.Member
-	(*Roster)(nil),         // 21: zephyr.wire.v1.Roster
-	(*Descriptor)(nil),     // 22: zephyr.wire.v1.Descriptor
-	(*SnapshotChunk)(nil),  // 23: zephyr.wire.v1.SnapshotChunk
-	(*RangeState)(nil),     // 24: zephyr.wire.v1.RangeState
+	(*Mark)(nil),              // 0: zephyr.wire.v1.Mark
+	(*StoreBatch)(nil),        // 1: zephyr.wire.v1.StoreBatch
+	(*StoreHeartbeat)(nil),    // 2: zephyr.wire.v1.StoreHeartbeat
+	(*RaftMessage)(nil),       // 3: zephyr.wire.v1.RaftMessage
+	(*RaftEntry)(nil),         // 4: zephyr.wire.v1.RaftEntry
+	(*StoreRequest)(nil),      // 5: zephyr.wire.v1.StoreRequest
+	(*Reconfigure)(nil),       // 6: zephyr.wire.v1.Reconfigure
+	(*Split)(nil),             // 7: zephyr.wire.v1.Split
+	(*Freeze)(nil),            // 8: zephyr.wire.v1.Freeze
+	(*CommitMerge)(nil),       // 9: zephyr.wire.v1.CommitMerge
+	(*Unfreeze)(nil),          // 10: zephyr.wire.v1.Unfreeze
+	(*RemoveReplica)(nil),     // 11: zephyr.wire.v1.RemoveReplica
+	(*Verify)(nil),            // 12: zephyr.wire.v1.Verify
+	(*Recover)(nil),           // 13: zephyr.wire.v1.Recover
+	(*InspectReplica)(nil),    // 14: zephyr.wire.v1.InspectReplica
+	(*GetChecksum)(nil),       // 15: zephyr.wire.v1.GetChecksum
+	(*OfferSnapshot)(nil),     // 16: zephyr.wire.v1.OfferSnapshot
+	(*Probe)(nil),             // 17: zephyr.wire.v1.Probe
+	(*ProbeResponse)(nil),     // 18: zephyr.wire.v1.ProbeResponse
+	(*Bootstrap)(nil),         // 19: zephyr.wire.v1.Bootstrap
+	(*Member)(nil),            // 20: zephyr.wire.v1.Member
+	(*Roster)(nil),            // 21: zephyr.wire.v1.Roster
+	(*Descriptor)(nil),        // 22: zephyr.wire.v1.Descriptor
+	(*SnapshotChunk)(nil),     // 23: zephyr.wire.v1.SnapshotChunk
+	(*DeclareLost)(nil),       // 24: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil), // 25: zephyr.wire.v1.GetRecoveryStatus
+	(*RangeState)(nil),        // 26: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	20, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -1792,22 +1828,24 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	23, // 19: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
 	17, // 20: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
 	19, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	20, // 22: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	20, // 23: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 24: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 25: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 26: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 27: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	20, // 28: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	20, // 29: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	24, // 30: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	19, // 31: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	20, // 32: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	24, // 22: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
+	25, // 23: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
+	20, // 24: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	20, // 25: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	22, // 26: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	22, // 27: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	22, // 28: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 29: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	20, // 30: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	20, // 31: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	26, // 32: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	19, // 33: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	20, // 34: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1816,6 +1854,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
 	file_zephyr_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{
 		(*StoreRequest_Reconfigure)(nil),
@@ -1832,6 +1871,8 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_SnapshotChunk)(nil),
 		(*StoreRequest_Probe)(nil),
 		(*StoreRequest_Bootstrap)(nil),
+		(*StoreRequest_DeclareLost)(nil),
+		(*StoreRequest_GetRecoveryStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

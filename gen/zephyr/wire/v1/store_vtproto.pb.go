@@ -314,6 +314,24 @@ func (m *StoreRequest_Bootstrap) CloneVT() isStoreRequest_Operation {
 	return r
 }
 
+func (m *StoreRequest_DeclareLost) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_DeclareLost)(nil)
+	}
+	r := new(StoreRequest_DeclareLost)
+	r.DeclareLost = m.DeclareLost.CloneVT()
+	return r
+}
+
+func (m *StoreRequest_GetRecoveryStatus) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_GetRecoveryStatus)(nil)
+	}
+	r := new(StoreRequest_GetRecoveryStatus)
+	r.GetRecoveryStatus = m.GetRecoveryStatus.CloneVT()
+	return r
+}
+
 func (m *Reconfigure) CloneVT() *Reconfigure {
 	if m == nil {
 		return (*Reconfigure)(nil)
@@ -1222,6 +1240,56 @@ func (this *StoreRequest_Bootstrap) EqualVT(thatIface isStoreRequest_Operation) 
 		}
 		if q == nil {
 			q = &Bootstrap{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *StoreRequest_DeclareLost) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_DeclareLost)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.DeclareLost, that.DeclareLost; p != q {
+		if p == nil {
+			p = &DeclareLost{}
+		}
+		if q == nil {
+			q = &DeclareLost{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *StoreRequest_GetRecoveryStatus) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_GetRecoveryStatus)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetRecoveryStatus, that.GetRecoveryStatus; p != q {
+		if p == nil {
+			p = &GetRecoveryStatus{}
+		}
+		if q == nil {
+			q = &GetRecoveryStatus{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2426,6 +2494,48 @@ func (m *StoreRequest_Bootstrap) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StoreRequest_DeclareLost) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_DeclareLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DeclareLost != nil {
+		size, err := m.DeclareLost.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *StoreRequest_GetRecoveryStatus) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_GetRecoveryStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetRecoveryStatus != nil {
+		size, err := m.GetRecoveryStatus.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reconfigure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3488,6 +3598,30 @@ func (m *StoreRequest_Bootstrap) SizeVT() (n int) {
 	if m.Bootstrap != nil {
 		l = m.Bootstrap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_DeclareLost) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DeclareLost != nil {
+		l = m.DeclareLost.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_GetRecoveryStatus) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetRecoveryStatus != nil {
+		l = m.GetRecoveryStatus.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
@@ -5600,6 +5734,88 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_Bootstrap{Bootstrap: v}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclareLost", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_DeclareLost); ok {
+				if err := oneof.DeclareLost.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DeclareLost{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_DeclareLost{DeclareLost: v}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRecoveryStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_GetRecoveryStatus); ok {
+				if err := oneof.GetRecoveryStatus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetRecoveryStatus{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_GetRecoveryStatus{GetRecoveryStatus: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -8935,6 +9151,88 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_Bootstrap{Bootstrap: v}
+			}
+			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclareLost", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_DeclareLost); ok {
+				if err := oneof.DeclareLost.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &DeclareLost{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_DeclareLost{DeclareLost: v}
+			}
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRecoveryStatus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_GetRecoveryStatus); ok {
+				if err := oneof.GetRecoveryStatus.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetRecoveryStatus{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_GetRecoveryStatus{GetRecoveryStatus: v}
 			}
 			iNdEx = postIndex
 		default:
