@@ -59,6 +59,7 @@ var allFaults = []fault{
 	{"isolate a leader", (*injector).isolateLeader},
 	{"block links", (*injector).blockLinks},
 	{"delay links", (*injector).delayLinks},
+	{"limit bandwidth", (*injector).limitBandwidth},
 	{"disturb messages", (*injector).disturbMessages},
 	{"delay witness messages", func(i *injector) { i.delayMessages(pick(i.Rand(), witnessMessageKinds...)) }},
 	{"delay other messages", func(i *injector) { i.delayMessages(pick(i.Rand(), otherMessageKinds...)) }},

@@ -192,3 +192,21 @@ func (i *injector) delayLinks() {
 		i.SetLinkDelay(from, to, delay)
 	})
 }
+
+// limitBandwidth draws limits around the traffic of a link, so that some queues grow without bound.
+func (i *injector) limitBandwidth() {
+	sources, targets := i.pickLinks()
+	if isChosen(i.Rand(), 30) {
+		sources = i.GetNodes(0, RoleStore)
+		targets = sources
+	}
+	limit := pick(i.Rand(), 1<<10, 4<<10, 16<<10, 128<<10)
+	i.logger.Info("bandwidth", "bytes_per_second", limit)
+	i.setLinkCondition("limit", sources, targets, func(from, to string, isLimited bool) {
+		var bytesPerSecond int
+		if isLimited {
+			bytesPerSecond = limit
+		}
+		i.SetLinkBandwidth(from, to, bytesPerSecond)
+	})
+}

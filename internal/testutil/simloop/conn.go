@@ -43,6 +43,8 @@ type conn struct {
 	isClosed bool
 
 	unflushed []segment
+	// flow holds the flushed segments that wait for bandwidth.
+	flow flow
 	// inFlight is in order of arrival. While it is not empty, either a call of deliverSegments is
 	// scheduled or link.blockedConns holds this connection.
 	inFlight      []segment
@@ -101,21 +103,32 @@ func (c *conn) appendSegment(s segment) {
 	c.inFlightBytes += len(s.frame)
 }
 
-// flush hands the unflushed segments to the network, which delivers them together.
+// flush hands the unflushed segments to the network. Without a bandwidth limit, they arrive together.
 func (c *conn) flush() {
 	if len(c.unflushed) == 0 {
 		return
 	}
+	if transmitter := &c.link.transmitter; transmitter.isImmediate(&c.flow) {
+		c.propagate(c.unflushed...)
+	} else {
+		for _, s := range c.unflushed {
+			transmitter.enqueue(&c.flow, len(s.frame), func() { c.propagate(s) })
+		}
+	}
+	c.unflushed = c.unflushed[:0]
+}
+
+// propagate delivers transmitted segments after the latency of the link.
+func (c *conn) propagate(segments ...segment) {
 	w := c.loop.process.world
 	delay := w.Draw(w.latency) + c.link.delay
 	if len(c.inFlight) == 0 {
 		w.After(delay, c.deliverSegments)
 	}
-	for _, s := range c.unflushed {
+	for _, s := range segments {
 		s.arrivesAt = w.now + delay
 		c.inFlight = append(c.inFlight, s)
 	}
-	c.unflushed = c.unflushed[:0]
 }
 
 func (c *conn) deliverSegments() {
@@ -150,7 +163,7 @@ func (c *conn) deliverSegment(s segment, target *Process) {
 		c.remote.fail(io.EOF)
 	case c.remote.isClosed:
 		// A peer that closed in order has its last messages, and the close, still in flight.
-		if len(c.remote.inFlight) == 0 {
+		if len(c.remote.inFlight) == 0 && len(c.remote.flow.queue) == 0 {
 			c.fail(errReset)
 		}
 	default:
@@ -195,6 +208,7 @@ func (c *conn) reset() {
 	for _, end := range []*conn{c, c.remote} {
 		if end != nil {
 			end.unflushed, end.inFlight, end.inFlightBytes, end.remote = nil, nil, 0, nil
+			end.flow.discard()
 			end.fail(errReset)
 		}
 	}

@@ -17,9 +17,17 @@ func (c *conn) sendDatagram(frame []byte, faults *DatagramFaults) {
 	if w.Rand().Float64() < faults.LossProbability {
 		return
 	}
-	w.After(w.Draw(w.latency)+c.link.delay+w.Draw(faults.ExtraDelay), func() {
-		if c.remote != nil && !c.remote.isClosed && !c.link.isBlocked {
-			w.deliverFrame(c, frame)
-		}
-	})
+	propagate := func() {
+		w.After(w.Draw(w.latency)+c.link.delay+w.Draw(faults.ExtraDelay), func() {
+			if c.remote != nil && !c.remote.isClosed && !c.link.isBlocked {
+				w.deliverFrame(c, frame)
+			}
+		})
+	}
+	switch l := c.link; {
+	case l.transmitter.isImmediate(&l.datagramFlow):
+		propagate()
+	case len(l.datagramFlow.queue) < maxQueuedDatagrams:
+		l.transmitter.enqueue(&l.datagramFlow, len(frame), propagate)
+	}
 }

@@ -31,8 +31,10 @@ type linkID struct{ from, to string }
 // link is one direction between two addresses.
 type link struct {
 	linkID
-	isBlocked bool
-	delay     time.Duration
+	isBlocked    bool
+	delay        time.Duration
+	transmitter  transmitter
+	datagramFlow flow
 	// blockedConns wait for the end of a partition, or for the receiving host to come back.
 	blockedConns []*conn
 }
@@ -78,10 +80,10 @@ func (w *World) SetPartition(from, to string, isBlocked bool) {
 	w.resumeLink(l)
 }
 
-// Heal removes all partitions and link delays.
+// Heal removes all partitions, link delays and bandwidth limits.
 func (w *World) Heal() {
 	for _, l := range w.orderedLinks {
-		l.isBlocked, l.delay = false, 0
+		l.isBlocked, l.delay, l.transmitter.bytesPerSecond = false, 0, 0
 	}
 	w.resumeLinks()
 }
@@ -107,7 +109,7 @@ func (w *World) getLink(from, to string) *link {
 	id := linkID{from, to}
 	l := w.links[id]
 	if l == nil {
-		l = &link{linkID: id}
+		l = &link{linkID: id, transmitter: transmitter{world: w}}
 		w.links[id] = l
 		w.orderedLinks = append(w.orderedLinks, l)
 	}
