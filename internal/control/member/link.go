@@ -248,6 +248,9 @@ func (l *Link) getPeer() *rpc.Peer {
 		if update := message.GetRoutingUpdate(); update != nil && l.config.OnRoutingUpdate != nil {
 			l.config.OnRoutingUpdate(update)
 		}
+		if message.GetControlResponse().GetRosterChange() != nil {
+			l.Expedite()
+		}
 	}
 	peer.OnDisconnect = func(error) {
 		if l.address == address {

@@ -327,6 +327,7 @@ type ControlResponse struct {
 	//	*ControlResponse_CellReport
 	//	*ControlResponse_ImportRange
 	//	*ControlResponse_LookupRange
+	//	*ControlResponse_RosterChange
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -468,6 +469,15 @@ func (x *ControlResponse) GetLookupRange() *Route {
 	return nil
 }
 
+func (x *ControlResponse) GetRosterChange() *RosterChange {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_RosterChange); ok {
+			return x.RosterChange
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -517,6 +527,10 @@ type ControlResponse_LookupRange struct {
 	LookupRange *Route `protobuf:"bytes,11,opt,name=lookup_range,json=lookupRange,proto3,oneof"`
 }
 
+type ControlResponse_RosterChange struct {
+	RosterChange *RosterChange `protobuf:"bytes,20,opt,name=roster_change,json=rosterChange,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -538,6 +552,8 @@ func (*ControlResponse_CellReport) isControlResponse_Body() {}
 func (*ControlResponse_ImportRange) isControlResponse_Body() {}
 
 func (*ControlResponse_LookupRange) isControlResponse_Body() {}
+
+func (*ControlResponse_RosterChange) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -745,17 +761,22 @@ func (x *Identity) GetBootstrap() *Bootstrap {
 	return nil
 }
 
-// Heartbeat registers a node, keeps it alive and, for a witness, renews its lease.
+// Heartbeat registers a node, keeps it alive and, for a witness or cache, renews its lease.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	ClusterId     uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Store         *StoreReport           `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`
-	Cache         *CacheReport           `protobuf:"bytes,6,opt,name=cache,proto3" json:"cache,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ClusterId   uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId      uint32                 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Store       *StoreReport           `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`
+	// Unset if the cache belongs to another cell, and only asks the witnesses of node.cell.
+	Cache *CacheReport `protobuf:"bytes,6,opt,name=cache,proto3" json:"cache,omitempty"`
+	// For a cache: none of its loops asks a witness that this version of the roster omits.
+	ConfirmedRosterVersion uint64 `protobuf:"varint,7,opt,name=confirmed_roster_version,json=confirmedRosterVersion,proto3" json:"confirmed_roster_version,omitempty"`
+	// For a cache: none of its loops will ever ask a witness under this incarnation's registration.
+	ReleasesRegistration bool `protobuf:"varint,8,opt,name=releases_registration,json=releasesRegistration,proto3" json:"releases_registration,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -830,6 +851,57 @@ func (x *Heartbeat) GetCache() *CacheReport {
 	return nil
 }
 
+func (x *Heartbeat) GetConfirmedRosterVersion() uint64 {
+	if x != nil {
+		return x.ConfirmedRosterVersion
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetReleasesRegistration() bool {
+	if x != nil {
+		return x.ReleasesRegistration
+	}
+	return false
+}
+
+// RosterChange is sent without a call. It asks a store or cache for its next heartbeat at once.
+type RosterChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterChange) Reset() {
+	*x = RosterChange{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterChange) ProtoMessage() {}
+
+func (x *RosterChange) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
+func (*RosterChange) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
+}
+
 type HeartbeatResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId           uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -837,23 +909,27 @@ type HeartbeatResponse struct {
 	ControllerAddresses []string               `protobuf:"bytes,3,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// The ID is no longer a member. The node must rejoin under a new incarnation.
 	IsRetired bool `protobuf:"varint,4,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	// For a witness: the lease, counted from when the heartbeat was sent.
+	// For a witness or cache: the lease, counted from when the heartbeat was sent.
 	LeaseMilliseconds uint32 `protobuf:"varint,5,opt,name=lease_milliseconds,json=leaseMilliseconds,proto3" json:"lease_milliseconds,omitempty"`
-	// For a store.
+	// For a store: the revoked IDs. For a cache: also those that are about to be revoked.
 	Roster *Roster `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	// For a store: no range of the cell is under-replicated or names a retired store.
 	IsFullyReplicated bool `protobuf:"varint,7,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
 	// The delay before the next heartbeat, unless the node has news. 0 means the default.
 	IntervalMilliseconds uint32 `protobuf:"varint,8,opt,name=interval_milliseconds,json=intervalMilliseconds,proto3" json:"interval_milliseconds,omitempty"`
 	// For a store: the usage of the cluster, or of the cell while the root is down. Unset if unknown.
-	Total         *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
+	Total *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
+	// For a cache: the ID that its checks carry.
+	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
+	// For a witness.
+	Registrations *RegistrationList `protobuf:"bytes,11,opt,name=registrations,proto3" json:"registrations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +941,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +954,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -944,6 +1020,74 @@ func (x *HeartbeatResponse) GetTotal() *CellUsage {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetRegistrationId() uint64 {
+	if x != nil {
+		return x.RegistrationId
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetRegistrations() *RegistrationList {
+	if x != nil {
+		return x.Registrations
+	}
+	return nil
+}
+
+// RegistrationList tells which registrations of caches have ended: those up to last_issued_id
+// that are absent from ids.
+type RegistrationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastIssuedId  uint64                 `protobuf:"varint,1,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistrationList) Reset() {
+	*x = RegistrationList{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistrationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistrationList) ProtoMessage() {}
+
+func (x *RegistrationList) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
+func (*RegistrationList) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegistrationList) GetLastIssuedId() uint64 {
+	if x != nil {
+		return x.LastIssuedId
+	}
+	return 0
+}
+
+func (x *RegistrationList) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // StoreReport is a delta against the earlier reports on the same connection.
 type StoreReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -960,14 +1104,16 @@ type StoreReport struct {
 	DiskAvailableBytes uint64       `protobuf:"varint,7,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
-	IsStopping    bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The witnesses for which a write has been waiting since the last report.
+	BlockingWitnessIds []uint32 `protobuf:"varint,20,rep,packed,name=blocking_witness_ids,json=blockingWitnessIds,proto3" json:"blocking_witness_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1125,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1138,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -1058,6 +1204,13 @@ func (x *StoreReport) GetIsStopping() bool {
 	return false
 }
 
+func (x *StoreReport) GetBlockingWitnessIds() []uint32 {
+	if x != nil {
+		return x.BlockingWitnessIds
+	}
+	return nil
+}
+
 type RangeLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -1071,7 +1224,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1236,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1249,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1141,7 +1294,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1306,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1319,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -1215,7 +1368,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1380,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1393,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -1260,7 +1413,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1425,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1438,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -1312,7 +1465,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1477,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1490,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -1358,7 +1511,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1523,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1536,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -1412,7 +1565,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1577,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1590,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -1475,7 +1628,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1640,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1653,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -1569,7 +1722,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1734,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1747,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -1658,7 +1811,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1823,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1836,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -1750,7 +1903,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1915,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1928,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ImportRange) GetLoad() *RangeLoad {
@@ -1810,17 +1963,19 @@ func (x *ImportRange) GetIsManual() bool {
 type MembershipRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with every change, and is the version of the roster.
-	Version                uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	LastIssuedId           uint32          `protobuf:"varint,2,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
-	Members                []*MemberRecord `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
-	DrainingCacheAddresses []string        `protobuf:"bytes,4,rep,name=draining_cache_addresses,json=drainingCacheAddresses,proto3" json:"draining_cache_addresses,omitempty"`
+	Version                uint64                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LastIssuedId           uint32                `protobuf:"varint,2,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	Members                []*MemberRecord       `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	DrainingCacheAddresses []string              `protobuf:"bytes,4,rep,name=draining_cache_addresses,json=drainingCacheAddresses,proto3" json:"draining_cache_addresses,omitempty"`
+	LastRegistrationId     uint64                `protobuf:"varint,10,opt,name=last_registration_id,json=lastRegistrationId,proto3" json:"last_registration_id,omitempty"`
+	Registrations          []*RegistrationRecord `protobuf:"bytes,11,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1987,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2000,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -1876,6 +2031,90 @@ func (x *MembershipRecord) GetDrainingCacheAddresses() []string {
 	return nil
 }
 
+func (x *MembershipRecord) GetLastRegistrationId() uint64 {
+	if x != nil {
+		return x.LastRegistrationId
+	}
+	return 0
+}
+
+func (x *MembershipRecord) GetRegistrations() []*RegistrationRecord {
+	if x != nil {
+		return x.Registrations
+	}
+	return nil
+}
+
+// RegistrationRecord is a cache process that may be asking the cell's witnesses.
+type RegistrationRecord struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The cache was silent. It gets no further lease under this ID, and witnesses refuse the ID.
+	IsExpiring    bool `protobuf:"varint,4,opt,name=is_expiring,json=isExpiring,proto3" json:"is_expiring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistrationRecord) Reset() {
+	*x = RegistrationRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistrationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistrationRecord) ProtoMessage() {}
+
+func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
+func (*RegistrationRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RegistrationRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RegistrationRecord) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RegistrationRecord) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RegistrationRecord) GetIsExpiring() bool {
+	if x != nil {
+		return x.IsExpiring
+	}
+	return false
+}
+
 type MemberRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1890,7 +2129,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2141,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2154,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -1964,7 +2203,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2215,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2228,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2029,7 +2268,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cellReport\x12@\n" +
 	"\fimport_range\x18\v \x01(\v2\x1b.zephyr.wire.v1.ImportRangeH\x00R\vimportRange\x12@\n" +
 	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRangeB\x06\n" +
-	"\x04body\"\xbc\x05\n" +
+	"\x04body\"\x81\x06\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -2046,7 +2285,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cellReport\x12@\n" +
 	"\fimport_range\x18\n" +
 	" \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vimportRange\x12:\n" +
-	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRangeB\x06\n" +
+	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRange\x12C\n" +
+	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChangeB\x06\n" +
 	"\x04body\"\xc7\x01\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -2066,7 +2306,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\a \x01(\rR\x06nodeId\x121\n" +
 	"\x14controller_addresses\x18\b \x03(\tR\x13controllerAddresses\x127\n" +
-	"\tbootstrap\x18\t \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\"\xf5\x01\n" +
+	"\tbootstrap\x18\t \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\"\xe4\x02\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2074,7 +2314,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x121\n" +
 	"\x05store\x18\x05 \x01(\v2\x1b.zephyr.wire.v1.StoreReportR\x05store\x121\n" +
-	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\"\x92\x03\n" +
+	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\x128\n" +
+	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
+	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\"\x0e\n" +
+	"\fRosterChange\"\x83\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2086,7 +2329,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
 	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\x12/\n" +
-	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\x84\x03\n" +
+	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12'\n" +
+	"\x0fregistration_id\x18\n" +
+	" \x01(\x04R\x0eregistrationId\x12F\n" +
+	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\"J\n" +
+	"\x10RegistrationList\x12$\n" +
+	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb6\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2098,7 +2347,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\"\x9b\x01\n" +
+	"isStopping\x120\n" +
+	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -2160,12 +2410,21 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
-	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xc4\x01\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xc0\x02\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
 	"\amembers\x18\x03 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\amembers\x128\n" +
-	"\x18draining_cache_addresses\x18\x04 \x03(\tR\x16drainingCacheAddresses\"\xac\x01\n" +
+	"\x18draining_cache_addresses\x18\x04 \x03(\tR\x16drainingCacheAddresses\x120\n" +
+	"\x14last_registration_id\x18\n" +
+	" \x01(\x04R\x12lastRegistrationId\x12H\n" +
+	"\rregistrations\x18\v \x03(\v2\".zephyr.wire.v1.RegistrationRecordR\rregistrations\"\x81\x01\n" +
+	"\x12RegistrationRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
+	"\vis_expiring\x18\x04 \x01(\bR\n" +
+	"isExpiring\"\xac\x01\n" +
 	"\fMemberRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12(\n" +
@@ -2196,7 +2455,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -2204,91 +2463,97 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Node)(nil),                 // 3: zephyr.wire.v1.Node
 	(*Identity)(nil),             // 4: zephyr.wire.v1.Identity
 	(*Heartbeat)(nil),            // 5: zephyr.wire.v1.Heartbeat
-	(*HeartbeatResponse)(nil),    // 6: zephyr.wire.v1.HeartbeatResponse
-	(*StoreReport)(nil),          // 7: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),            // 8: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),          // 9: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),            // 10: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),    // 11: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),           // 12: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),   // 13: zephyr.wire.v1.ListRangesResponse
-	(*LookupRange)(nil),          // 14: zephyr.wire.v1.LookupRange
-	(*CellReport)(nil),           // 15: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),   // 16: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),            // 17: zephyr.wire.v1.CellUsage
-	(*ImportRange)(nil),          // 18: zephyr.wire.v1.ImportRange
-	(*MembershipRecord)(nil),     // 19: zephyr.wire.v1.MembershipRecord
-	(*MemberRecord)(nil),         // 20: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 21: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 22: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 23: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 24: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 25: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 26: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 27: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 28: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 29: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 30: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 31: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 32: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 33: zephyr.wire.v1.Route
-	(*Bootstrap)(nil),            // 34: zephyr.wire.v1.Bootstrap
-	(*Roster)(nil),               // 35: zephyr.wire.v1.Roster
-	(*v1.RangeStatus)(nil),       // 36: zephyr.v1.RangeStatus
-	(*Cell)(nil),                 // 37: zephyr.wire.v1.Cell
-	(*Span)(nil),                 // 38: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 39: zephyr.wire.v1.RoutingUpdate
+	(*RosterChange)(nil),         // 6: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),    // 7: zephyr.wire.v1.HeartbeatResponse
+	(*RegistrationList)(nil),     // 8: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),          // 9: zephyr.wire.v1.StoreReport
+	(*RangeLoad)(nil),            // 10: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),          // 11: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),            // 12: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),    // 13: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),           // 14: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),   // 15: zephyr.wire.v1.ListRangesResponse
+	(*LookupRange)(nil),          // 16: zephyr.wire.v1.LookupRange
+	(*CellReport)(nil),           // 17: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),   // 18: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),            // 19: zephyr.wire.v1.CellUsage
+	(*ImportRange)(nil),          // 20: zephyr.wire.v1.ImportRange
+	(*MembershipRecord)(nil),     // 21: zephyr.wire.v1.MembershipRecord
+	(*RegistrationRecord)(nil),   // 22: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 23: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 24: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 25: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 26: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 27: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 28: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 29: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 30: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 31: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 32: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 33: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 34: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 35: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 36: zephyr.wire.v1.Route
+	(*Bootstrap)(nil),            // 37: zephyr.wire.v1.Bootstrap
+	(*Roster)(nil),               // 38: zephyr.wire.v1.Roster
+	(*v1.RangeStatus)(nil),       // 39: zephyr.v1.RangeStatus
+	(*Cell)(nil),                 // 40: zephyr.wire.v1.Cell
+	(*Span)(nil),                 // 41: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 42: zephyr.wire.v1.RoutingUpdate
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	5,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	22, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	10, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	12, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	23, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	24, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	25, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	26, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	15, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	18, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
-	14, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	6,  // 11: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	27, // 12: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	11, // 13: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	13, // 14: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	28, // 15: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	29, // 16: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	30, // 17: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	31, // 18: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	16, // 19: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	32, // 20: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
-	33, // 21: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	0,  // 22: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 23: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	34, // 24: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	3,  // 25: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	7,  // 26: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	9,  // 27: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	35, // 28: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	17, // 29: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	33, // 30: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	8,  // 31: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	36, // 32: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	37, // 33: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	17, // 34: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	38, // 35: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	39, // 36: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	17, // 37: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	17, // 38: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	8,  // 39: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	17, // 40: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	17, // 41: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	20, // 42: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	3,  // 43: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	25, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	12, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	14, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	26, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	27, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	28, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	29, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	17, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	20, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	16, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	7,  // 11: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	30, // 12: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	13, // 13: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	15, // 14: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	31, // 15: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	32, // 16: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	33, // 17: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	34, // 18: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	18, // 19: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	35, // 20: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	36, // 21: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	6,  // 22: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	0,  // 23: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 24: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	37, // 25: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	3,  // 26: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	9,  // 27: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	11, // 28: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	38, // 29: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	19, // 30: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	8,  // 31: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	36, // 32: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	10, // 33: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	39, // 34: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	40, // 35: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	19, // 36: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	41, // 37: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	42, // 38: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	19, // 39: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	19, // 40: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	10, // 41: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	19, // 42: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	19, // 43: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	23, // 44: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	22, // 45: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	3,  // 46: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -2323,6 +2588,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_CellReport)(nil),
 		(*ControlResponse_ImportRange)(nil),
 		(*ControlResponse_LookupRange)(nil),
+		(*ControlResponse_RosterChange)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2330,7 +2596,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

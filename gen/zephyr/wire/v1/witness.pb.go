@@ -158,9 +158,11 @@ type CheckRequest struct {
 	RangeIds      []uint64               `protobuf:"fixed64,2,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	WitnessEpochs []uint32               `protobuf:"varint,3,rep,packed,name=witness_epochs,json=witnessEpochs,proto3" json:"witness_epochs,omitempty"`
 	// 0, which is no key's hash, asks for max_position.
-	KeyHashes     []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// The cache's registration in the witness's cell. 0 if the sender is not a cache.
+	RegistrationId uint64 `protobuf:"varint,5,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
@@ -219,6 +221,13 @@ func (x *CheckRequest) GetKeyHashes() []uint64 {
 		return x.KeyHashes
 	}
 	return nil
+}
+
+func (x *CheckRequest) GetRegistrationId() uint64 {
+	if x != nil {
+		return x.RegistrationId
+	}
+	return 0
 }
 
 type CheckResponse struct {
@@ -439,14 +448,15 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x12!\n" +
-	"\fraises_floor\x18\x05 \x01(\bR\vraisesFloor\"\x90\x01\n" +
+	"\fraises_floor\x18\x05 \x01(\bR\vraisesFloor\"\xb9\x01\n" +
 	"\fCheckRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12%\n" +
 	"\x0ewitness_epochs\x18\x03 \x03(\rR\rwitnessEpochs\x12\x1d\n" +
 	"\n" +
-	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\"'\n" +
+	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x12'\n" +
+	"\x0fregistration_id\x18\x05 \x01(\x04R\x0eregistrationId\"'\n" +
 	"\rCheckResponse\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x06R\x06bounds\":\n" +
 	"\vInitRequest\x12+\n" +

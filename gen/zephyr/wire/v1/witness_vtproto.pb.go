@@ -76,6 +76,7 @@ func (m *CheckRequest) CloneVT() *CheckRequest {
 	}
 	r := CheckRequestFromVTPool()
 	r.WitnessId = m.WitnessId
+	r.RegistrationId = m.RegistrationId
 	if rhs := m.RangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -297,6 +298,9 @@ func (this *CheckRequest) EqualVT(that *CheckRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RegistrationId != that.RegistrationId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -574,6 +578,11 @@ func (m *CheckRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RegistrationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegistrationId))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.KeyHashes) > 0 {
 		for iNdEx := len(m.KeyHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -971,6 +980,9 @@ func (m *CheckRequest) SizeVT() (n int) {
 	}
 	if len(m.KeyHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyHashes)*8)) + len(m.KeyHashes)*8
+	}
+	if m.RegistrationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegistrationId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1552,6 +1564,25 @@ func (m *CheckRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationId", wireType)
+			}
+			m.RegistrationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegistrationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2466,6 +2497,25 @@ func (m *CheckRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistrationId", wireType)
+			}
+			m.RegistrationId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegistrationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
