@@ -75,7 +75,8 @@ type benchmark struct {
 	checker *checker.Checker
 
 	preloadDuration time.Duration
-	checkedCount    uint64
+	// check counts the checked answers of all trials.
+	check report.Check
 }
 
 // Run runs the benchmark. Wrong answers and missed limits are part of the measurement, not
@@ -217,6 +218,7 @@ func (b *benchmark) prepareChecker(ctx context.Context) error {
 
 // finishChecking reads the keys back, and adds the outcome of all trials' checks to measurement.
 func (b *benchmark) finishChecking(ctx context.Context, measurement *report.Measurement) {
+	measurement.Check = b.check
 	check := &measurement.Check
 	if !b.SkipReadBack {
 		var err error
@@ -224,7 +226,7 @@ func (b *benchmark) finishChecking(ctx context.Context, measurement *report.Meas
 			measurement.Failures = append(measurement.Failures, err.Error())
 		}
 	}
-	check.OperationCount = b.checkedCount + check.ReadBackKeyCount
+	check.OperationCount += check.ReadBackKeyCount
 	check.ViolationCounts, check.ViolationExamples = b.checker.GetViolations()
 	measurement.Failures = append(measurement.Failures, b.cluster.getCrashes()...)
 }

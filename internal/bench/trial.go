@@ -67,9 +67,8 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 			return nil
 		})
 	}
-	group.Go(func() error {
-		traffic, checkedCount, err := b.driver.RunTrial(ctx, driver.Trial{Workload: load, Checker: b.checker, Origin: origin, RampUp: b.RampUp})
-		m.Traffic, b.checkedCount = traffic, b.checkedCount+checkedCount
+	group.Go(func() (err error) {
+		m.Traffic, err = b.driver.RunTrial(ctx, driver.Trial{Workload: load, Checker: b.checker, Check: &b.check, Origin: origin, RampUp: b.RampUp})
 		return err
 	})
 	if err := group.Wait(); err != nil {

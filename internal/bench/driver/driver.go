@@ -12,6 +12,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
@@ -50,7 +51,13 @@ type Driver struct {
 type worker struct {
 	loop    *transport.Loop
 	clients []target.Client
-	random  *rand.Rand
+	// crossCacheReaders is empty unless the target is target.Cached.
+	crossCacheReaders []target.Client
+	random            *rand.Rand
+}
+
+func (w *worker) getAllClients() []target.Client {
+	return slices.Concat(w.clients, w.crossCacheReaders)
 }
 
 // takeLongestAttempt returns 0 if the clients do not time their attempts.
@@ -130,6 +137,9 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 			}
 			w.clients = append(w.clients, client)
 		}
+		if cached, isCached := d.config.Target.(target.Cached); isCached {
+			w.crossCacheReaders, err = cached.NewCrossCacheReaders(ctx, loop)
+		}
 	})
 	if err != nil {
 		return err
@@ -137,7 +147,7 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 	for deadline := time.Now().Add(connectTimeout); time.Now().Before(deadline); {
 		isReady := true
 		loop.Run(func() {
-			for _, client := range w.clients {
+			for _, client := range w.getAllClients() {
 				isReady = isReady && client.IsReady()
 			}
 		})
@@ -155,7 +165,7 @@ func (d *Driver) addWorker(ctx context.Context, clientCount int) error {
 func (d *Driver) Close() {
 	for _, w := range d.workers {
 		w.loop.Run(func() {
-			for _, client := range w.clients {
+			for _, client := range w.getAllClients() {
 				client.Close()
 			}
 		})

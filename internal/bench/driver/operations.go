@@ -24,6 +24,8 @@ type operation struct {
 	// scheduledAt is the time from which the latency counts.
 	scheduledAt time.Duration
 	clientIndex int
+	// hasCrossCacheCheck is set for a write whose key other caches have just read.
+	hasCrossCacheCheck bool
 }
 
 func getKind(name workload.Operation) report.Kind {
@@ -50,7 +52,7 @@ func (g *generator) startOperation(o operation, name workload.Operation) {
 		// run and keep those that they own, so together they produce the workload's distribution.
 		for range g.share.Count {
 			if key := g.pickWrittenKey(o, name); g.share.Owns(key) {
-				g.startWrite(o, name, key)
+				g.startSampledWrite(o, name, key)
 			}
 		}
 	}
@@ -97,7 +99,7 @@ func (g *generator) endRequest(o operation, kind report.Kind, failure *wire.Erro
 		g.recorder.recordError(o, kind, g.readClock(), formatCode(failure.Code))
 		return false
 	}
-	g.checkedCount++
+	g.check.OperationCount++
 	g.recorder.recordSuccess(o, kind, g.readClock(), isCacheHit)
 	return true
 }
@@ -190,6 +192,9 @@ func getOutcome(failure *wire.Error) checker.Outcome {
 
 // followWrite has another client read or list a key whose write was just acknowledged.
 func (g *generator) followWrite(o operation, key keyspace.Key) {
+	if o.hasCrossCacheCheck {
+		g.finishCrossCacheCheck(key)
+	}
 	shouldRead, shouldList := g.random.Float64() < o.class.ReadAfterWrite, g.random.Float64() < o.class.ListAfterWrite
 	if !shouldRead && !shouldList {
 		return

@@ -35,15 +35,16 @@ type Trial struct {
 	// Workload is the driver's workload, possibly with other rates.
 	Workload *workload.Workload
 	Checker  *checker.Checker
+	Check    *report.Check
 	// Origin is the end of the warm-up.
 	Origin time.Time
 	// RampUp is the first part of the warm-up, in which the rate rises linearly.
 	RampUp time.Duration
 }
 
-// RunTrial offers the load, waits for the last answers, and returns the counts together with the
-// number of answers that were checked. After an error the driver can only be closed.
-func (d *Driver) RunTrial(ctx context.Context, trial Trial) (traffic *report.Traffic, checkedCount uint64, err error) {
+// RunTrial offers the load, waits for the last answers, and returns the counts. It adds the checked
+// answers to trial.Check. After an error the driver can only be closed.
+func (d *Driver) RunTrial(ctx context.Context, trial Trial) (*report.Traffic, error) {
 	load := trial.Workload
 	results := &collector{traffic: report.NewTraffic(len(d.classes), load.CountSeconds()), recent: map[int]report.Row{}}
 	var running sync.WaitGroup
@@ -57,15 +58,16 @@ func (d *Driver) RunTrial(ctx context.Context, trial Trial) (traffic *report.Tra
 	}
 	for second := -int(load.Warmup); second < int(load.Duration); second++ {
 		if err := SleepUntil(ctx, trial.Origin.Add(time.Duration(second+1)*time.Second+progressDelay)); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 		fmt.Fprintf(d.config.Progress, "%4d s %s\n", second, results.takeRecent(second).FormatProgress())
 	}
 	running.Wait() // Every operation has a timeout.
 	for _, g := range generators {
-		checkedCount += g.checkedCount
+		trial.Check.OperationCount += g.check.OperationCount
+		trial.Check.CrossCacheCount += g.check.CrossCacheCount
 	}
-	return results.traffic, checkedCount, nil
+	return results.traffic, nil
 }
 
 // generator is one worker's part of a trial. Times count from the end of the warm-up.
@@ -84,7 +86,8 @@ type generator struct {
 	// tick is g.sendArrivals, bound once.
 	tick                       func()
 	inFlightCount, maxInFlight int
-	checkedCount               uint64
+	writeCount                 uint64
+	check                      report.Check
 	// getRequest is reused by all point reads.
 	getRequest zephyrv1.GetRequest
 }

@@ -44,6 +44,8 @@ type Check struct {
 	ViolationCounts   map[string]uint64 `json:"violation_counts"`
 	ViolationExamples []string          `json:"violation_examples,omitempty"`
 	ReadBackKeyCount  uint64            `json:"read_back_keys"`
+	// CrossCacheCount is the writes that were read back through a cache that held the old value.
+	CrossCacheCount uint64 `json:"cross_cache_checks"`
 	// AddedKeyCount is the keys that the run created, less those that it deleted.
 	AddedKeyCount int64 `json:"added_keys"`
 }
@@ -150,6 +152,7 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.PreloadSeconds = max(m.PreloadSeconds, other.PreloadSeconds)
 	m.Check.OperationCount += other.Check.OperationCount
 	m.Check.ReadBackKeyCount += other.Check.ReadBackKeyCount
+	m.Check.CrossCacheCount += other.Check.CrossCacheCount
 	m.Check.AddedKeyCount += other.Check.AddedKeyCount
 	addCounts(m.Check.ViolationCounts, other.Check.ViolationCounts)
 	m.Check.ViolationExamples = append(m.Check.ViolationExamples, other.Check.ViolationExamples...)

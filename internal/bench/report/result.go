@@ -25,11 +25,12 @@ type Result struct {
 	// MaxAttemptMilliseconds is 0 if the clients do not time their attempts.
 	MaxAttemptMilliseconds float64 `json:"max_attempt_ms,omitempty"`
 
-	ViolationCount    uint64            `json:"violations"`
-	ViolationCounts   map[string]uint64 `json:"violation_counts"`
-	ViolationExamples []string          `json:"violation_examples,omitempty"`
-	CheckedCount      uint64            `json:"checked_ops"`
-	ReadBackKeyCount  uint64            `json:"read_back_keys"`
+	ViolationCount       uint64            `json:"violations"`
+	ViolationCounts      map[string]uint64 `json:"violation_counts"`
+	ViolationExamples    []string          `json:"violation_examples,omitempty"`
+	CheckedCount         uint64            `json:"checked_ops"`
+	ReadBackKeyCount     uint64            `json:"read_back_keys"`
+	CrossCacheCheckCount uint64            `json:"cross_cache_checks"`
 
 	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_op"`
 	SendDelayP99          float64 `json:"send_delay_p99_ms"`
@@ -124,7 +125,7 @@ func (m *Measurement) Summarize() *Result {
 		ErrorCounts: m.Traffic.ErrorCounts, Failures: m.Failures,
 		CacheHitRate:    round(m.Traffic.Totals.Sum().GetHitRate()),
 		ViolationCounts: m.Check.ViolationCounts, ViolationExamples: m.Check.ViolationExamples,
-		CheckedCount: m.Check.OperationCount, ReadBackKeyCount: m.Check.ReadBackKeyCount,
+		CheckedCount: m.Check.OperationCount, ReadBackKeyCount: m.Check.ReadBackKeyCount, CrossCacheCheckCount: m.Check.CrossCacheCount,
 		SendDelayP99: m.Traffic.SendDelay.GetMilliseconds(0.99),
 		Classes:      make(map[string]ByKind[TotalResult]), Trials: m.Trials,
 		MaxAttemptMilliseconds: round(1e3 * m.Traffic.LongestAttempt.Seconds()),

@@ -38,7 +38,8 @@ func (r *Result) getFigures() []figure {
 	if r.MaxAttemptMilliseconds > 0 {
 		add("longest attempt", "%.0f ms", r.MaxAttemptMilliseconds)
 	}
-	add("checker", "%d violations in %d operations, %d keys read back", r.ViolationCount, r.CheckedCount, r.ReadBackKeyCount)
+	add("checker", "%d violations in %d operations, %d cross-cache checks, %d keys read back",
+		r.ViolationCount, r.CheckedCount, r.CrossCacheCheckCount, r.ReadBackKeyCount)
 	if r.ViolationCount > 0 {
 		add("violations", "%s", formatMap(r.ViolationCounts, "%d"))
 	}

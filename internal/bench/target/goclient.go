@@ -11,15 +11,36 @@ import (
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // NewGoClient returns a Zephyr cluster that is reached through package client.
-func NewGoClient(_ context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+func NewGoClient(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+	native, err := newNativeTarget(ctx, endpoints, certificateDirectory)
+	if err != nil {
+		return nil, err
+	}
 	config := client.Config{Endpoints: endpoints, CertificateDirectory: certificateDirectory, Logger: slog.New(slog.DiscardHandler)}
-	return Blocking(func(ctx context.Context) (BlockingClient, error) {
+	return goClientTarget{native, func(ctx context.Context) (BlockingClient, error) {
 		dialed, err := client.Dial(ctx, config)
 		return goClient{dialed}, err
-	}), nil
+	}}, nil
+}
+
+// goClientTarget takes its loops and cross-cache readers from the core of package client, because
+// the public API cannot choose a cache.
+type goClientTarget struct {
+	*nativeTarget
+	dial Blocking
+}
+
+// NewLoop implements Target.
+func (t goClientTarget) NewLoop() (*transport.Loop, error) { return t.newWaitingLoop() }
+
+// NewClient implements Target.
+func (t goClientTarget) NewClient(ctx context.Context, loop event.Loop) (Client, error) {
+	return t.dial.NewClient(ctx, loop)
 }
 
 type goClient struct{ client *client.Client }

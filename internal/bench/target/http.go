@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 
@@ -10,8 +11,9 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
-	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
 // maxConnectionCount bounds the connections of one client. HTTP/1.1 needs one for each request in
@@ -19,38 +21,92 @@ import (
 const maxConnectionCount = 32
 
 // NewGRPC returns a Zephyr cluster that is reached through unary gRPC calls.
-func NewGRPC(_ context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+func NewGRPC(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return newHTTPTarget(endpoints, certificateDirectory, protocols, connect.WithGRPC())
+	return newHTTPTarget(ctx, endpoints, certificateDirectory, protocols, connect.WithGRPC())
 }
 
 // NewJSON returns a Zephyr cluster that is reached through JSON over HTTP/1.1.
-func NewJSON(_ context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+func NewJSON(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	return newHTTPTarget(endpoints, certificateDirectory, protocols, connect.WithProtoJSON())
+	return newHTTPTarget(ctx, endpoints, certificateDirectory, protocols, connect.WithProtoJSON())
 }
 
-// newHTTPTarget assigns the clients to endpoints in turn, as a TCP load balancer would. The
-// clients do not retry.
+// httpTarget assigns the clients to endpoints in turn, as a TCP load balancer would. The clients
+// do not retry.
+type httpTarget struct {
+	endpoints            []string
+	certificateDirectory string
+	protocols            http.Protocols
+	encoding             connect.ClientOption
+	native               *nativeTarget
+
+	clientCount, readerCount, sentBytes atomic.Uint64
+}
+
 func newHTTPTarget(
-	endpoints []string, certificateDirectory string, protocols http.Protocols, encoding connect.ClientOption,
+	ctx context.Context, endpoints []string, certificateDirectory string, protocols http.Protocols, encoding connect.ClientOption,
 ) (Target, error) {
-	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
+	native, err := newNativeTarget(ctx, endpoints, certificateDirectory)
 	if err != nil {
 		return nil, err
 	}
-	var clientCount atomic.Uint64
-	return Blocking(func(context.Context) (BlockingClient, error) {
-		transport := &http.Transport{
-			TLSClientConfig: credentials.ClientConfig(), Protocols: &protocols,
-			MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,
-		}
-		url := adminclient.GetBaseURL(endpoints[clientCount.Add(1)%uint64(len(endpoints))], certificateDirectory)
-		return httpClient{transport, zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: transport}, url, encoding)}, nil
-	}), nil
+	return &httpTarget{
+		endpoints: endpoints, certificateDirectory: certificateDirectory, protocols: protocols, encoding: encoding, native: native,
+	}, nil
+}
+
+// NewLoop implements Target.
+func (t *httpTarget) NewLoop() (*transport.Loop, error) { return t.native.newWaitingLoop() }
+
+// NewClient implements Target.
+func (t *httpTarget) NewClient(_ context.Context, loop event.Loop) (Client, error) {
+	return t.newClient(loop, t.clientCount.Add(1)), nil
+}
+
+// NewCrossCacheReaders implements Cached. A write may pass through any one cache, so it returns
+// readers of two. With only one endpoint, they use the native protocol.
+func (t *httpTarget) NewCrossCacheReaders(_ context.Context, loop event.Loop) ([]Client, error) {
+	if len(t.endpoints) == 1 {
+		return []Client{t.native.newReader(loop, 0), t.native.newReader(loop, 1)}, nil
+	}
+	index := t.readerCount.Add(1)
+	return []Client{t.newClient(loop, index), t.newClient(loop, index+1)}, nil
+}
+
+// GetSentBytes implements ByteCounter.
+func (t *httpTarget) GetSentBytes() uint64 { return t.sentBytes.Load() }
+
+func (t *httpTarget) newClient(loop event.Loop, endpointIndex uint64) Client {
+	connections := &http.Transport{
+		TLSClientConfig: t.native.credentials.ClientConfig(), Protocols: &t.protocols, DialContext: t.dialEndpoint,
+		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,
+	}
+	url := adminclient.GetBaseURL(t.endpoints[endpointIndex%uint64(len(t.endpoints))], t.certificateDirectory)
+	service := zephyrv1connect.NewMetadataServiceClient(&http.Client{Transport: connections}, url, t.encoding)
+	return blockingAdapter{loop: loop, client: httpClient{connections, service}}
+}
+
+func (t *httpTarget) dialEndpoint(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return countingConn{conn, &t.sentBytes}, nil
+}
+
+type countingConn struct {
+	net.Conn
+	sentBytes *atomic.Uint64
+}
+
+func (c countingConn) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.sentBytes.Add(uint64(count))
+	return count, err
 }
 
 type httpClient struct {

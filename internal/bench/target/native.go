@@ -25,6 +25,10 @@ type nativeTarget struct {
 
 // NewNative returns a Zephyr cluster that is reached through the core of the Go client.
 func NewNative(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
+	return newNativeTarget(ctx, endpoints, certificateDirectory)
+}
+
+func newNativeTarget(ctx context.Context, endpoints []string, certificateDirectory string) (*nativeTarget, error) {
 	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleClient)
 	if err != nil {
 		return nil, err
@@ -47,9 +51,26 @@ func (n *nativeTarget) NewLoop() (*transport.Loop, error) {
 	return transport.NewLoop(config)
 }
 
+// newWaitingLoop returns a loop that does not poll, for clients that run on other goroutines.
+func (n *nativeTarget) newWaitingLoop() (*transport.Loop, error) {
+	return transport.NewLoop(transport.LoopConfig{Credentials: n.credentials, Logger: n.config.Logger})
+}
+
 // NewClient implements Target.
 func (n *nativeTarget) NewClient(_ context.Context, loop event.Loop) (Client, error) {
 	return nativeClient{clientcore.New(loop, n.config)}, nil
+}
+
+// NewCrossCacheReaders implements Cached.
+func (n *nativeTarget) NewCrossCacheReaders(_ context.Context, loop event.Loop) ([]Client, error) {
+	return []Client{n.newReader(loop, 1)}, nil
+}
+
+// newReader returns a client that reads each key from its cache of the given rank.
+func (n *nativeTarget) newReader(loop event.Loop, rank int) Client {
+	config := n.config
+	config.GetRank = rank
+	return nativeClient{clientcore.New(loop, config)}
 }
 
 // nativeClient drops the cancellation handles of clientcore.

@@ -18,6 +18,19 @@ type Target interface {
 	NewClient(ctx context.Context, loop event.Loop) (Client, error)
 }
 
+// Cached is a Target with several caches.
+type Cached interface {
+	// NewCrossCacheReaders is called on loop. For any key, at least one of the returned clients sends
+	// its Get to a cache through which a write from a client of NewClient has not passed.
+	NewCrossCacheReaders(ctx context.Context, loop event.Loop) ([]Client, error)
+}
+
+// ByteCounter is a Target whose requests the caches' transport metrics do not count.
+type ByteCounter interface {
+	// GetSentBytes returns the bytes that all its clients have written to their sockets.
+	GetSentBytes() uint64
+}
+
 // Client is an asynchronous client whose methods and callbacks run on one loop. A target with a
 // blocking API uses Blocking.
 //

@@ -45,7 +45,10 @@ type Config struct {
 	// MaxOutstanding is the number of unfinished operations at which new ones fail with
 	// RESOURCE_EXHAUSTED.
 	MaxOutstanding int
-	Logger         *slog.Logger
+	// GetRank selects the cache at which a Get starts, in the key's order of the cell's caches. The
+	// key's writes go through rank 0.
+	GetRank int
+	Logger  *slog.Logger
 }
 
 // Client sends operations to caches. All its methods must be called on its loop.
@@ -57,6 +60,7 @@ type Config struct {
 type Client struct {
 	loop           event.Loop
 	maxOutstanding int
+	getRank        int
 	// outstandingCount counts the operations that are held, in flight or waiting for a retry.
 	outstandingCount int
 	longestAttempt   time.Duration
@@ -78,6 +82,7 @@ func New(loop event.Loop, config Config) *Client {
 	c := &Client{
 		loop:           loop,
 		maxOutstanding: cmp.Or(config.MaxOutstanding, DefaultMaxOutstanding),
+		getRank:        config.GetRank,
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}

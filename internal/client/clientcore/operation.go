@@ -101,6 +101,7 @@ func (c *Client) Get(
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
 	c.router.locateKey(o, request.Bucket, request.Key)
+	o.rank = c.getRank
 	c.router.spreadHotKey(o)
 	return c.startOperation(o, timeout)
 }
