@@ -128,7 +128,7 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	g.loop.Run(func() {
 		for range *connectionCount {
 			c := &client{generator: g}
-			c.conn = g.loop.Dial(addresses[0], c)
+			c.conn = g.loop.Dial(addresses[0], event.AnyNode, c)
 			g.clients = append(g.clients, c)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/server/node"
 )
@@ -74,6 +75,10 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 		flags.StringVar(&config.DataDirectory, "data-dir", "", "data `DIR` (required)")
 	}
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "native `HOST:PORT,...` of any stores of the cluster")
+	flags.Func("cluster-id", "join only the cluster with this `ID` (default: that of most --join addresses)", func(text string) (err error) {
+		config.ClusterID, err = event.ParseClusterID(text)
+		return err
+	})
 	flags.StringVar(&config.ListenAddress, "listen", fmt.Sprintf("127.0.0.1:%d", httpPort+1), "`HOST:PORT` of the native protocol")
 	flags.StringVar(&config.AdvertisedAddress, "advertise", "", "`HOST:PORT` at which others reach --listen (default: --listen)")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", fmt.Sprintf("127.0.0.1:%d", httpPort), "`HOST:PORT` of the HTTP server")

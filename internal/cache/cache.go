@@ -39,6 +39,8 @@ type Config struct {
 	Node *wire.Node
 	// JoinAddresses are native addresses of any stores of the cluster.
 	JoinAddresses []string
+	// ClusterID is that of member.LinkConfig.
+	ClusterID uint64
 	// MemoryBytes bounds the entry table. The default is 1 GiB.
 	MemoryBytes int64
 	// MaxEntries bounds the number of entries. 0 means no bound other than MemoryBytes. A negative
@@ -98,6 +100,9 @@ func (c *Cache) Handlers() []event.Handler {
 
 // Address returns the native address of the node.
 func (c *Cache) Address() string { return c.membership.node.Address }
+
+// GetClusterID returns the ID of the cache's cluster, or 0 until it has found one.
+func (c *Cache) GetClusterID() uint64 { return c.membership.clusterID.Load() }
 
 // Link returns the link to the cell's controller. It belongs to the first loop.
 func (c *Cache) Link() *member.Link { return c.membership.link }

@@ -38,7 +38,7 @@ func measureColdStart(t testing.TB, spanCount, rangeCount, digitCount int) {
 	node := &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: 1, Address: cacheListener.Addr().String()}
 	controller.cacheAddress = node.Address
 	measureStart(t, "cache", cacheLoop, func() func() bool {
-		started, err := New([]event.Loop{cacheLoop}, Config{Node: node, JoinAddresses: []string{controllerListener.Addr().String()}, MaxEntries: -1})
+		started, err := New([]event.Loop{cacheLoop}, Config{Node: node, JoinAddresses: []string{controllerListener.Addr().String()}, ClusterID: 1, MaxEntries: -1})
 		require.NoError(t, err)
 		cacheListener.Serve([]*transport.Loop{cacheLoop}, []event.Handler{rpc.Serve(started.Handlers()[0])})
 		return started.IsReady

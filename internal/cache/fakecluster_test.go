@@ -73,6 +73,7 @@ func newFakeCluster(seed uint64) *fakeCluster {
 	for id := uint32(1); id <= 3; id++ {
 		store := &fakeStore{member: &wire.Member{Id: id, Address: fmt.Sprint("store", id)}}
 		store.Process = c.startServer(store.member.Address, func(conn event.Conn, m *wire.Message) { c.serveStore(store, conn, m) })
+		store.SetIdentity(event.Identity{ClusterID: 1, NodeID: id})
 		witness := &fakeWitness{
 			member: &wire.Member{Id: 10 + id, Address: fmt.Sprint("witness", id)},
 			floors: map[routing.Tag]routing.Position{}, bounds: map[uint64]routing.Position{},

@@ -67,7 +67,7 @@ func (h *harness) serveHeartbeat(conn event.Conn, message *wire.Message) {
 func (h *harness) startCache(address string, cell uint32, config Config) *Cache {
 	process := h.world.StartProcess(address)
 	config.Node = &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: cell, Address: address}
-	config.JoinAddresses, config.MemoryBytes = []string{"controller"}, 8<<20
+	config.JoinAddresses, config.ClusterID, config.MemoryBytes = []string{"controller"}, 1, 8<<20
 	started, err := New([]event.Loop{process}, config)
 	require.NoError(h.t, err)
 	process.Listen(rpc.Serve(started.Handlers()[0]))

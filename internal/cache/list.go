@@ -40,7 +40,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	startKey, err := pagetoken.GetStartKey(body)
+	startKey, err := pagetoken.GetStartKey(w.getClusterID(), body)
 	if err != nil {
 		w.rejectInvalid(r, err)
 		return
@@ -71,7 +71,7 @@ func (l *list) startAttempt() {
 	l.readAttempt = readAttempt{}
 	if l.rangeCount > 0 && l.hopCount >= maxHopCount && !l.worker.router.isLocal(l.key) {
 		// The page crosses more cells than it may be forwarded to.
-		l.finishPage(pagetoken.Encode(l.body, l.key))
+		l.finishPage(l.encodeToken(l.key))
 	} else if l.routeKey(l.key, keys.Hash(l.scan.Prefix)) != nil {
 		l.startCheck()
 	}
@@ -92,7 +92,7 @@ func (l *list) serveCandidate(routing.Position) {
 	case !bytes.HasPrefix(page.ResumeKey, l.scan.Prefix):
 		l.finishPage("")
 	case !isRangeFinished || page.ItemCount >= l.scan.MaxItems || l.isSufficient():
-		l.finishPage(pagetoken.Encode(l.body, page.ResumeKey))
+		l.finishPage(l.encodeToken(page.ResumeKey))
 	default:
 		// A hedged fetch may still refer to the old scan, so it is replaced and not modified.
 		l.key = page.ResumeKey
@@ -109,7 +109,7 @@ func (l *list) isSufficient() bool {
 // forwardTo implements task. The other cell completes the page.
 func (l *list) forwardTo(peer *rpc.Peer) {
 	remainder := l.body.CloneVT()
-	remainder.PageToken, remainder.MaxKeys = pagetoken.Encode(l.body, l.key), int32(l.scan.MaxItems)
+	remainder.PageToken, remainder.MaxKeys = l.encodeToken(l.key), int32(l.scan.MaxItems)
 	l.forwardMessage(peer, &wire.Message{Body: &wire.Message_List{List: remainder}}, func(reply *wire.Message) {
 		if page := reply.GetListReply(); page != nil {
 			l.appendItems(page.Items)
@@ -118,6 +118,10 @@ func (l *list) forwardTo(peer *rpc.Peer) {
 			l.finish(reply)
 		}
 	})
+}
+
+func (l *list) encodeToken(resumeKey []byte) string {
+	return pagetoken.Encode(l.worker.getClusterID(), l.body, resumeKey)
 }
 
 // appendItems does not copy the first part, which is usually the only one.

@@ -32,6 +32,8 @@ type membership struct {
 	// routedWorkerCount counts the workers that have complete routing tables.
 	routedWorkerCount atomic.Int32
 	isStopping        atomic.Bool
+	// clusterID is 0 until the link has found the cluster, and then never changes.
+	clusterID atomic.Uint64
 
 	// report holds the rates of the period that ended at measuredAt with the totals in measured.
 	report     wire.CacheReport
@@ -44,8 +46,10 @@ func newMembership(workers []*worker, config *Config) *membership {
 	m.link = member.NewLink(m.loop, member.LinkConfig{
 		Node:            config.Node,
 		JoinAddresses:   config.JoinAddresses,
+		ClusterID:       config.ClusterID,
 		Logger:          config.Logger,
 		FillHeartbeat:   m.fillHeartbeat,
+		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
 	})
 	return m
@@ -66,6 +70,15 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 	}
 	m.report.IsServing = m.isServing()
 	heartbeat.Cache = m.report.CloneVT()
+}
+
+// bindWorkers gives the other loops the cluster ID that the link has given to its own.
+func (m *membership) bindWorkers(clusterID uint64) {
+	m.logger.Info("found the cluster", "cluster_id", event.FormatClusterID(clusterID))
+	m.clusterID.Store(clusterID)
+	for _, w := range m.workers[1:] {
+		w.loop.Post(func() { w.loop.SetIdentity(event.Identity{ClusterID: clusterID}) })
+	}
 }
 
 func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {

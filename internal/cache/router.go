@@ -146,7 +146,7 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 func (r *router) getStore(store *wire.Member) *storeClient {
 	client := r.stores[store.GetId()]
 	if client == nil {
-		client = newStoreClient(store.GetId(), r.peers.Get(store.GetAddress()))
+		client = newStoreClient(store.GetId(), r.peers.GetMember(store))
 		r.stores[client.id] = client
 	}
 	return client

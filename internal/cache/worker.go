@@ -121,6 +121,9 @@ func (w *worker) admitRequest(r request, account uint32, cost int) bool {
 	switch {
 	case w.isStopping:
 		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
+	case w.getClusterID() == 0:
+		// The request would wait for routes, and then run in whichever cluster the cache has joined.
+		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
 	case !w.requestLimiter.TryAcquire(account, cost):
 		w.sendReply(r, w.refuse(shedByCache), 0)
 	default:
@@ -128,6 +131,8 @@ func (w *worker) admitRequest(r request, account uint32, cost int) bool {
 	}
 	return false
 }
+
+func (w *worker) getClusterID() uint64 { return w.loop.GetIdentity().ClusterID }
 
 func (w *worker) rejectInvalid(r request, err error) {
 	w.sendReply(r, w.replies.buildError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()), 0)

@@ -33,6 +33,10 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 	case identity.NodeId != 0:
 		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s already belongs to cluster %016x", s.self.Address, identity.ClusterId)
 		return
+	case s.config.ClusterID != 0 && s.config.ClusterID != bootstrap.GetClusterId():
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s has --cluster-id %016x, and the cell would belong to cluster %016x",
+			s.self.Address, s.config.ClusterID, bootstrap.GetClusterId())
+		return
 	case index < 0:
 		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the data directory of store %s is not the one that was probed", s.self.Address)
 		return

@@ -24,6 +24,8 @@ type Config struct {
 	// Directory holds one subdirectory per incarnation.
 	Directory     string
 	JoinAddresses []string
+	// ClusterID is that of member.LinkConfig.
+	ClusterID uint64
 
 	// MemoryBytes is divided among the block cache, the memtables and the Raft logs.
 	MemoryBytes int64

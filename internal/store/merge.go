@@ -62,7 +62,7 @@ func (l *leadership) resumeAbandonedMerge() {
 		l.handleUnfreeze(call{}, left.descriptor())
 	case l.frozenTicks%abandonedMergeTicks == 0 && isAwaitedBy(left.descriptor(), d):
 		if leader := routing.FindReplica(left.descriptor(), left.leaderID); leader != nil {
-			s.calls.Get(leader.Store.Address).Send(wrapStoreRequest(&wire.StoreRequest{
+			s.calls.GetMember(leader.Store).Send(wrapStoreRequest(&wire.StoreRequest{
 				RangeId: left.getRangeID(), Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: d}},
 			}))
 		}
@@ -121,7 +121,7 @@ func (s *Store) awaitGeneration(store *wire.Member, expected *wire.Descriptor, d
 	request := wrapStoreRequest(&wire.StoreRequest{
 		RangeId: expected.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}},
 	})
-	s.calls.Get(store.Address).Call(request, deadline-s.loop.Now(), func(reply *wire.Message) {
+	s.calls.GetMember(store).Call(request, deadline-s.loop.Now(), func(reply *wire.Message) {
 		if reply.GetRangeState().GetRange().GetGeneration() == expected.Generation {
 			done()
 		} else {

@@ -98,7 +98,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	})
 	s.adoptIdentity()
 	s.link = member.NewLink(loop, member.LinkConfig{
-		Node: config.Node, Identity: config.Identity, JoinAddresses: config.JoinAddresses, Logger: s.logger,
+		Node: config.Node, Identity: config.Identity, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, Logger: s.logger,
 		FillHeartbeat: s.reporter.fillHeartbeat,
 		OnResponse:    s.reporter.handleResponse,
 	})
@@ -110,6 +110,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 func (s *Store) adoptIdentity() {
 	identity := s.config.Identity.Get()
 	s.self, s.clusterID = &wire.Member{Id: identity.NodeId, Address: s.self.Address}, identity.ClusterId
+	s.loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId})
 }
 
 // HandleMessage implements event.Handler.

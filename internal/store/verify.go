@@ -64,7 +64,7 @@ func (r *replica) compareChecksums(c call) {
 		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.state.AppliedPosition}},
 	})
 	for index, member := range d.Replicas {
-		s.calls.Get(member.Store.Address).Call(request, timeout, func(reply *wire.Message) {
+		s.calls.GetMember(member.Store).Call(request, timeout, func(reply *wire.Message) {
 			response.Replicas[index] = &zephyrv1.ReplicaChecksum{Address: member.Store.Address, Error: reply.GetError().GetMessage()}
 			if reports := reply.GetVerifyResponse().GetReplicas(); len(reports) == 1 {
 				response.Replicas[index] = reports[0]

@@ -69,7 +69,7 @@ func (f *fixture) startWitness(i int) {
 	identity, err := member.OpenIdentity(f.disks[i], "/data", node, process.Rand())
 	require.NoError(f.t, err)
 	f.processes[i] = process
-	f.nodes[i] = New(process, Config{Node: node, Identity: identity, JoinAddresses: []string{"controller"}, MemoryBytes: 1 << 16})
+	f.nodes[i] = New(process, Config{Node: node, Identity: identity, JoinAddresses: []string{"controller"}, ClusterID: 1, MemoryBytes: 1 << 16})
 	process.Listen(rpc.Serve(f.nodes[i]))
 }
 

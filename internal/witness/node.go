@@ -28,6 +28,8 @@ type Config struct {
 	Node          *wire.Node
 	Identity      *member.IdentityFile
 	JoinAddresses []string
+	// ClusterID is that of member.LinkConfig.
+	ClusterID uint64
 	// MemoryBytes bounds the state of all tags together. The default is 512 MiB.
 	MemoryBytes int64
 	// MaxSlotsPerRange bounds the table of one range, and 1 means a single version per range.
@@ -63,6 +65,7 @@ func New(loop event.Loop, config Config) *Node {
 		Node:          config.Node,
 		Identity:      config.Identity,
 		JoinAddresses: config.JoinAddresses,
+		ClusterID:     config.ClusterID,
 		Logger:        n.logger,
 		FillHeartbeat: func(*wire.Heartbeat, bool) {},
 		OnResponse:    n.handleHeartbeatResponse,

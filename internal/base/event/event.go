@@ -54,9 +54,16 @@ type Loop interface {
 	// no effect on any other message.
 	RecycleMessage(message *wire.Message)
 
-	// Dial returns a connection to address at once, and buffers messages until it is
-	// established. A failure to connect is reported to handler.HandleClose.
-	Dial(address string, handler Handler) Conn
+	// GetIdentity returns the argument of the last SetIdentity, or the zero value.
+	GetIdentity() Identity
+	// SetIdentity sets the identity for later handshakes. It closes at once the connections whose
+	// [Binding] that breaks, and their handlers learn of it as of any failure.
+	SetIdentity(identity Identity)
+
+	// Dial returns a connection to the node with nodeID, which may be AnyNode, at address. It returns
+	// at once, and buffers messages until the connection is established. A failure to connect,
+	// such as one of [Binding.Check], is reported to handler.HandleClose.
+	Dial(address string, nodeID uint32, handler Handler) Conn
 }
 
 // Conn delivers messages in order until it closes, except that a message with MayBeLost may be lost,

@@ -1,16 +1,17 @@
 // Package pagetoken turns a LIST request into the storage key at which its scan starts, and such a
 // key into a page token.
 //
-// A token is base64url(version, suffix, checksum). The scan resumes at the request's own bucket
+// A token is base64url(version, cluster ID, suffix, checksum). The scan resumes at the request's own bucket
 // and prefix followed by the suffix, so no token, not even a forged one, can reach outside them.
 // The checksum detects damage, and use with another bucket, prefix or delimiter. It needs no
-// secret, so any cache accepts any cache's tokens, also after a restart.
+// secret, so any cache of the cluster accepts any other's tokens, also after a restart.
 package pagetoken
 
 import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -20,41 +21,45 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
+	headerBytes   = 1 + 8
 	checksumBytes = 8
 )
 
 var (
 	encoding = base64.RawURLEncoding.Strict()
 
-	errMalformed = errors.New("page_token is malformed")
+	errMalformed = errors.New("page_token is malformed, or was issued by a release with another token format")
 	errMismatch  = errors.New("page_token is corrupt, or was issued for another bucket, prefix or delimiter")
 )
 
 // Encode returns the token that continues request at resumeKey, a storage key that starts with
 // the request's bucket and prefix.
-func Encode(request *zephyrv1.ListRequest, resumeKey []byte) string {
+func Encode(clusterID uint64, request *zephyrv1.ListRequest, resumeKey []byte) string {
 	_, key := keys.Decode(resumeKey)
-	payload := append([]byte{formatVersion}, key[len(request.Prefix):]...)
+	payload := append(binary.BigEndian.AppendUint64([]byte{formatVersion}, clusterID), key[len(request.Prefix):]...)
 	return encoding.EncodeToString(binary.BigEndian.AppendUint64(payload, computeChecksum(request, payload)))
 }
 
 // GetStartKey returns the inclusive lower bound of the page that request asks for. The key starts
 // with the request's bucket and prefix, or is nil if nothing can match. As in S3, a page token
-// overrides start_after.
-func GetStartKey(request *zephyrv1.ListRequest) ([]byte, error) {
+// overrides start_after. A clusterID of 0, that of a cache that serves nothing yet, matches any token.
+func GetStartKey(clusterID uint64, request *zephyrv1.ListRequest) ([]byte, error) {
 	if request.PageToken == "" {
 		return getFirstStartKey(request), nil
 	}
 	token, err := encoding.DecodeString(request.PageToken)
-	if err != nil || len(token) <= checksumBytes || token[0] != formatVersion {
+	if err != nil || len(token) < headerBytes+checksumBytes || token[0] != formatVersion {
 		return nil, errMalformed
 	}
 	payload := token[:len(token)-checksumBytes]
 	if binary.BigEndian.Uint64(token[len(payload):]) != computeChecksum(request, payload) {
 		return nil, errMismatch
 	}
-	return append(keys.Encode(request.Bucket, request.Prefix), payload[1:]...), nil
+	if issuerID := binary.BigEndian.Uint64(payload[1:]); clusterID != 0 && issuerID != clusterID {
+		return nil, fmt.Errorf("page_token was issued by cluster %016x, and this is cluster %016x", issuerID, clusterID)
+	}
+	return append(keys.Encode(request.Bucket, request.Prefix), payload[headerBytes:]...), nil
 }
 
 func getFirstStartKey(request *zephyrv1.ListRequest) []byte {

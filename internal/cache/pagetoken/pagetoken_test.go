@@ -11,32 +11,41 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
+const testClusterID = 0xa1
+
 // Tokens outlive processes, so their format must not change by accident.
 func TestTokenFormatIsStable(t *testing.T) {
 	request := &zephyrv1.ListRequest{Bucket: "clips", Prefix: "a/", Delimiter: "/"}
-	require.Equal(t, "AWIqz_fRyHAC5w", Encode(request, keys.Encode("clips", "a/b")))
+	require.Equal(t, "AgAAAAAAAAChYklr0DC7T_Cz", Encode(testClusterID, request, keys.Encode("clips", "a/b")))
 }
 
 func TestTokenIsBoundToItsRequest(t *testing.T) {
-	token := Encode(&zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/"}, keys.Encode("ab", "cde"))
+	token := Encode(testClusterID, &zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/"}, keys.Encode("ab", "cde"))
 	for _, other := range []*zephyrv1.ListRequest{
 		{Bucket: "abc", Prefix: "d", Delimiter: "/"}, {Bucket: "ab", Prefix: "c", Delimiter: "/"},
 		{Bucket: "ab", Prefix: "cd/"}, {Bucket: "xy", Prefix: "cd", Delimiter: "/"},
 	} {
 		other.PageToken = token
-		_, err := GetStartKey(other)
+		_, err := GetStartKey(testClusterID, other)
 		require.ErrorIs(t, err, errMismatch)
 	}
 	for i := range token {
 		corrupt := []byte(token)
 		corrupt[i] ^= 1
-		_, err := GetStartKey(&zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/", PageToken: string(corrupt)})
+		_, err := GetStartKey(testClusterID, &zephyrv1.ListRequest{Bucket: "ab", Prefix: "cd", Delimiter: "/", PageToken: string(corrupt)})
 		require.Error(t, err)
 	}
 }
 
+func TestTokenIsBoundToItsCluster(t *testing.T) {
+	request := &zephyrv1.ListRequest{Bucket: "clips"}
+	request.PageToken = Encode(testClusterID, request, keys.Encode("clips", "a"))
+	_, err := GetStartKey(0xb2, request)
+	require.EqualError(t, err, "page_token was issued by cluster 00000000000000a1, and this is cluster 00000000000000b2")
+}
+
 func TestLongestTokenIsWithinLimit(t *testing.T) {
-	token := Encode(&zephyrv1.ListRequest{Bucket: "b"}, keys.Encode("b", strings.Repeat("a", keys.MaxKeyBytes+1)))
+	token := Encode(testClusterID, &zephyrv1.ListRequest{Bucket: "b"}, keys.Encode("b", strings.Repeat("a", keys.MaxKeyBytes+1)))
 	require.LessOrEqual(t, len(token), keys.MaxPageTokenBytes)
 }
 
@@ -50,12 +59,12 @@ func FuzzStartKeyStaysInPrefix(f *testing.F) {
 			return
 		}
 		storagePrefix := keys.Encode("clips", prefix)
-		if startKey, err := GetStartKey(request); err == nil && startKey != nil {
+		if startKey, err := GetStartKey(testClusterID, request); err == nil && startKey != nil {
 			require.True(t, bytes.HasPrefix(startKey, storagePrefix), "start key %q", startKey)
 		}
 		resumeKey := append(keys.Encode("clips", prefix), suffix...)
-		request.PageToken = Encode(request, resumeKey)
-		startKey, err := GetStartKey(request)
+		request.PageToken = Encode(testClusterID, request, resumeKey)
+		startKey, err := GetStartKey(testClusterID, request)
 		require.NoError(t, err)
 		require.Equal(t, resumeKey, startKey)
 	})

@@ -52,7 +52,7 @@ func (w *routingWatcher) connect() {
 	addresses := slices.Compact(slices.Sorted(w.router.getKnownAddresses()))
 	w.nextIndex++
 	w.address = addresses[w.nextIndex%len(addresses)]
-	conn := w.loop.Dial(w.address, w)
+	conn := w.loop.Dial(w.address, event.AnyNode, w)
 	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}})
 	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
 	// The interval grows with failures, in case handshakes are slow because the caches are busy.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/transport"
@@ -73,7 +74,7 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 	}
 	var joined *wire.ProbeResponse
 	if len(config.JoinAddresses) > 0 {
-		if joined, err = probeAny(ctx, loop, config.JoinAddresses); err != nil {
+		if joined, err = probeJoinedCluster(ctx, loop, config.JoinAddresses); err != nil {
 			return Result{}, err
 		}
 	}
@@ -100,6 +101,28 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 		}
 	}
 	return result, group.Wait()
+}
+
+// probeJoinedCluster binds loop to the cluster at joinAddresses, and probes one of its stores.
+func probeJoinedCluster(ctx context.Context, loop *transport.Loop, joinAddresses []string) (*wire.ProbeResponse, error) {
+	first, err := probeAny(ctx, loop, joinAddresses) // It waits for stores that are starting.
+	if err != nil {
+		return nil, err
+	}
+	failures := make(chan error, 1)
+	loop.Post(func() {
+		member.FindCluster(loop, joinAddresses, func(clusterID uint64, err error) {
+			loop.SetIdentity(event.Identity{ClusterID: clusterID})
+			failures <- err
+		})
+	})
+	if err := <-failures; err != nil {
+		return nil, err
+	}
+	if first.ClusterId == loop.GetIdentity().ClusterID {
+		return first, nil
+	}
+	return probeAny(ctx, loop, joinAddresses)
 }
 
 // checkCellIsNew asks the root controller. A second cell with the same number would issue the

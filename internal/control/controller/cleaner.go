@@ -72,7 +72,7 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 		}
 		if routing.IsReplicaObsolete(held, store.Id, newest) {
 			removal := &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: newest}}
-			c.stores.call(store.Node.Address, &wire.StoreRequest{RangeId: rangeID, Operation: removal},
+			c.stores.call(store.getMember(), &wire.StoreRequest{RangeId: rangeID, Operation: removal},
 				cleanupDelay, func(*wire.Message) {})
 			count++
 		} else if c.ranges.find(newest.RangeId) == nil {

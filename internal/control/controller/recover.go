@@ -81,7 +81,7 @@ func findBestSurvivor(c *cellController, d *wire.Descriptor, survivors []*node, 
 		request := &wire.StoreRequest{
 			RangeId: d.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}},
 		}
-		c.stores.call(survivors[index].Node.Address, request, offerTimeout, func(reply *wire.Message) {
+		c.stores.call(survivors[index].getMember(), request, offerTimeout, func(reply *wire.Message) {
 			if state := reply.GetRangeState(); bytes.Equal(state.GetRange().GetEndKey(), d.EndKey) &&
 				state.AppliedPosition > bestState.GetAppliedPosition() {
 				best, bestState = survivors[index], state
@@ -114,7 +114,7 @@ func recoverRange(c *cellController, r request, survivor *node, state *wire.Rang
 	}
 	request := &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Recover{Recover: recovery}}
 	supersedeTags(c, r, rangeID, func() {
-		c.stores.call(survivor.Node.Address, request, r.deadline-c.loop.Now(), func(result *wire.Message) {
+		c.stores.call(survivor.getMember(), request, r.deadline-c.loop.Now(), func(result *wire.Message) {
 			if failure := result.GetError(); failure != nil {
 				r.fail(failure.Code, "recover range %d on %s: %s", rangeID, survivor.getName(), failure.Message)
 				return

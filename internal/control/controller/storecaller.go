@@ -19,8 +19,8 @@ type storeCaller struct {
 	peers *rpc.Pool
 }
 
-func (s *storeCaller) call(address string, request *wire.StoreRequest, timeout time.Duration, done func(reply *wire.Message)) {
-	s.peers.Get(address).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}, timeout, func(reply *wire.Message) {
+func (s *storeCaller) call(store *wire.Member, request *wire.StoreRequest, timeout time.Duration, done func(reply *wire.Message)) {
+	s.peers.GetMember(store).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}, timeout, func(reply *wire.Message) {
 		s.cell.ranges.updateRoute(reply.GetRoute())
 		for _, route := range reply.GetError().GetRoutes() {
 			s.cell.ranges.updateRoute(route)
@@ -35,14 +35,14 @@ func (s *storeCaller) callLeader(request *wire.StoreRequest, timeout time.Durati
 	deadline := loop.Now() + timeout
 	var send func(attempt int)
 	send = func(attempt int) {
-		address := s.pickAddress(request.RangeId, attempt)
-		if address == "" {
+		store := s.pickStore(request.RangeId, attempt)
+		if store == nil {
 			loop.Post(func() {
 				done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "range %d has no replica on a working store", request.RangeId))
 			})
 			return
 		}
-		s.call(address, request, deadline-loop.Now(), func(reply *wire.Message) {
+		s.call(store, request, deadline-loop.Now(), func(reply *wire.Message) {
 			if reply.GetError().GetCode() == wire.Code_CODE_NOT_LEADER && attempt+1 < maxLeaderAttempts {
 				loop.After(leaderRetryDelay*time.Duration(attempt), func() { send(attempt + 1) })
 			} else {
@@ -53,25 +53,25 @@ func (s *storeCaller) callLeader(request *wire.StoreRequest, timeout time.Durati
 	send(0)
 }
 
-// pickAddress returns the leader's store if it is connected. Otherwise it rotates over the other
-// replicas, which know the next leader. It returns "" if there is none.
-func (s *storeCaller) pickAddress(rangeID uint64, attempt int) string {
+// pickStore returns the leader's store if it is connected. Otherwise it rotates over the other
+// replicas, which know the next leader. It returns nil if there is none.
+func (s *storeCaller) pickStore(rangeID uint64, attempt int) *wire.Member {
 	route := s.cell.ranges.routes.FindByID(rangeID)
 	if route == nil {
-		return ""
+		return nil
 	}
 	isConnected := func(replica *wire.Replica) bool {
 		n := s.cell.members.find(replica.GetStore().GetId())
 		return n != nil && n.conn != nil && s.cell.uptime-n.lastSeenAt < s.cell.config.SuspectTimeout
 	}
 	if leader := routing.FindReplicaOnStore(route.Range, route.LeaderStoreId); isConnected(leader) {
-		return leader.Store.Address
+		return leader.Store
 	}
 	replicas := route.Range.Replicas
 	for offset := range replicas {
 		if replica := replicas[(attempt+offset)%len(replicas)]; isConnected(replica) {
-			return replica.Store.Address
+			return replica.Store
 		}
 	}
-	return ""
+	return nil
 }

@@ -28,7 +28,9 @@ type LinkConfig struct {
 	Identity *IdentityFile
 	// JoinAddresses are native addresses of any stores of the cluster.
 	JoinAddresses []string
-	Logger        *slog.Logger
+	// ClusterID is the only cluster that the node may join. If it is 0, FindCluster decides.
+	ClusterID uint64
+	Logger    *slog.Logger
 
 	// FillHeartbeat adds the node's report. isFirst means that the controller knows none of the
 	// earlier reports: the connection is new or the last heartbeat failed.
@@ -37,12 +39,14 @@ type LinkConfig struct {
 	// as read before the heartbeat was sent. If is_retired is set, it must reset the identity,
 	// or have more to report.
 	OnResponse func(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time)
+	// OnClusterFound receives the cluster of a cache, once, before any routing update.
+	OnClusterFound func(clusterID uint64)
 	// OnRoutingUpdate receives the updates that the controller pushes to a cache.
 	OnRoutingUpdate func(update *wire.RoutingUpdate)
 }
 
 // Link registers a node with its cell's controller and keeps it alive with heartbeats, one at a
-// time. It belongs to one loop.
+// time. It belongs to one loop, and gives that loop the node's identity.
 type Link struct {
 	loop   event.Loop
 	config LinkConfig
@@ -50,6 +54,8 @@ type Link struct {
 	caller *Caller
 	// cacheIdentity replaces config.Identity if that is nil.
 	cacheIdentity *wire.Identity
+	// candidateClusterID is the cluster that a node without one tries to join in this round of its search, or 0.
+	candidateClusterID uint64
 	// controllerAddresses comes from the last response.
 	controllerAddresses []string
 
@@ -76,7 +82,13 @@ func NewLink(loop event.Loop, config LinkConfig) *Link {
 	if config.Identity == nil {
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64())}
 	}
-	l.caller = NewCaller(loop, func(uint32) []string { return l.getSeeds() })
+	l.bindLoop()
+	l.caller = NewCaller(loop, func(uint32) []string {
+		if l.getIdentity().ClusterId == 0 {
+			return nil // Any cluster would answer.
+		}
+		return l.getSeeds()
+	})
 	l.search = &search{startedAt: loop.Now(), queue: l.getSeeds()}
 	l.address, _ = l.search.advance(loop.Now(), nil, l.getSeeds)
 	l.scheduleHeartbeat(0)
@@ -123,6 +135,11 @@ func (l *Link) getIdentity() *wire.Identity {
 	return l.config.Identity.Get()
 }
 
+func (l *Link) bindLoop() {
+	identity := l.getIdentity()
+	l.loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId})
+}
+
 func (l *Link) getSeeds() []string {
 	seeds := appendMissing(nil, l.GetControllerAddresses()...)
 	if l.config.Node.Role == wire.NodeRole_NODE_ROLE_STORE {
@@ -144,6 +161,35 @@ func (l *Link) scheduleHeartbeat(delay time.Duration) {
 	})
 }
 
+// chooseCluster sets candidateClusterID and sends the heartbeat. A store or witness belongs to the
+// cluster once it has saved the response. A cache does at once, because routes precede the response.
+func (l *Link) chooseCluster() {
+	proceed := func(clusterID uint64, err error) {
+		if l.isClosed {
+			return
+		}
+		if err != nil {
+			l.search.queue = nil // The round is over.
+			l.handleFailure(&wire.Error{Message: err.Error()})
+			return
+		}
+		l.candidateClusterID = clusterID
+		if l.config.Identity == nil {
+			l.cacheIdentity.ClusterId = clusterID
+			l.bindLoop()
+			if l.config.OnClusterFound != nil {
+				l.config.OnClusterFound(clusterID)
+			}
+		}
+		l.sendHeartbeat()
+	}
+	if l.config.ClusterID != 0 {
+		proceed(l.config.ClusterID, nil)
+	} else {
+		FindCluster(l.loop, l.config.JoinAddresses, proceed)
+	}
+}
+
 func (l *Link) sendHeartbeat() {
 	if l.address == "" {
 		l.handleFailure(&wire.Error{Message: "no join address is configured"})
@@ -151,9 +197,13 @@ func (l *Link) sendHeartbeat() {
 	}
 	l.isInFlight, l.isExpedited = true, false
 	identity := l.getIdentity()
-	heartbeat := &wire.Heartbeat{
-		Node: l.config.Node, Incarnation: identity.Incarnation, ClusterId: identity.ClusterId, NodeId: identity.NodeId,
+	clusterID := cmp.Or(identity.ClusterId, l.candidateClusterID)
+	if clusterID == 0 {
+		l.chooseCluster()
+		return
 	}
+	l.bindLoop() // The identity may have been reset.
+	heartbeat := &wire.Heartbeat{Node: l.config.Node, Incarnation: identity.Incarnation, ClusterId: clusterID, NodeId: identity.NodeId}
 	if l.config.FillHeartbeat != nil {
 		l.config.FillHeartbeat(heartbeat, l.reportedIncarnation != identity.Incarnation)
 	}
@@ -172,6 +222,7 @@ func (l *Link) sendHeartbeat() {
 		l.search, l.controllerAddresses = nil, response.ControllerAddresses
 		l.closePeersExcept(l.address)
 		l.saveIdentity(identity.Incarnation, response, func() {
+			l.bindLoop()
 			if l.config.OnResponse != nil && l.getIdentity().Incarnation == identity.Incarnation {
 				l.config.OnResponse(response, sentSinceBoot, sentWallTime)
 			}
@@ -200,6 +251,9 @@ func (l *Link) handleFailure(failure *wire.Error) {
 	l.isInFlight, l.reportedIncarnation = false, 0
 	var delay time.Duration
 	l.address, delay = l.search.advance(now, failure.GetRedirectAddresses(), l.getSeeds)
+	if delay > 0 {
+		l.candidateClusterID = 0
+	}
 	l.scheduleHeartbeat(delay)
 }
 

@@ -31,6 +31,7 @@ func newLinkFixture(t *testing.T) *linkFixture {
 	f := &linkFixture{World: simloop.NewWorld(1), processes: map[string]*simloop.Process{}, leader: "a"}
 	for _, address := range []string{"seed", "a", "b"} {
 		f.processes[address] = f.StartProcess(address)
+		f.processes[address].SetIdentity(event.Identity{ClusterID: 7})
 		f.processes[address].Listen(rpc.Serve(simloop.HandlerFunc(func(conn event.Conn, message *wire.Message) {
 			rpc.Reply(conn, message, f.getReply(address, message.GetControl()))
 		})))
@@ -39,7 +40,7 @@ func newLinkFixture(t *testing.T) *linkFixture {
 	f.identity, err = openTestIdentity(vfs.NewMem(), newTestNode())
 	require.NoError(t, err)
 	f.link = NewLink(f.StartProcess("link"), LinkConfig{
-		Node: newTestNode(), Identity: f.identity, JoinAddresses: []string{"seed"}, Logger: slog.New(slog.DiscardHandler),
+		Node: newTestNode(), Identity: f.identity, JoinAddresses: []string{"seed"}, ClusterID: 7, Logger: slog.New(slog.DiscardHandler),
 		FillHeartbeat: func(heartbeat *wire.Heartbeat, isFirst bool) { heartbeat.Store = &wire.StoreReport{IsFirst: isFirst} },
 		OnResponse: func(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 			require.Equal(t, response.NodeId, f.identity.Get().NodeId, "the ID is saved first")

@@ -47,6 +47,7 @@ type Peer struct {
 
 	loop    event.Loop
 	address string
+	nodeID  uint32
 	conn    event.Conn // nil between connections
 
 	// lastError is why the last connection ended. It is nil once a message has arrived since.
@@ -71,9 +72,16 @@ type call struct {
 	done     func(reply *wire.Message)
 }
 
-// NewPeer returns a peer that dials address when it first sends.
-func NewPeer(loop event.Loop, address string) *Peer {
-	p := &Peer{loop: loop, address: address, calls: map[uint64]call{}}
+// NewPeer returns a peer that dials address when it first sends, and accepts any node of the cluster there.
+func NewPeer(loop event.Loop, address string) *Peer { return newPeer(loop, address, event.AnyNode) }
+
+// NewMemberPeer is like NewPeer, but connects only while member has its address.
+func NewMemberPeer(loop event.Loop, member *wire.Member) *Peer {
+	return newPeer(loop, member.GetAddress(), member.GetId())
+}
+
+func newPeer(loop event.Loop, address string, nodeID uint32) *Peer {
+	p := &Peer{loop: loop, address: address, nodeID: nodeID, calls: map[uint64]call{}}
 	p.sweeper = event.NewTrigger(loop, p.sweepCalls)
 	return p
 }
@@ -150,7 +158,7 @@ func (p *Peer) Close() {
 
 func (p *Peer) connect() bool {
 	if p.conn == nil && p.loop.Now() >= p.redialAt {
-		p.conn = p.loop.Dial(p.address, peerHandler{p})
+		p.conn = p.loop.Dial(p.address, p.nodeID, peerHandler{p})
 	}
 	return p.conn != nil
 }

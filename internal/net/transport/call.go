@@ -29,7 +29,7 @@ func Call(ctx context.Context, loop *Loop, address string, request *wire.Message
 	results := make(callHandler, 1)
 	var conn event.Conn
 	loop.Post(func() {
-		conn = loop.Dial(address, results)
+		conn = loop.Dial(address, event.AnyNode, results)
 		conn.Send(request)
 	})
 	defer loop.Post(func() { conn.Close() })

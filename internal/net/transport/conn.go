@@ -45,6 +45,7 @@ type conn struct {
 	roundTrip  time.Duration
 	lastReadAt time.Duration
 
+	binding   event.Binding
 	role      event.Role
 	isInbound bool
 	isClosed  bool
@@ -115,9 +116,10 @@ func (c *conn) attach(result *handshakeResult) {
 		result.socket.close()
 		return
 	}
-	c.socket, c.tls, c.datagrams = result.socket, result.tls, result.datagrams
+	c.socket, c.tls, c.datagrams, c.binding = result.socket, result.tls, result.datagrams, result.binding
 	c.roundTrip = c.socket.getMinRoundTrip()
 	c.set.add(c)
+	c.enforceBinding()
 	if c.tls != nil && !c.blocked.inbound {
 		c.decryptInput(nil) // The handshake may have read beyond the preamble.
 	}

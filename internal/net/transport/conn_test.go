@@ -124,7 +124,7 @@ func TestTLSHandlesPipelinedAndPartialRecords(t *testing.T) {
 	tcp := &fragmentingConn{Conn: dialTCP(t, address)}
 	conn := tls.Client(tcp, config)
 
-	_, err := conn.Write(append([]byte("ZPHR\x00\x01\x00"), encodeFrame(t, newMessage(1, 10))...))
+	_, err := conn.Write(append([]byte("ZPHR\x00\x02\x00"+string(make([]byte, identityBytes))), encodeFrame(t, newMessage(1, 10))...))
 	require.NoError(t, err)
 	_, err = readPreamble(conn)
 	require.NoError(t, err)
@@ -188,17 +188,17 @@ func TestHandshakeFailuresNameTheCause(t *testing.T) {
 func TestIncompatiblePreambleIsRefused(t *testing.T) {
 	metrics := NewMetrics(nil)
 	_, address := startServer(t, LoopConfig{Metrics: metrics}, newRecorder(nil))
-	for _, preamble := range []string{"ZPHR\x00\x02\x00", "GET / H"} {
+	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x03\x00", "GET / H"} {
 		conn := dialTCP(t, address)
-		_, err := io.WriteString(conn, preamble)
+		_, err := io.WriteString(conn, header)
 		require.NoError(t, err)
-		peerAddress, err := readPreamble(conn)
+		peer, err := readPreamble(conn)
 		require.NoError(t, err)
-		require.Equal(t, address, peerAddress)
+		require.Equal(t, address, peer.address)
 		_, err = conn.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 	}
-	require.Eventually(t, func() bool { return testutil.ToFloat64(metrics.handshakeFailures) == 2 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return testutil.ToFloat64(metrics.handshakeFailures) == 3 }, testTimeout, time.Millisecond)
 }
 
 func TestCloseFlushesAndSilencesHandler(t *testing.T) {
@@ -225,7 +225,7 @@ func TestSendEnforcesLimits(t *testing.T) {
 	require.ErrorContains(t, receiveValue(t, events.closeErrors), "unsent bytes exceed the limit")
 
 	loop.Run(func() {
-		conn := loop.Dial(address, events)
+		conn := loop.Dial(address, event.AnyNode, events)
 		conn.Send(oversized)
 		conn.Close() // Suppresses the pending HandleClose.
 	})

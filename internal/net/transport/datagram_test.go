@@ -360,7 +360,7 @@ func TestPeerWithoutDatagramsUsesTheStream(t *testing.T) {
 		config := server.clientCredentials.ClientConfig()
 		config.ServerName = "127.0.0.1"
 		stream := tls.Client(dialTCP(t, server.address), config)
-		_, err := offerPreamble(stream, "")
+		_, err := offerPreamble(stream, preamble{})
 		require.NoError(t, err)
 		_, err = stream.Write(encodeFrame(t, &wire.Message{CallId: 7, MayBeLost: true}))
 		require.NoError(t, err)

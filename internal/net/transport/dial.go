@@ -12,16 +12,17 @@ import (
 const maxConcurrentDials = 256
 
 // Dial implements event.Loop.
-func (l *Loop) Dial(address string, handler event.Handler) event.Conn {
+func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.Conn {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	c := &conn{set: l.conns, handler: handler, socket: noSocket, peerAddress: address, cancelDial: cancel}
 	c.role = event.RoleAny
 	if l.config.Credentials != nil {
 		c.role = event.RoleNode // The handshake accepts no other server.
 	}
+	expected := event.Identity{ClusterID: l.GetIdentity().ClusterID, NodeID: nodeID}
 	l.goroutines.Go(func() {
 		defer cancel()
-		result, err := l.connect(ctx, address)
+		result, err := l.connect(ctx, address, expected)
 		if err != nil {
 			l.Post(func() { c.fail(err) })
 		} else if !l.inbox.push(func() { c.attach(result) }) {
@@ -31,7 +32,7 @@ func (l *Loop) Dial(address string, handler event.Handler) event.Conn {
 	return c
 }
 
-func (l *Loop) connect(ctx context.Context, address string) (*handshakeResult, error) {
+func (l *Loop) connect(ctx context.Context, address string, expected event.Identity) (*handshakeResult, error) {
 	select {
 	case l.dialSlots <- struct{}{}:
 		defer func() { <-l.dialSlots }()
@@ -50,5 +51,6 @@ func (l *Loop) connect(ctx context.Context, address string) (*handshakeResult, e
 	if tlsConfig != nil {
 		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
 	}
-	return handshake{tlsConfig: tlsConfig, ownAddress: l.config.Address, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))
+	own := preamble{identity: expected, address: l.config.Address}
+	return handshake{tlsConfig: tlsConfig, own: own, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))
 }

@@ -111,7 +111,7 @@ func newMessage(callID uint64, payloadBytes int) *wire.Message {
 
 func dialAndSend(loop *Loop, address string, handler event.Handler, messages ...*wire.Message) (conn event.Conn) {
 	loop.Run(func() {
-		conn = loop.Dial(address, handler)
+		conn = loop.Dial(address, event.AnyNode, handler)
 		for _, message := range messages {
 			conn.Send(message)
 		}
@@ -130,7 +130,7 @@ func dialTCP(t *testing.T, address string) net.Conn {
 // dialRaw returns a plaintext connection after the preambles.
 func dialRaw(t *testing.T, address string) net.Conn {
 	conn := dialTCP(t, address)
-	_, err := offerPreamble(conn, "")
+	_, err := offerPreamble(conn, preamble{})
 	require.NoError(t, err)
 	return conn
 }

@@ -14,21 +14,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
-// After the TLS handshake, the dialer and then the acceptor send a preamble:
-//
-//	magic(4) wire format version(2) address length(1) advertised address
-//
-// The acceptor sends its preamble even if it refuses the dialer's, so both can name the cause. If they
-// have agreed on datagramProtocol, it then sends the path ID(4).
-const (
-	preambleMagic       = "ZPHR"
-	wireFormatVersion   = 1
-	preambleHeaderBytes = len(preambleMagic) + 2 + 1
-	maxAddressBytes     = 255
-
-	// handshakeTimeout covers connecting, TLS and the preambles.
-	handshakeTimeout = 5 * time.Second
-)
+// handshakeTimeout covers connecting, TLS and the preambles.
+const handshakeTimeout = 5 * time.Second
 
 // handshakeResult is an established connection that no loop has adopted yet.
 type handshakeResult struct {
@@ -36,15 +23,18 @@ type handshakeResult struct {
 	tls       *tlsSession // nil without TLS
 	role      event.Role
 	datagrams datagramPath
+	binding   event.Binding
 	// peerAddress is the address that the peer advertised. It is empty for a client.
 	peerAddress string
 }
 
-// handshake is one end's part in establishing a connection.
+// handshake is one end's part in establishing a connection. After the TLS handshake, the dialer and
+// then the acceptor send a preamble. If they have agreed on datagramProtocol, the acceptor then sends
+// the path ID(4).
 type handshake struct {
-	tlsConfig  *tls.Config // nil for plaintext
-	ownAddress string
-	isDialer   bool
+	tlsConfig *tls.Config // nil for plaintext
+	own       preamble
+	isDialer  bool
 	// loopIndex is the index of an acceptor's loop among those of its listener.
 	loopIndex int
 }
@@ -67,11 +57,18 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 		}
 		result.role, stream = certs.GetRole(result.tls.conn.ConnectionState()), result.tls.conn
 	}
-	var err error
-	if result.peerAddress, err = exchangePreambles(stream, h.ownAddress); err != nil {
-		if h.isDialer && h.tlsConfig == nil {
+	peer, err := exchangePreambles(stream, h.own)
+	if err != nil {
+		if h.isDialer && h.tlsConfig == nil && !errors.Is(err, errWireFormat) {
 			err = fmt.Errorf("%w (the peer may require TLS)", err)
 		}
+		return nil, err
+	}
+	result.peerAddress, result.binding = peer.address, event.Binding{Expected: peer.identity, Acceptor: h.own.identity}
+	if h.isDialer {
+		result.binding = event.Binding{Expected: h.own.identity, Acceptor: peer.identity}
+	}
+	if err := result.binding.Check(); err != nil {
 		return nil, err
 	}
 	if result.socket, err = detachSocket(tcp); err != nil {
@@ -102,47 +99,4 @@ func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err err
 		return datagramPath{}, err
 	}
 	return newDatagramPath(&state, id)
-}
-
-func offerPreamble(stream io.ReadWriter, ownAddress string) (peerAddress string, err error) {
-	if err := writePreamble(stream, ownAddress); err != nil {
-		return "", err
-	}
-	return readPreamble(stream)
-}
-
-func answerPreamble(stream io.ReadWriter, ownAddress string) (peerAddress string, err error) {
-	peerAddress, err = readPreamble(stream)
-	if errors.Is(err, io.EOF) {
-		return "", err
-	}
-	return peerAddress, errors.Join(err, writePreamble(stream, ownAddress))
-}
-
-func writePreamble(writer io.Writer, ownAddress string) error {
-	preamble := binary.BigEndian.AppendUint16([]byte(preambleMagic), wireFormatVersion)
-	preamble = append(append(preamble, byte(len(ownAddress))), ownAddress...)
-	if _, err := writer.Write(preamble); err != nil {
-		return fmt.Errorf("write the preamble: %w", err)
-	}
-	return nil
-}
-
-func readPreamble(reader io.Reader) (peerAddress string, err error) {
-	header := make([]byte, preambleHeaderBytes)
-	if _, err := io.ReadFull(reader, header); err != nil {
-		return "", fmt.Errorf("read the preamble: %w", err)
-	}
-	magic, fields := header[:len(preambleMagic)], header[len(preambleMagic):]
-	if string(magic) != preambleMagic {
-		return "", fmt.Errorf("the peer does not use the native protocol: received %q, expected %q", magic, preambleMagic)
-	}
-	if version := binary.BigEndian.Uint16(fields); version != wireFormatVersion {
-		return "", fmt.Errorf("the peer uses wire format version %d, expected %d", version, wireFormatVersion)
-	}
-	address := make([]byte, fields[2])
-	if _, err := io.ReadFull(reader, address); err != nil {
-		return "", fmt.Errorf("read the preamble: %w", err)
-	}
-	return string(address), nil
 }

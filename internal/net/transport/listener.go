@@ -112,7 +112,8 @@ func (l *Listener) Close() {
 func (l *Listener) acceptConnection(tcp *net.TCPConn, loopIndex int, loop *Loop, handler event.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	result, err := handshake{tlsConfig: l.tlsConfig, ownAddress: loop.config.Address, loopIndex: loopIndex}.perform(ctx, tcp)
+	own := preamble{identity: loop.GetIdentity(), address: loop.config.Address}
+	result, err := handshake{tlsConfig: l.tlsConfig, own: own, loopIndex: loopIndex}.perform(ctx, tcp)
 	if err != nil {
 		// A peer that disconnects without sending anything is only probing the port.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -77,6 +78,8 @@ type Loop struct {
 	dialSlots  chan struct{}
 	// stopped is closed after the last iteration.
 	stopped chan struct{}
+	// identity is nil until SetIdentity. Only the loop writes it.
+	identity atomic.Pointer[event.Identity]
 
 	// The remaining fields belong to the loop's goroutine.
 

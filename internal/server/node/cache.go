@@ -17,7 +17,7 @@ func openCacheService(env *environment) (service, error) {
 		loops[index] = loop
 	}
 	started, err := cache.New(loops, cache.Config{
-		Node: env.description, JoinAddresses: env.config.JoinAddresses,
+		Node: env.description, JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
 		MemoryBytes: env.config.getTableBytes(), MaxEntries: env.config.Cache.MaxEntries,
 		MaxInFlightCost: env.config.Cache.MaxInFlightCost, Logger: env.logger, Metrics: env.metrics,
 	})

@@ -34,6 +34,8 @@ type Config struct {
 	Name, Zone, Machine string
 	// JoinAddresses are native addresses of any stores. Only a founding store can do without.
 	JoinAddresses []string
+	// ClusterID, unless it is 0, is the only cluster that the node may belong to.
+	ClusterID uint64
 	// DataDirectory is required for a store and a witness.
 	DataDirectory string
 	// CertificateDirectory holds ca.crt, node.crt and node.key. If it is empty, the node uses

@@ -34,7 +34,7 @@ func openStoreService(env *environment) (service, error) {
 	settings := env.config.Store
 	s.storeConfig = store.Config{
 		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
-		JoinAddresses: env.config.JoinAddresses, MemoryBytes: env.config.MemoryBytes,
+		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, MemoryBytes: env.config.MemoryBytes,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
@@ -55,7 +55,15 @@ func openStoreService(env *environment) (service, error) {
 }
 
 func (e *environment) openIdentity() (*member.IdentityFile, error) {
-	return member.OpenIdentity(vfs.Default, e.config.DataDirectory, e.description, e.loops[0].Rand())
+	identity, err := member.OpenIdentity(vfs.Default, e.config.DataDirectory, e.description, e.loops[0].Rand())
+	if err != nil {
+		return nil, err
+	}
+	if stored, expected := identity.Get().ClusterId, e.config.ClusterID; stored != 0 && expected != 0 && stored != expected {
+		err := fmt.Errorf("data directory %s belongs to cluster %016x, but --cluster-id is %016x", e.config.DataDirectory, stored, expected)
+		return nil, errors.Join(err, identity.Close())
+	}
+	return identity, nil
 }
 
 func (s *storeService) openStore() (err error) {

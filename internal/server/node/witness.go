@@ -17,7 +17,7 @@ func openWitnessService(env *environment) (service, error) {
 		return nil, err
 	}
 	return witnessService{identity: identity, Node: witness.New(env.loops[0], witness.Config{
-		Node: env.description, Identity: identity, JoinAddresses: env.config.JoinAddresses,
+		Node: env.description, Identity: identity, JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
 		MemoryBytes: env.config.getTableBytes(), MaxSlotsPerRange: env.config.Witness.MaxSlotsPerRange,
 		Logger: env.logger, Metrics: env.metrics,
 	})}, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -29,7 +30,7 @@ func TestSmallMessageWaitsOnlyBehindItsOwnConnection(t *testing.T) {
 	f.conn.Send(newLargeMessage(1))
 	f.conn.Send(&wire.Message{CallId: 2})
 	f.conn.Close()
-	f.client.Dial("server", &f.clientEvents).Send(&wire.Message{CallId: 3})
+	f.client.Dial("server", event.AnyNode, &f.clientEvents).Send(&wire.Message{CallId: 3})
 	f.RunFor(990 * time.Millisecond)
 	require.Equal(t, recorder{callIDs: []uint64{3}}, f.serverEvents)
 	f.RunFor(20 * time.Millisecond)
@@ -39,7 +40,7 @@ func TestSmallMessageWaitsOnlyBehindItsOwnConnection(t *testing.T) {
 func TestConnectionsShareBandwidth(t *testing.T) {
 	f := newSlowFixture()
 	f.conn.Send(newLargeMessage(1))
-	f.client.Dial("server", &f.clientEvents).Send(newLargeMessage(2))
+	f.client.Dial("server", event.AnyNode, &f.clientEvents).Send(newLargeMessage(2))
 	f.RunFor(1990 * time.Millisecond)
 	require.Empty(t, f.serverEvents.callIDs)
 	require.Positive(t, f.conn.BufferedBytes())
@@ -63,7 +64,7 @@ func TestResetFreesBandwidth(t *testing.T) {
 	f.conn.Send(newLargeMessage(1))
 	f.RunFor(10 * time.Millisecond)
 	f.ResetConnections("client", "server")
-	f.client.Dial("server", &f.clientEvents).Send(newLargeMessage(2))
+	f.client.Dial("server", event.AnyNode, &f.clientEvents).Send(newLargeMessage(2))
 	f.RunFor(1010 * time.Millisecond)
 	require.Equal(t, []uint64{2}, f.serverEvents.callIDs)
 }

@@ -41,6 +41,13 @@ type conn struct {
 	// remote is the other end. It is nil until the connection has been accepted.
 	remote   *conn
 	isClosed bool
+	// closeError is the cause of an abort that the handler is yet to receive.
+	closeError error
+
+	isDialer       bool
+	expectedNodeID uint32
+	// binding is nil until the connection has been accepted. The handshake takes no time.
+	binding *event.Binding
 
 	unflushed []segment
 	// flow holds the flushed segments that wait for bandwidth.
@@ -78,6 +85,7 @@ func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferB
 func (c *conn) Role() event.Role { return event.RoleAny }
 
 func (c *conn) Close() {
+	c.closeError = nil
 	if !c.isClosed {
 		c.appendSegment(segment{kind: segmentClose})
 		c.markClosed()
@@ -180,8 +188,13 @@ func (c *conn) connect(target *Process) {
 		c.fail(errRefused)
 		return
 	}
+	binding := &event.Binding{Expected: event.Identity{ClusterID: c.loop.identity.ClusterID, NodeID: c.expectedNodeID}, Acceptor: listener.identity}
+	if err := binding.Check(); err != nil {
+		c.fail(err)
+		return
+	}
 	c.remote = newConn(c.id, listener, c.link.from, listener.listener)
-	c.remote.remote = c
+	c.remote.remote, c.remote.binding, c.binding = c, binding, binding
 }
 
 // receive passes the message of frame to the handler, behind everything that has arrived before.

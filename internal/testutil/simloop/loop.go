@@ -18,6 +18,7 @@ type Loop struct {
 	random   *rand.Rand
 	listener event.Handler
 	decoder  rpc.Decoder
+	identity event.Identity
 
 	tasks      []func()
 	spareTasks []func()
@@ -100,10 +101,11 @@ func (l *Loop) Go(work, done func()) {
 }
 
 // Dial implements [event.Loop].
-func (l *Loop) Dial(address string, handler event.Handler) event.Conn {
+func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.Conn {
 	w := l.process.world
 	w.lastConnectionID++
 	c := newConn(w.lastConnectionID, l, address, handler)
+	c.isDialer, c.expectedNodeID = true, nodeID
 	c.appendSegment(segment{kind: segmentOpen})
 	return c
 }

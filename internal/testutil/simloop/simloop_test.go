@@ -35,7 +35,7 @@ func newFixture(seed uint64) *fixture {
 	f := &fixture{World: simloop.NewWorld(seed)}
 	f.client, f.server = f.StartProcess("client"), f.StartProcess("server")
 	f.server.Listen(&f.serverEvents)
-	f.conn = f.client.Dial("server", &f.clientEvents)
+	f.conn = f.client.Dial("server", event.AnyNode, &f.clientEvents)
 	f.RunFor(time.Second)
 	return f
 }
@@ -60,7 +60,7 @@ func TestConnectionDeliversInOrderAndThenCloses(t *testing.T) {
 
 func TestDialWithoutListenerFails(t *testing.T) {
 	f := newFixture(1)
-	f.client.Dial("unused", &f.clientEvents)
+	f.client.Dial("unused", event.AnyNode, &f.clientEvents)
 	f.RunFor(time.Second)
 	require.Equal(t, 1, f.clientEvents.closeCount)
 }
