@@ -43,6 +43,7 @@ func TestRestartedStoreGetsOnlyProbesUntilItHasRecovered(t *testing.T) {
 	h.cache.workers[0].router.findRange(keys.Encode(testBucket, "a")).leaderIndex = 0
 	restarted.isRecovering, restarted.serviceTime = true, 40*time.Millisecond
 	restarted.Process = h.startServer(restarted.member.Address, func(conn event.Conn, m *wire.Message) { h.serveStore(restarted, conn, m) })
+	restarted.SetIdentity(event.Identity{ClusterID: 1, NodeID: restarted.member.Id})
 	calls := h.offerColdGets(10, 4*probeInterval)
 	require.Equal(t, len(calls), h.countSuccesses(calls))
 	require.InDelta(t, 4, restarted.takeReadKeyCount(), 1)
