@@ -218,8 +218,9 @@ func (a *applier) startJob(tasks []*applyTask) {
 	})
 }
 
-// run is the part of a task that runs on a worker.
+// run is the part of a task that runs on a worker. It is repeated if its batch fails.
 func (t *applyTask) run(batch *state.Batch) (err error) {
+	t.outcomes, t.writeCount, t.deleteCount = nil, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
 		absorbed = t.absorbed.state // stopped, so the loop no longer changes it

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -12,8 +13,8 @@ const maxCheckpointTicks = int(2 * time.Minute / tickInterval)
 // checkpointer bounds the Raft log on disk and in memory.
 //
 // A checkpoint starts a segment with everything above the applied positions, flushes the state
-// machine, and only then releases the older segments. A crash at any point leaves every entry
-// above the flushed state on disk.
+// machine with the ID of that segment, and only then releases the older segments. A crash at any
+// point leaves the segment that the flushed state names on disk, and so every entry above it.
 type checkpointer struct {
 	store      *Store
 	isRunning  bool
@@ -35,13 +36,19 @@ func (c *checkpointer) tick() {
 	c.isRunning, c.dirtyTicks = true, 0
 	s.log.startSegment(func() {
 		s.runOnWorker(func() error {
+			checkpointIDs := s.log.file.ListCheckpointIDs()
+			if err := s.engine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
+				return err
+			}
 			if err := s.engine.FlushPaced(); err != nil {
 				return err
 			}
 			return s.log.file.ReleaseOldSegments()
 		}, func(err error) {
 			c.isRunning = false
-			if err != nil {
+			if isDamage(err) {
+				s.retire(fmt.Sprintf("the data is damaged: write a checkpoint: %v", err))
+			} else if err != nil {
 				s.logger.Error("a checkpoint failed, so the Raft log keeps growing", "error", err)
 			}
 		})

@@ -46,6 +46,7 @@ func (h *controllerHost) start(l *leadership) {
 			return err
 		}
 		defer source.Close()
+		term.Records = nil // of a failed attempt
 		var decodeErr error
 		err = source.ScanRaw(d.StartKey, d.EndKey, func(key, value []byte) {
 			if len(key) == len(d.StartKey) {

@@ -1,10 +1,6 @@
 package store
 
 import (
-	"errors"
-	"fmt"
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -17,8 +13,6 @@ const (
 	logStallTicks = 20
 	// lazyWriteTicks bounds how long commit indexes and peers' marks stay unwritten.
 	lazyWriteTicks = 5
-	// diskFullRetryDelay separates two attempts to write to a full disk.
-	diskFullRetryDelay = 250 * time.Millisecond
 )
 
 // logWriter is the group commit of all replicas: while one batch is being synced, the next one
@@ -31,8 +25,6 @@ type logWriter struct {
 	// open is the batch that is filling, and other the one that is, or last was, being written.
 	open, other *logBatch
 	isWriting   bool
-	// isDiskFull means that the last attempt to write other found no space.
-	isDiskFull bool
 	// syncedNumber is the number of the last batch that is durable.
 	syncedNumber uint64
 	writeTicks   int
@@ -40,6 +32,8 @@ type logWriter struct {
 	// mark is what the store advertises. It moves only with entries and votes: otherwise two
 	// stores would keep syncing each other's marks for ever.
 	mark *wire.Mark
+	// stateGeneration is the newest generation of the state that a batch has recorded.
+	stateGeneration uint64
 	// bytesSinceCheckpoint counts what was written after the last checkpoint header.
 	bytesSinceCheckpoint int
 	onSegmentStarted     func()
@@ -111,6 +105,14 @@ func (w *logWriter) saveHardState(r *replica) {
 	w.open.SetHardState(r.getGroupID(), r.log.term, r.log.vote, r.log.commit)
 }
 
+// saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
+func (w *logWriter) saveStateGeneration() {
+	if generation := w.store.engine.GetGeneration(); generation > w.stateGeneration {
+		w.open.SetStateGeneration(generation)
+		w.stateGeneration = generation
+	}
+}
+
 func (w *logWriter) markWritten(r *replica) {
 	r.lastWrite, w.open.advancesMark = w.open.number, true
 }
@@ -148,6 +150,7 @@ func (w *logWriter) write() {
 	}
 	batch := w.open
 	w.store.peers.saveMarks(&batch.Batch)
+	w.saveStateGeneration()
 	w.open, w.other, w.isWriting = w.other, batch, true
 	w.open.number = batch.number + 1
 	if w.onSegmentStarted != nil {
@@ -156,28 +159,17 @@ func (w *logWriter) write() {
 	w.writeBatch(batch)
 }
 
-// writeBatch repeats the write for as long as the disk is full. Meanwhile the log is stalled, so
+// writeBatch may have to wait for disk space or file descriptors. Meanwhile the log is stalled, so
 // the store acknowledges nothing and soon takes no part in Raft, which bounds the open batch.
 func (w *logWriter) writeBatch(batch *logBatch) {
 	s, startedAt := w.store, w.store.loop.Now()
 	var mark *wire.Mark
-	s.runOnWorker(func() (err error) {
+	s.mustRunOnWorker("write the Raft log", func() (err error) {
 		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
-	}, func(err error) {
-		if isDiskFull := errors.Is(err, raftlog.ErrDiskFull); isDiskFull != w.isDiskFull {
-			w.isDiskFull = isDiskFull
-			s.logger.Warn("the Raft log ran out of disk space or regained it", "is_disk_full", isDiskFull, "error", err)
-		}
-		switch {
-		case w.isDiskFull:
-			s.loop.After(diskFullRetryDelay, func() { w.writeBatch(batch) })
-		case err != nil:
-			s.fail(fmt.Errorf("write the Raft log: %w", err))
-		default:
-			s.metrics.logSyncSeconds.Observe((s.loop.Now() - startedAt).Seconds())
-			w.finishWrite(batch, mark)
-		}
+	}, func() {
+		s.metrics.logSyncSeconds.Observe((s.loop.Now() - startedAt).Seconds())
+		w.finishWrite(batch, mark)
 	})
 }
 

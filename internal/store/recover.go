@@ -60,7 +60,7 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 		if err := batch.Commit(); err != nil {
 			return err
 		}
-		return s.engine.Flush() // no log entry would repeat this after a crash
+		return s.engine.FlushGeneration() // no log entry would repeat this after a crash
 	}, func() {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
 		s.forgetReplica(r, math.MaxUint32)

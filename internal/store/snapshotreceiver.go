@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -177,7 +176,8 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 			previous = &raftlog.Recovered{Term: r.log.term, Vote: r.log.vote}
 		}
 	}
-	s.installWhenWritable(transfer.writer, descriptors, func() {
+	// If the install has to wait for disk space, the replaced replicas stay stopped and all others carry on.
+	store.mustRunOnWorker("install a snapshot", func() error { return transfer.writer.Install(descriptors) }, func() {
 		transfer.writer = nil
 		s.discard(transfer)
 		for _, r := range replaced {
@@ -190,25 +190,6 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 		store.addReplica(transfer.state, previous).resetLeaderTimeout()
 		store.metrics.snapshots.Inc()
 		c.reply(&wire.Message{})
-	})
-}
-
-// installWhenWritable repeats the install while the disk is full. The replaced replicas stay
-// stopped meanwhile, and all others carry on.
-func (s *snapshotReceiver) installWhenWritable(writer *state.SnapshotWriter, replaced []*wire.Descriptor, done func()) {
-	isDiskFull := false
-	s.store.mustRunOnWorker("install a snapshot", func() error {
-		err := writer.Install(replaced)
-		if isDiskFull = errors.Is(err, syscall.ENOSPC); isDiskFull {
-			return nil
-		}
-		return err
-	}, func() {
-		if isDiskFull {
-			s.store.loop.After(diskFullRetryDelay, func() { s.installWhenWritable(writer, replaced, done) })
-		} else {
-			done()
-		}
 	})
 }
 

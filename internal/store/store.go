@@ -10,6 +10,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/state"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -62,7 +64,8 @@ type Store struct {
 	onIdle   func()
 }
 
-// Open recovers the store from its directory and starts it. It blocks while the disk is full.
+// Open recovers the store from its directory and starts it. It blocks while disk space or file
+// descriptors are exhausted.
 func Open(loop event.Loop, config Config) (*Store, error) {
 	config = config.applyDefaults()
 	disk, err := openDisk(config, loop.WallTime())
@@ -73,7 +76,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics),
 		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, calls: rpc.NewPool(loop),
 	}
-	s.replicas = newReplicaSet(disk.tombstones, disk.groups)
+	s.replicas = newReplicaSet(disk.Tombstones, disk.groups)
 	s.peers = newPeerSet(s, disk.log.GetPeerMarks())
 	s.log = newLogWriter(s, disk.log, disk.bootMark)
 	s.checkpoints = &checkpointer{store: s}
@@ -102,7 +105,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		FillHeartbeat: s.reporter.fillHeartbeat,
 		OnResponse:    s.reporter.handleResponse,
 	})
-	s.openReplicas(disk.ranges)
+	s.openReplicas(disk.Ranges)
 	s.scheduleTicks()
 	return s, nil
 }
@@ -235,16 +238,6 @@ func (s *Store) fail(err error) {
 	}
 }
 
-// retire gives up the store's ID. A new incarnation has a new data directory, so resetting the
-// identity quarantines the old one atomically.
-func (s *Store) retire(reason string) {
-	if err := s.config.Identity.Reset(); err != nil {
-		s.fail(fmt.Errorf("reset the identity after %s: %w", reason, err))
-		return
-	}
-	s.fail(fmt.Errorf("%w: %s", ErrRetired, reason))
-}
-
 // runOnWorker runs work off the loop and then done on it, unless the store has halted.
 func (s *Store) runOnWorker(work func() error, done func(err error)) {
 	if s.isHalted {
@@ -263,19 +256,29 @@ func (s *Store) runOnWorker(work func() error, done func(err error)) {
 	})
 }
 
-// mustRunOnWorker is runOnWorker for work whose failure is fatal. A corrupt file retires the
-// store, because a restart would replay the same work and fail again.
+// mustRunOnWorker is runOnWorker for work that the store cannot do without. It repeats work while
+// that lacks disk space or file descriptors. Damage retires the store, because a restart would
+// replay the same work and fail again. Any other error is fatal.
 func (s *Store) mustRunOnWorker(description string, work func() error, done func()) {
-	s.runOnWorker(work, func(err error) {
+	isRepeated := false
+	var handleResult func(err error)
+	handleResult = func(err error) {
 		switch {
 		case err == nil:
 			done()
-		case state.IsCorruptionError(err):
-			s.retire(fmt.Sprintf("a data file is corrupt: %s: %v", description, err))
+		case diskerror.IsExhaustion(err) && !errors.Is(err, raftlog.ErrFailed):
+			if !isRepeated {
+				s.logger.Warn("waiting for disk space or file descriptors", "work", description, "error", err)
+			}
+			isRepeated = true
+			s.loop.After(exhaustionRetryDelay, func() { s.runOnWorker(work, handleResult) })
+		case isDamage(err):
+			s.retire(fmt.Sprintf("the data is damaged: %s: %v", description, err))
 		default:
 			s.fail(fmt.Errorf("%s: %w", description, err))
 		}
-	})
+	}
+	s.runOnWorker(work, handleResult)
 }
 
 // pollUntil calls attempt now and then every few milliseconds until it returns true. If deadline

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,9 +29,26 @@ const (
 	temporaryFileName = "IDENTITY.tmp"
 	lockFileName      = "LOCK"
 	checksumBytes     = 8
+	// damagedFileName is what a corrupt identity file is renamed to.
+	damagedFileName = "IDENTITY.damaged"
+
+	// DataDirectoryPrefix, followed by an incarnation in 16 hexadecimal digits, starts the name of a
+	// store's subdirectory.
+	DataDirectoryPrefix = "data-"
 )
 
-var errIdentityClosed = errors.New("the identity file is closed")
+// ownFileNames are the other entries that the data directory of a store or witness may have.
+var ownFileNames = []string{identityFileName, temporaryFileName, damagedFileName, lockFileName, "lost+found"}
+
+var dataDirectoryPattern = regexp.MustCompile("^" + DataDirectoryPrefix + `[0-9a-f]{16}(\.|$)`)
+
+// IsDataDirectoryName reports whether name is that of a store's current or quarantined data.
+func IsDataDirectoryName(name string) bool { return dataDirectoryPattern.MatchString(name) }
+
+var (
+	errIdentityClosed  = errors.New("the identity file is closed")
+	errIdentityCorrupt = errors.New(identityFileName + " is corrupt")
+)
 
 // IdentityFile is the locked data directory of a store or witness, and the identity in it.
 // It is safe for concurrent use.
@@ -45,8 +64,9 @@ type IdentityFile struct {
 	random *rand.Rand
 }
 
-// OpenIdentity locks directory and loads the identity in it. In an empty or missing directory it
-// creates an identity with a new incarnation. random is used only during the call.
+// OpenIdentity locks directory and loads the identity in it. If the identity is missing or corrupt,
+// it creates one with a new incarnation, unless the directory belongs to another program or role.
+// random is used only during the call.
 func OpenIdentity(fs vfs.FS, directory string, node *wire.Node, random *rand.Rand) (*IdentityFile, error) {
 	f := &IdentityFile{fs: fs, directory: directory, node: node, random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))}
 	if err := f.open(); err != nil {
@@ -60,7 +80,7 @@ func (f *IdentityFile) open() error {
 		return err
 	}
 	// The check comes before the lock, so that no lock file is left in a foreign directory.
-	if _, err := f.checkContents(); err != nil {
+	if _, err := f.inspectDirectory(); err != nil {
 		return err
 	}
 	lock, err := f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))
@@ -68,15 +88,19 @@ func (f *IdentityFile) open() error {
 		return fmt.Errorf("locked by another process: %w", err)
 	}
 	f.lock = lock
-	hasIdentity, err := f.checkContents()
-	switch {
-	case err != nil:
+	identity, err := f.inspectDirectory()
+	if err != nil {
 		return err
-	case hasIdentity:
-		return f.load()
-	default:
-		return f.Reset()
 	}
+	if identity != nil {
+		f.current.Store(identity)
+		return nil
+	}
+	err = f.fs.Rename(f.fs.PathJoin(f.directory, identityFileName), f.fs.PathJoin(f.directory, damagedFileName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return f.Reset()
 }
 
 // createDirectory creates directory and its missing parents durably.
@@ -94,48 +118,77 @@ func (f *IdentityFile) createDirectory(directory string) error {
 	return f.syncDirectory(parent)
 }
 
-func (f *IdentityFile) checkContents() (hasIdentity bool, err error) {
-	names, err := f.fs.List(f.directory)
-	if err != nil || slices.Contains(names, identityFileName) {
-		return err == nil, err
+// inspectDirectory returns the identity, or nil if the node needs a new one. It returns an error if
+// the node must not use the directory.
+func (f *IdentityFile) inspectDirectory() (*wire.Identity, error) {
+	identity, err := f.read()
+	switch {
+	case errors.Is(err, os.ErrNotExist) || errors.Is(err, errIdentityCorrupt):
+		return nil, f.checkFileNames()
+	case err != nil:
+		return nil, err
+	default:
+		return identity, f.checkOwner(identity)
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		if name != lockFileName && name != temporaryFileName && name != "lost+found" {
-			return false, fmt.Errorf("not empty and not a Zephyr data directory: it has %q and no %s file", name, identityFileName)
-		}
-	}
-	return false, nil
 }
 
-func (f *IdentityFile) load() error {
-	file, err := f.fs.Open(f.fs.PathJoin(f.directory, identityFileName))
+// checkFileNames decides whether a directory without a valid identity is the node's own.
+func (f *IdentityFile) checkFileNames() error {
+	names, err := f.fs.List(f.directory)
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(names, IsDataDirectoryName) {
+		return f.checkRole(wire.NodeRole_NODE_ROLE_STORE)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if !slices.Contains(ownFileNames, name) {
+			return fmt.Errorf("not empty and not a Zephyr data directory: it has %q and no valid %s file", name, identityFileName)
+		}
+	}
+	return nil
+}
+
+func (f *IdentityFile) read() (*wire.Identity, error) {
+	file, err := f.fs.Open(f.fs.PathJoin(f.directory, identityFileName))
+	if err != nil {
+		return nil, err
+	}
 	data, err := io.ReadAll(file)
 	if err := errors.Join(err, file.Close()); err != nil {
-		return err
+		return nil, err
 	}
 	length := len(data) - checksumBytes
 	if length < 0 || xxh3.Hash(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
-		return fmt.Errorf("%s is corrupt: checksum mismatch", identityFileName)
+		return nil, errIdentityCorrupt
 	}
 	identity := &wire.Identity{}
 	if err := identity.UnmarshalVT(data[:length]); err != nil {
-		return fmt.Errorf("%s is corrupt: %w", identityFileName, err)
+		return nil, fmt.Errorf("decode %s: %w", identityFileName, err)
 	}
-	switch {
-	case identity.FormatVersion != identityFormatVersion:
+	return identity, nil
+}
+
+func (f *IdentityFile) checkOwner(identity *wire.Identity) error {
+	if identity.FormatVersion != identityFormatVersion {
 		return fmt.Errorf("unknown format version %d, expected %d", identity.FormatVersion, identityFormatVersion)
-	case identity.Role != f.node.Role:
-		return fmt.Errorf("created for role %s, not %s", FormatRole(identity.Role), FormatRole(f.node.Role))
+	}
+	switch err := f.checkRole(identity.Role); {
+	case err != nil:
+		return err
 	case identity.Cell != f.node.Cell:
 		return fmt.Errorf("created for cell %d, not %d", identity.Cell, f.node.Cell)
 	case identity.Address != f.node.Address:
 		return fmt.Errorf("created for address %s, not %s", identity.Address, f.node.Address)
 	}
-	f.current.Store(identity)
+	return nil
+}
+
+func (f *IdentityFile) checkRole(role wire.NodeRole) error {
+	if role != f.node.Role {
+		return fmt.Errorf("created for role %s, not %s", FormatRole(role), FormatRole(f.node.Role))
+	}
 	return nil
 }
 

@@ -52,7 +52,15 @@ func TestOpenIdentityNamesTheCause(t *testing.T) {
 		"created for role store, not witness":    func(_ vfs.FS, node *wire.Node) { node.Role = wire.NodeRole_NODE_ROLE_WITNESS },
 		"created for cell 1, not 2":              func(_ vfs.FS, node *wire.Node) { node.Cell = 2 },
 		"created for address node:1, not node:2": func(_ vfs.FS, node *wire.Node) { node.Address = "node:2" },
-		"IDENTITY is corrupt":                    func(fs vfs.FS, _ *wire.Node) { writeFile(fs, identityFileName) },
+		`it has "CURRENT" and no valid IDENTITY file`: func(fs vfs.FS, _ *wire.Node) {
+			writeFile(fs, identityFileName)
+			writeFile(fs, "CURRENT")
+		},
+		"role store, not witness": func(fs vfs.FS, node *wire.Node) {
+			node.Role = wire.NodeRole_NODE_ROLE_WITNESS
+			writeFile(fs, identityFileName)
+			require.NoError(t, fs.MkdirAll(fs.PathJoin(testDirectory, "data-0123456789abcdef"), 0o700))
+		},
 		"locked by another process": func(fs vfs.FS, node *wire.Node) {
 			_, err := openTestIdentity(fs, node)
 			require.NoError(t, err)

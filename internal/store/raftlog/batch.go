@@ -20,6 +20,7 @@ const (
 	recordPeerMark
 	recordRangeIDEpoch
 	recordBootEpoch
+	recordStateGeneration
 )
 
 // appendRecord appends recordType and fields as varints.
@@ -87,6 +88,11 @@ func (b *Batch) SetPeerMark(storeID uint32, mark *wire.Mark) {
 // SetRangeIDEpoch sets the counter that Log.GetRangeIDEpoch returns.
 func (b *Batch) SetRangeIDEpoch(epoch uint32) {
 	b.storeRecords = appendRecord(b.storeRecords, recordRangeIDEpoch, uint64(epoch))
+}
+
+// SetStateGeneration sets the counter that Log.GetStateGeneration returns.
+func (b *Batch) SetStateGeneration(generation uint64) {
+	b.storeRecords = appendRecord(b.storeRecords, recordStateGeneration, generation)
 }
 
 // Len returns the encoded size in bytes.

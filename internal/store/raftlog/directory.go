@@ -102,14 +102,12 @@ func (d *segmentDirectory) getPath(id segmentID) string {
 	return d.fs.PathJoin(d.path, id.getFileName())
 }
 
-// readSegment calls read, and then makes the segment durable: a killed process may have written a
-// frame without syncing it.
 func (d *segmentDirectory) readSegment(id segmentID, read func(*segmentReader) error) (err error) {
-	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	file, err := d.fs.Open(d.getPath(id))
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, file.SyncData(), file.Close()) }()
+	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -130,7 +128,10 @@ func (d *segmentDirectory) openSegment(id segmentID, end segmentEnd) (*segmentWr
 func (d *segmentDirectory) allocateSegment(number uint64) (segmentID, error) {
 	id := segmentID{number: number, salt: rand.Uint64()}
 	if name, exists := d.takeFreeName(); exists {
-		return id, d.fs.Rename(d.fs.PathJoin(d.path, name), d.getPath(id))
+		// A released file holds no data, so its loss is no damage.
+		if err := d.fs.Rename(d.fs.PathJoin(d.path, name), d.getPath(id)); !errors.Is(err, os.ErrNotExist) {
+			return id, err
+		}
 	}
 	return id, nil
 }
@@ -162,10 +163,17 @@ func (d *segmentDirectory) releaseSegment(id segmentID) error {
 	d.mutex.Lock()
 	keepsFile := len(d.freeNames) < maxFreeFiles
 	d.mutex.Unlock()
-	if !keepsFile {
-		return errors.Join(d.fs.Remove(d.getPath(id)), syncDirectory(d.fs, d.path))
+	var err error
+	if keepsFile {
+		err = d.fs.Rename(d.getPath(id), d.getPath(id)+freeSuffix)
+	} else {
+		err = d.fs.Remove(d.getPath(id))
 	}
-	if err := errors.Join(d.fs.Rename(d.getPath(id), d.getPath(id)+freeSuffix), syncDirectory(d.fs, d.path)); err != nil {
+	// The file may be gone, for example after an attempt whose sync failed. Nothing needs it any more.
+	if errors.Is(err, os.ErrNotExist) {
+		keepsFile, err = false, nil
+	}
+	if err := errors.Join(err, syncDirectory(d.fs, d.path)); err != nil || !keepsFile {
 		return err
 	}
 	d.mutex.Lock()

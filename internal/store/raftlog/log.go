@@ -11,17 +11,19 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
-// ErrDiskFull means that a batch is not durable for lack of space, and that Write may be repeated.
-var ErrDiskFull = errors.New("the disk of the Raft log is full")
+// ErrFailed means that the content of the current segment is unknown, so that the log takes no more
+// writes until it is opened again.
+var ErrFailed = errors.New("the Raft log has failed")
 
 var errClosed = errors.New("the Raft log is closed")
 
@@ -48,22 +50,22 @@ type Log struct {
 // Write makes batch durable, atomically and with one fdatasync, and returns the mark that covers
 // it. If startsSegment is set, batch must be a checkpoint: it holds the hard state, a Rebase and
 // the entries after the base for every group. A group that it omits disappears with the older
-// segments. After ErrDiskFull the next Write must repeat the same arguments. After any other error,
-// every later Write fails.
+// segments. An error without ErrFailed is a lack of disk space or file descriptors, after which the
+// next Write must repeat the same arguments.
 func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 	if l.writeError != nil {
 		return nil, l.writeError
 	}
 	startsSegment = startsSegment || l.writer == nil || l.nextSegment != nil
 	err := l.writeFrame(batch, startsSegment)
-	if errors.Is(err, syscall.ENOSPC) {
-		return nil, fmt.Errorf("%w: %w", ErrDiskFull, err)
+	if diskerror.IsExhaustion(err) {
+		return nil, err
 	}
 	if err == nil {
 		err = l.writer.file.SyncData() // never repeated: a failure may have discarded dirty pages
 	}
 	if err != nil {
-		l.writeError = fmt.Errorf("write Raft log in %s: %w", l.directory.path, err)
+		l.writeError = fmt.Errorf("%w in %s: %w", ErrFailed, l.directory.path, markMissingFile(err))
 		return nil, l.writeError
 	}
 	l.nextSegment = nil
@@ -78,6 +80,14 @@ func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 		return nil, err
 	}
 	return l.state.getMark(), nil
+}
+
+// markMissingFile adds ErrCorrupt to err if a segment or the directory of an open log is gone.
+func markMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func (l *Log) writeFrame(batch *Batch, startsSegment bool) error {
@@ -111,6 +121,16 @@ func (l *Log) getNextSegmentNumber() uint64 {
 	return l.segments[len(l.segments)-1].number + 1
 }
 
+// ListCheckpointIDs returns a random ID for the checkpoint of each unreleased segment, oldest first.
+func (l *Log) ListCheckpointIDs() (ids []uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, segment := range l.segments {
+		ids = append(ids, segment.salt)
+	}
+	return ids
+}
+
 // ReleaseOldSegments discards everything before the newest durable checkpoint. The caller must
 // have flushed the state machine up to the bases of that checkpoint, and must not write another
 // checkpoint between that flush and this call.
@@ -121,7 +141,7 @@ func (l *Log) ReleaseOldSegments() error {
 	// Each release is durable before the next one starts, so that a crash leaves no gap.
 	for _, id := range oldSegments {
 		if err := l.directory.releaseSegment(id); err != nil {
-			return fmt.Errorf("release Raft log segment %s: %w", l.directory.getPath(id), err)
+			return fmt.Errorf("release Raft log segment %s: %w", l.directory.getPath(id), markMissingFile(err))
 		}
 		l.mutex.Lock()
 		l.segments = l.segments[1:]
@@ -162,6 +182,13 @@ func (l *Log) GetRangeIDEpoch() uint32 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.state.rangeIDEpoch
+}
+
+// GetStateGeneration returns the last durable value of Batch.SetStateGeneration, or 0.
+func (l *Log) GetStateGeneration() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state.stateGeneration
 }
 
 // Close closes the current segment. Later writes fail.

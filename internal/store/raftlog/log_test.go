@@ -345,7 +345,8 @@ func TestWriteIsRepeatableWhileDiskIsFull(t *testing.T) {
 			_, err := log.Write(&batch, startsSegment)
 			injector.Off()
 			if err != nil {
-				require.ErrorIs(t, err, ErrDiskFull)
+				require.ErrorIs(t, err, syscall.ENOSPC)
+				require.NotErrorIs(t, err, ErrFailed)
 				openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 				_, err = log.Write(&batch, startsSegment)
 			}

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -60,7 +59,7 @@ func (l *Log) recoverSegments(fs vfs.FS, path string, groups *recoveredGroups) e
 	if l.writer, err = directory.openSegment(l.segments[len(l.segments)-1], lastEnd); err != nil {
 		return err
 	}
-	if err := l.writer.eraseNextHeader(); err != nil {
+	if err := l.writer.rewriteTail(); err != nil {
 		return errors.Join(err, l.closeWriter())
 	}
 	return nil
@@ -92,6 +91,6 @@ func (l *Log) replaySegment(reader *segmentReader, groups *recoveredGroups) (end
 	if hasLaterFrame {
 		return end, fmt.Errorf("%w: a valid frame follows the invalid frame at offset %d", ErrCorrupt, reader.offset)
 	}
-	lastBlock, err := reader.readLastBlock()
-	return segmentEnd{offset: reader.offset, lastBlock: bytes.Clone(lastBlock)}, err
+	tail, err := reader.readTail()
+	return segmentEnd{offset: reader.offset, tail: tail}, err
 }

@@ -81,6 +81,8 @@ func replayRecords(records []byte, store *storeState, groups *recoveredGroups) e
 			store.peerMarks[storeID] = &wire.Mark{BootEpoch: d.readField(), Sequence: d.readField()}
 		case recordRangeIDEpoch:
 			store.rangeIDEpoch = uint32(d.readField())
+		case recordStateGeneration:
+			store.stateGeneration = d.readField()
 		case recordBootEpoch:
 			store.addEpoch(bootEpoch{number: d.readField(), firstSequence: d.readField()})
 		case recordHardState, recordAppend, recordReset, recordRebase:

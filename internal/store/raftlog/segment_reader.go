@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
 )
 
 // readWindowBytes is how much of a segment is in memory at once, unless a frame is larger. A
@@ -17,6 +18,8 @@ type segmentReader struct {
 	fileBytes int64
 	// offset is that of the next frame.
 	offset int64
+	// lastFrame is a copy of the frame before offset, as it was verified.
+	lastFrame []byte
 	// window holds the file from windowOffset on.
 	window       []byte
 	windowOffset int64
@@ -57,7 +60,8 @@ func (r *segmentReader) readFrameAt(offset int64) (_ frame, isValid bool, err er
 // readNextFrame advances offset past the frame, if it is valid.
 func (r *segmentReader) readNextFrame() (next frame, isValid bool, err error) {
 	if next, isValid, err = r.readFrameAt(r.offset); isValid {
-		r.offset += int64(frameHeaderBytes + len(next.payload))
+		r.lastFrame = append(r.lastFrame[:0], r.window[r.offset-r.windowOffset:][:frameHeaderBytes+len(next.payload)]...)
+		r.offset += int64(len(r.lastFrame))
 	}
 	return next, isValid, err
 }
@@ -83,7 +87,9 @@ func (r *segmentReader) containsLaterFrame() (bool, error) {
 	return false, nil
 }
 
-// readLastBlock returns the bytes before offset that do not fill a block.
-func (r *segmentReader) readLastBlock() ([]byte, error) {
-	return r.readBytes(r.offset/blockBytes*blockBytes, r.offset%blockBytes)
+// readTail returns a copy of the bytes before offset, from the block in which the last frame starts.
+func (r *segmentReader) readTail() ([]byte, error) {
+	frameOffset := r.offset - int64(len(r.lastFrame))
+	earlierFrames, err := r.readBytes(frameOffset/blockBytes*blockBytes, frameOffset%blockBytes)
+	return slices.Concat(earlierFrames, r.lastFrame), err
 }

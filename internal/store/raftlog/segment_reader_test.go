@@ -28,9 +28,9 @@ func TestReaderKeepsOneWindowOfALargeFile(t *testing.T) {
 	hasLaterFrame, err := reader.containsLaterFrame()
 	require.NoError(t, err)
 	require.False(t, hasLaterFrame)
-	lastBlock, err := reader.readLastBlock()
+	tail, err := reader.readTail()
 	require.NoError(t, err)
-	require.Equal(t, content[len(content)/blockBytes*blockBytes:], lastBlock)
+	require.Equal(t, content[len(content)/50*49/blockBytes*blockBytes:], tail)
 	require.Equal(t, readWindowBytes, cap(reader.window))
 }
 

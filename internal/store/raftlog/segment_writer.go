@@ -29,29 +29,35 @@ type segmentWriter struct {
 // segmentEnd is where the valid frames of a segment end.
 type segmentEnd struct {
 	offset int64
-	// lastBlock has the bytes before offset that do not fill a block.
-	lastBlock []byte
+	// tail has the bytes before offset, from the block in which the last frame starts.
+	tail []byte
 }
 
-// newSegmentWriter continues the segment at end. It takes ownership of file and of end.lastBlock.
+// newSegmentWriter continues the segment at end. It takes ownership of file and of end.tail.
 func newSegmentWriter(id segmentID, file vfs.File, end segmentEnd) (*segmentWriter, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return &segmentWriter{
-		id: id, file: file, fileBytes: info.Size(), buffer: end.lastBlock, bufferOffset: end.offset - int64(len(end.lastBlock)),
+		id: id, file: file, fileBytes: info.Size(), buffer: end.tail, bufferOffset: end.offset - int64(len(end.tail)),
 	}, nil
 }
 
-// eraseNextHeader durably zeroes the header of a torn frame after the valid ones. Otherwise a torn
-// write of the next frame could supply its missing blocks, and revive a batch that recovery dropped.
-func (w *segmentWriter) eraseNextHeader() error {
+// rewriteTail makes the disk agree with what recovery has read from the page cache.
+//
+// Only the last frame can be missing from the disk, because each is synced before the next is
+// written. A sync alone would not do: after a failed one, Linux keeps the pages and marks them clean.
+//
+// It also zeroes the header of a torn frame after the valid ones. Otherwise a torn write of the next
+// frame could supply its missing blocks, and revive a batch that recovery dropped.
+func (w *segmentWriter) rewriteTail() error {
 	blocks := make([]byte, min(roundUpToBlock(int64(len(w.buffer)+frameHeaderBytes)), w.fileBytes-w.bufferOffset))
 	copy(blocks, w.buffer)
 	if _, err := w.file.WriteAt(blocks, w.bufferOffset); err != nil {
 		return err
 	}
+	w.retainLastBlock(w.buffer)
 	return w.file.SyncData()
 }
 

@@ -21,6 +21,8 @@ type storeState struct {
 	epochs       []bootEpoch
 	peerMarks    map[uint32]*wire.Mark
 	rangeIDEpoch uint32
+	// stateGeneration is the lowest generation of the state machine that the log can continue.
+	stateGeneration uint64
 }
 
 func (s *storeState) getMark() *wire.Mark {
@@ -56,6 +58,7 @@ func (s *storeState) hasReached(mark *wire.Mark) bool {
 func (s *storeState) encodeRecords() []byte {
 	var batch Batch
 	batch.SetRangeIDEpoch(s.rangeIDEpoch)
+	batch.SetStateGeneration(s.stateGeneration)
 	for _, storeID := range slices.Sorted(maps.Keys(s.peerMarks)) {
 		batch.SetPeerMark(storeID, s.peerMarks[storeID])
 	}

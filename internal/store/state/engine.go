@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/tableindex"
 )
 
@@ -39,6 +40,7 @@ type Engine struct {
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
 	dependencies     installDependencies
+	generation       generationCounter
 	pacer            *pacer
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
@@ -50,14 +52,21 @@ type Engine struct {
 	closeMutex sync.RWMutex
 }
 
+// newEngine returns an engine without memtables, database or index.
+func newEngine(options Options) *Engine {
+	e := &Engine{options: options}
+	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
+	e.health = &healthMonitor{logger: options.Logger, failEngine: e.cancelLifetime}
+	e.pacer = &pacer{isDisabled: options.IsDeterministic, isFlushBehind: func() bool { return len(e.memTables.frozen) > 0 }}
+	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer)
+	return e
+}
+
 // Open creates or opens the engine in options.Directory. It blocks while the disk is full.
 func Open(options Options) (*Engine, error) {
 	options = options.applyDefaults()
-	e := &Engine{options: options, health: &healthMonitor{logger: options.Logger}}
-	e.pacer = &pacer{isDisabled: options.IsDeterministic, isFlushBehind: func() bool { return len(e.memTables.frozen) > 0 }}
+	e := newEngine(options)
 	e.index = tableindex.New(newIndexOptions(options, e.pacer))
-	e.lifetime, e.cancelLifetime = context.WithCancelCause(context.Background())
-	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer)
 	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
 	// That refresh can precede the new list of files, and the index would then keep the old ones open.
 	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }
@@ -79,7 +88,7 @@ func (e *Engine) openStorage() (err error) {
 	if e.memTables, err = newMemTableQueue(e.lifetime, e.options.Logger, int(e.options.MemTableBytes)); err != nil {
 		return err
 	}
-	if e.db, err = pebble.Open(e.options.Directory, e.pebbleOptions); err == nil {
+	if err = e.openDatabase(); err == nil {
 		if err = e.initialize(); err != nil {
 			err = errors.Join(err, e.db.Close())
 		}
@@ -90,15 +99,30 @@ func (e *Engine) openStorage() (err error) {
 	return err
 }
 
+// openDatabase takes every error for corruption unless the operating system caused it. Pebble has
+// only plain errors for a missing or truncated SST, and for most damage to its other files.
+func (e *Engine) openDatabase() (err error) {
+	e.db, err = pebble.Open(e.options.Directory, e.pebbleOptions)
+	if err != nil && !diskerror.IsAccessFailure(err) {
+		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	}
+	return err
+}
+
 func (e *Engine) initialize() error {
 	reader, err := e.NewReader()
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if err := e.checkFormat(reader); err != nil {
+	if err := e.recordFormat(reader); err != nil {
 		return err
 	}
+	stamp, err := reader.readStamp()
+	if err != nil {
+		return err
+	}
+	e.generation.durable.Store(stamp.Generation)
 	if e.requests, err = loadRequestStore(e.memTables, reader, e.options.MaxRequestBytes); err != nil {
 		return err
 	}
@@ -113,26 +137,35 @@ func (e *Engine) initialize() error {
 	return e.options.Metrics.Register(collector{e})
 }
 
-// checkFormat verifies the format version, or records it in an empty database. As the first
+// recordFormat verifies the format version, or records it in an empty database. As the first
 // write, the record is durable no later than any other.
-func (e *Engine) checkFormat(reader *Reader) error {
-	key := encodeLocalKey(kindFormat)
-	version, err := reader.Get(key)
-	if err != nil || string(version) == formatVersion {
+func (e *Engine) recordFormat(reader *Reader) error {
+	if isEmpty, err := reader.checkFormat(); err != nil || !isEmpty {
 		return err
 	}
-	if version != nil || reader.pebble.iterator.First() {
-		return fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
-	}
 	e.dependencies.changeCount.Add(1)
-	return errors.Join(reader.pebble.iterator.Error(), e.memTables.commitBatch(newSingleWrite(key, []byte(formatVersion))))
+	return e.memTables.commitBatch(newSingleWrite(encodeLocalKey(kindFormat), []byte(formatVersion)))
+}
+
+// checkFormat returns an error unless the database is empty or has the current format version.
+func (r *Reader) checkFormat() (isEmpty bool, err error) {
+	version, err := r.Get(encodeLocalKey(kindFormat))
+	if err != nil || string(version) == formatVersion {
+		return false, err
+	}
+	if version != nil || r.pebble.iterator.First() {
+		return false, fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
+	}
+	return true, r.pebble.iterator.Error()
 }
 
 // IsCorrupt reports whether a read or a compaction has found a damaged file.
 func (e *Engine) IsCorrupt() bool { return e.health.isCorrupt.Load() }
 
 // IsCorruptionError reports whether err, returned by this package, is caused by a damaged file.
-func IsCorruptionError(err error) bool { return pebble.IsCorruptionError(err) }
+func IsCorruptionError(err error) bool {
+	return pebble.IsCorruptionError(err) && !diskerror.IsAccessFailure(err)
+}
 
 // GetDiskUsage returns the size and the free space of the file system in bytes, or zeros if it
 // does not report them.

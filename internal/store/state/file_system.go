@@ -3,9 +3,13 @@ package state
 import (
 	"bufio"
 	"errors"
+	"fmt"
+	"io"
+	"os"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -15,7 +19,7 @@ const (
 	bytesPerWorkReport = 2 * blockBytes
 )
 
-// tableFS adapts how Pebble creates SSTs and the files that describe them. Pebble compares its file
+// tableFS adapts how Pebble accesses SSTs and the files that describe them. Pebble compares its file
 // system with ==, so it is used as a pointer.
 type tableFS struct {
 	vfs.FS
@@ -34,6 +38,9 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		time.Sleep(retryDelay)
 	}
 	file, err := fs.FS.Create(name, category)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fs.health.recordMissingDirectory(err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -41,10 +48,11 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 // createMetadataFile creates a manifest, marker or options file. Pebble ends the process if it
-// cannot write its manifest, even inside Open, so these files wait for disk space instead.
+// cannot write its manifest, even inside Open, so these files wait for disk space
+// and file descriptors instead.
 func (fs *tableFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file := &metadataFile{health: fs.health}
-	err := fs.health.retryWhileDiskIsFull(func() (err error) {
+	err := fs.health.retryWhileExhausted(func() (err error) {
 		file.File, err = fs.FS.Create(name, category)
 		return err
 	})
@@ -60,12 +68,35 @@ type metadataFile struct {
 }
 
 func (f *metadataFile) Write(data []byte) (writtenBytes int, err error) {
-	err = f.health.retryWhileDiskIsFull(func() error {
+	err = f.health.retryWhileExhausted(func() error {
 		count, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += count
 		return err
 	})
 	return writtenBytes, err
+}
+
+// Open makes Pebble recognize an SST that is truncated while it is open.
+func (fs *tableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return &openTable{File: file, name: name}, nil
+}
+
+// openTable is an SST, which is read only within the size that it had when it was opened.
+type openTable struct {
+	vfs.File
+	name string
+}
+
+func (f *openTable) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	if count < len(data) && errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%w: %s ends before offset %d", pebble.ErrCorruption, f.name, offset+int64(len(data)))
+	}
+	return count, err
 }
 
 func (fs *tableFS) Unwrap() vfs.FS { return fs.FS }

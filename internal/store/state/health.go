@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
 const (
@@ -21,8 +22,10 @@ const (
 
 // healthMonitor tracks the events in which Pebble reports that it cannot make progress.
 type healthMonitor struct {
-	logger    *slog.Logger
-	isCorrupt atomic.Bool
+	logger *slog.Logger
+	// failEngine ends every wait for a flush, with the given error.
+	failEngine func(error)
+	isCorrupt  atomic.Bool
 	// lastFailure is the time of the newest background error, or nil.
 	lastFailure atomic.Pointer[time.Time]
 }
@@ -39,10 +42,18 @@ func (h *healthMonitor) recordFailure(err error) {
 	h.lastFailure.Store(new(time.Now()))
 }
 
-func (h *healthMonitor) retryWhileDiskIsFull(attempt func() error) error {
+// recordMissingDirectory fails the engine, because Pebble would repeat its flush for ever.
+func (h *healthMonitor) recordMissingDirectory(cause error) error {
+	err := fmt.Errorf("%w: %w", pebble.ErrCorruption, cause)
+	h.isCorrupt.Store(true)
+	h.failEngine(err)
+	return err
+}
+
+func (h *healthMonitor) retryWhileExhausted(attempt func() error) error {
 	for {
 		err := attempt()
-		if !errors.Is(err, syscall.ENOSPC) {
+		if !diskerror.IsExhaustion(err) {
 			return err
 		}
 		h.recordFailure(err)
@@ -60,7 +71,7 @@ func (h *healthMonitor) newEventListener() *pebble.EventListener {
 		},
 		// Pebble's default exits the process. The read that found the damage returns an error.
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			if !h.isCorrupt.Swap(true) {
+			if IsCorruptionError(info.Details) && !h.isCorrupt.Swap(true) {
 				h.logger.Error("storage file is corrupt", "path", info.Path, "error", info.Details)
 			}
 		},

@@ -11,8 +11,10 @@ type localKind byte
 
 const (
 	kindApplied     localKind = 'a'
+	kindCheckpoint  localKind = 'c'
 	kindDescriptor  localKind = 'd'
 	kindFormat      localKind = 'f'
+	kindGeneration  localKind = 'g'
 	kindHorizon     localKind = 'h'
 	kindRequestBlob localKind = 'q'
 	kindTombstone   localKind = 't'

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -17,6 +16,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
 )
 
@@ -144,8 +144,8 @@ func (w *SnapshotWriter) finishTable() error {
 // Install replaces the range's keys and state, durably and in one step. replaced lists the local
 // replicas that the snapshot supersedes, each of which must overlap it: an older descriptor of the
 // same range, and ranges that were merged into it, which get a permanent tombstone. All their keys
-// are deleted, also those outside the new span. After ENOSPC nothing is installed, the writer has
-// not ended, and Install may be repeated.
+// are deleted, also those outside the new span. If disk space or file descriptors are exhausted,
+// nothing is installed, the writer has not ended, and Install may be repeated.
 //
 // The caller must discard a read or a Snapshot of the replaced ranges that began during the call. It
 // may see their old state without any keys, because Pebble excises before it publishes.
@@ -153,7 +153,7 @@ func (w *SnapshotWriter) Install(replaced []*wire.Descriptor) error {
 	defer w.engine.pacer.suspend()()
 	receivedCount := len(w.paths)
 	err := w.ingestTables(replaced)
-	if errors.Is(err, syscall.ENOSPC) {
+	if diskerror.IsExhaustion(err) {
 		w.engine.health.recordFailure(err)
 		w.removeTablesFrom(receivedCount)
 	} else {
@@ -194,7 +194,16 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	if err := w.flushDependencies(replaced); err != nil {
 		return err
 	}
-	_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
+	err := w.engine.generation.advance(func(key []byte) error {
+		if err := w.writeRecordTables(newSingleWrite(key, nil).Writes); err != nil {
+			return err
+		}
+		_, err := w.engine.db.IngestAndExcise(w.engine.lifetime, w.paths, nil, nil, span)
+		if errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+		}
+		return err
+	})
 	w.engine.index.Refresh(w.engine.db)
 	w.engine.memTables.emptySpans.forgetAll()
 	return err

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+)
+
+// quarantineSuffix marks the data directory of an earlier incarnation, so that an old copy of the
+// identity file cannot bring it back into use.
+const quarantineSuffix = ".quarantined"
+
+func getDataDirectoryName(config Config) string {
+	return fmt.Sprintf("%s%016x", member.DataDirectoryPrefix, config.Identity.Get().Incarnation)
+}
+
+func listDataDirectories(config Config) ([]string, error) {
+	names, err := config.FS.List(config.Directory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !member.IsDataDirectoryName(name) }), err
+}
+
+// prepareDataDirectory durably creates the directory of the current incarnation, quarantines all
+// others, and returns its path.
+func prepareDataDirectory(config Config) (string, error) {
+	fs := config.FS
+	names, err := listDataDirectories(config)
+	if err != nil {
+		return "", err
+	}
+	// An identity without an ID or a directory is new, or else an old copy. The controller would give
+	// the incarnation of an old copy its former ID.
+	if config.Identity.Get().NodeId == 0 && len(names) > 0 && !slices.Contains(names, getDataDirectoryName(config)) {
+		if err := config.Identity.Reset(); err != nil {
+			return "", err
+		}
+	}
+	current := getDataDirectoryName(config)
+	if config.Identity.Get().NodeId != 0 && !slices.Contains(names, current) {
+		return "", fmt.Errorf("%w in %s: directory %s does not exist", errInconsistentFiles, config.Directory, current)
+	}
+	for _, name := range names {
+		if name != current && !strings.HasSuffix(name, quarantineSuffix) {
+			if err := quarantineDirectory(config, name, names); err != nil {
+				return "", err
+			}
+		}
+	}
+	path := fs.PathJoin(config.Directory, current)
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	parent, err := fs.OpenDir(config.Directory)
+	if err != nil {
+		return "", err
+	}
+	return path, errors.Join(parent.Sync(), parent.Close())
+}
+
+// quarantineDirectory renames a directory to a name that is not among existingNames. The first
+// choice is taken if the directory has been restored from a copy.
+func quarantineDirectory(config Config, name string, existingNames []string) error {
+	newName := name + quarantineSuffix
+	for slices.Contains(existingNames, newName) {
+		newName += quarantineSuffix
+	}
+	config.Logger.Warn("quarantining the data of an earlier incarnation", "directory", newName)
+	return config.FS.Rename(config.FS.PathJoin(config.Directory, name), config.FS.PathJoin(config.Directory, newName))
+}
+
+// retire halts the store and gives up its ID. A new incarnation has a new data directory, so
+// resetting the identity abandons the old one atomically.
+func (s *Store) retire(reason string) {
+	if !s.isHalted {
+		s.halt()
+		s.resetIdentity(reason)
+	}
+}
+
+func (s *Store) resetIdentity(reason string) {
+	switch err := s.config.Identity.Reset(); {
+	case err == nil:
+		s.config.OnFatal(fmt.Errorf("%w: %s", ErrRetired, reason))
+	case diskerror.IsExhaustion(err):
+		s.logger.Error("waiting for disk space or file descriptors to reset the identity", "reason", reason, "error", err)
+		s.loop.After(exhaustionRetryDelay, func() {
+			if isClosing := s.onIdle != nil; !isClosing {
+				s.resetIdentity(reason)
+			}
+		})
+	default:
+		s.config.OnFatal(fmt.Errorf("reset the identity after %s: %w", reason, err))
+	}
+}
+
+// removeQuarantinedData deletes the data directories of earlier incarnations.
+func (s *Store) removeQuarantinedData() {
+	fs := s.config.FS
+	s.runOnWorker(func() error {
+		names, err := listDataDirectories(s.config)
+		for _, name := range names {
+			if strings.HasSuffix(name, quarantineSuffix) {
+				s.logger.Info("removing quarantined data, whose replicas have been replaced", "directory", name)
+				err = errors.Join(err, fs.RemoveAll(fs.PathJoin(s.config.Directory, name)))
+			}
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			s.logger.Warn("removing quarantined data failed", "error", err)
+		}
+	})
+}
