@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/bench"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
@@ -76,7 +79,7 @@ func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags.DurationVar(&f.duration, "duration", 0, "override the workload's duration_s")
 	flags.Var((*positiveCount)(&f.clientCount), "clients", "override the workload's clients, of all generators together")
 	flags.BoolVar(&f.options.FindMax, "find-max", false, "search for the highest rate that meets the limits")
-	flags.StringVar(&f.limitsName, "limits", "machine", "latency limits: machine, or fleet for machines 2 ms apart")
+	flags.StringVar(&f.limitsName, "limits", "machine", "latency limits: machine, fleet for machines 2 ms apart, or loaded-fleet")
 	flags.DurationVar(&f.options.Timeout, "timeout", 5*time.Second, "time limit of one operation, retries included")
 	f.options.PreloadStreamCount = 4
 	flags.Var((*positiveCount)(&f.options.PreloadStreamCount), "preload-streams",
@@ -94,6 +97,8 @@ func (f *benchFlags) addClusterFlags(command *cobra.Command) {
 	flags.StringSliceVar(&f.options.Endpoints, "endpoint", nil, "`HOST:PORT` of a cache's HTTP port; may be repeated")
 	flags.StringVar(&f.options.CertificateDirectory, "certs-dir", "", "use TLS with the client and admin certificates in `DIR`")
 	flags.Var((*positiveCount)(&f.options.ServerCoreCount), "server-cores", "cores of the cluster at --endpoint, for the figures per core")
+
+	flags.Var((*positiveCount)(&f.options.RangeCount), "ranges", "spread the preloaded keys evenly over this many ranges")
 
 	flags.BoolVar(&f.isLocal, "local", false, "start a cluster on this machine, with TLS")
 	addClusterSizeFlags(command, &f.local)
@@ -135,7 +140,7 @@ func (f *benchFlags) run(command *cobra.Command) (err error) {
 	if f.options.Workload, err = f.loadWorkload(command); err != nil {
 		return usageError{err}
 	}
-	if err := errors.Join(f.parseRunFlags(), f.parseLocalFlags()); err != nil {
+	if err := errors.Join(f.parseRunFlags(), f.parseLocalFlags(), f.output.checkPaths()); err != nil {
 		return usageError{err}
 	}
 	if f.profilePath != "" {
@@ -149,7 +154,7 @@ func (f *benchFlags) run(command *cobra.Command) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	f.options.Progress = command.ErrOrStderr()
+	f.options.Progress, f.options.Version = command.ErrOrStderr(), getVersion().Version
 	measurement, err := bench.Run(command.Context(), f.options)
 	if measurement != nil {
 		err = errors.Join(err, f.output.write(command, measurement))
@@ -205,13 +210,15 @@ func (f *benchFlags) parseRunFlags() (err error) {
 	hasFaults := len(options.Workload.Faults) > 0 && !options.PreloadOnly
 	switch share := options.Share; {
 	case !hasLimits:
-		return fmt.Errorf("--limits is %q, expected machine or fleet", f.limitsName)
+		return fmt.Errorf("--limits is %q, expected machine, fleet or loaded-fleet", f.limitsName)
 	case target.Interfaces[options.Interface] == nil:
 		return fmt.Errorf("--interface is %q, expected native, client, grpc or json", options.Interface)
 	case options.Timeout <= 0:
 		return fmt.Errorf("--timeout is %v, expected a positive duration", options.Timeout)
 	case options.RampUp < 0 || options.RampUp > options.Workload.Warmup.ToDuration():
 		return fmt.Errorf("--ramp-up is %v, expected 0 to the warm-up of %v", options.RampUp, options.Workload.Warmup.ToDuration())
+	case int64(options.RangeCount) > options.Workload.CountPreloadedKeys():
+		return fmt.Errorf("--ranges is %d, but the run has only %d preloaded keys", options.RangeCount, options.Workload.CountPreloadedKeys())
 	case share.Index < 0 || share.Index >= share.Count:
 		return fmt.Errorf("--generator-index is %d, expected 0 to %d", share.Index, share.Count-1)
 	case share.Count > options.Workload.ClientCount:
@@ -253,6 +260,9 @@ func newBenchMergeCommand() *cobra.Command {
 		Short: "Merge the result files of the generators of one run",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if err := output.checkPaths(); err != nil {
+				return usageError{err}
+			}
 			measurement, err := report.MergeFiles(paths)
 			if err != nil {
 				return err
@@ -275,6 +285,36 @@ func (o *benchOutput) addFlags(command *cobra.Command) {
 	flags.BoolVar(&o.isJSON, "json", false, "print JSON")
 	flags.StringVar(&o.resultPath, "result", "", "write the counts and histograms to `FILE` (gzipped JSON), for bench merge")
 	flags.StringVar(&o.reportPath, "report", "", "write an HTML page with plots to `FILE`")
+}
+
+// checkPaths finds an output file that cannot be written before the run, instead of after it.
+func (o *benchOutput) checkPaths() error {
+	if o.resultPath != "" && o.reportPath != "" && filepath.Clean(o.resultPath) == filepath.Clean(o.reportPath) {
+		return fmt.Errorf("--result and --report are both %s, expected two files", o.resultPath)
+	}
+	return errors.Join(checkWritable("--result", o.resultPath), checkWritable("--report", o.reportPath))
+}
+
+// checkWritable leaves an existing file at path as it is, and no new one.
+func checkWritable(flagName, path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err == nil {
+		err = errors.Join(file.Close(), os.Remove(path))
+	} else if errors.Is(err, fs.ErrExist) {
+		// Opening and closing a named pipe would end its reader's input.
+		if info, statErr := os.Stat(path); statErr == nil && info.IsDir() {
+			err = unix.EISDIR
+		} else {
+			err = unix.Access(path, unix.W_OK)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s %s cannot be written: %w", flagName, path, err)
+	}
+	return nil
 }
 
 // write prints and saves measurement. It returns an error if the run had violations or failures.

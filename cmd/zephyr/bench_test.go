@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -19,6 +20,11 @@ func TestBenchUsageErrorsNameTheCause(t *testing.T) {
 		"main.json --local --key-scale 0":                      "--key-scale",
 		"main.json --local --duration 0s":                      "duration_s",
 		"main.json --local --limits strict":                    "--limits",
+		"main.json --local --ranges 0":                         "--ranges",
+		"main.json --local --ranges 20000001":                  "only 20000000 preloaded keys",
+		"main.json --local --report absent/run.html":           "--report absent/run.html cannot be written",
+		"main.json --local --result .":                         "--result . cannot be written",
+		"main.json --local --result run --report ./run":        "expected two files",
 		"main.json --local --interface thrift":                 "--interface",
 		"main.json --local --server-cpus 3-1":                  "--server-cpus",
 		"main.json --local --node-flag router:--x":             "--node-flag",
@@ -34,6 +40,16 @@ func TestBenchUsageErrorsNameTheCause(t *testing.T) {
 		require.Contains(t, stderr, expected, arguments)
 		require.Empty(t, stdout, arguments)
 	}
+}
+
+func TestPathCheckChangesNoFile(t *testing.T) {
+	output := benchOutput{resultPath: filepath.Join(t.TempDir(), "existing"), reportPath: filepath.Join(t.TempDir(), "new")}
+	require.NoError(t, os.WriteFile(output.resultPath, []byte("earlier run"), 0o600))
+	require.NoError(t, output.checkPaths())
+	require.NoFileExists(t, output.reportPath)
+	content, err := os.ReadFile(output.resultPath)
+	require.NoError(t, err)
+	require.Equal(t, "earlier run", string(content))
 }
 
 func TestBenchFailsOnAViolation(t *testing.T) {

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,11 @@ type Options struct {
 	// ServerCoreCount is the number of cores that the servers may use, or 0 if unknown.
 	ServerCoreCount int
 
+	// RangeCount, unless 0, is the number of ranges over which the preloaded keys are spread.
+	RangeCount int
+	// Version names this build in the result.
+	Version string
+
 	// PreloadOnly ends the benchmark after the preload, without a measurement.
 	PreloadOnly  bool
 	SkipPreload  bool
@@ -83,6 +89,9 @@ type benchmark struct {
 // errors. With PreloadOnly the measurement is nil.
 func Run(ctx context.Context, options Options) (measurement *report.Measurement, err error) {
 	b := &benchmark{Options: &options}
+	if b.Target == nil {
+		b.Interface = cmp.Or(b.Interface, "native")
+	}
 	if b.dataset, err = b.Workload.NewDataset(); err != nil {
 		return nil, err
 	}
@@ -100,6 +109,13 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	}
 	if !b.SkipPreload {
 		if err := b.preload(ctx); err != nil || b.PreloadOnly {
+			return nil, err
+		}
+	} else if b.RangeCount > 0 {
+		if err := b.splitKeySpace(ctx); err != nil {
+			return nil, err
+		}
+		if err := b.waitUntilSettled(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -147,11 +163,8 @@ func (b *benchmark) preload(ctx context.Context) error {
 	if err := b.connect(ctx, b.cluster.preloadTarget); err != nil {
 		return err
 	}
-	// Generator 0 has the admin client, and the others wait until it has begun its preload.
-	if admin := b.cluster.admin; admin != nil {
-		if err := admin.ScatterDataset(ctx, b.dataset, b.Progress); err != nil {
-			return fmt.Errorf("scatter the key space: %w", err)
-		}
+	if err := b.splitKeySpace(ctx); err != nil {
+		return err
 	}
 	startedAt := time.Now()
 	if err := b.driver.Preload(ctx); err != nil {
@@ -159,10 +172,8 @@ func (b *benchmark) preload(ctx context.Context) error {
 	}
 	b.preloadDuration = time.Since(startedAt)
 	b.disconnect()
-	if b.cluster.monitor != nil && b.Share.Count == 1 && b.StartAt.IsZero() {
-		if err := b.cluster.monitor.WaitUntilSettled(ctx, b.SettleTimeout, b.Progress); err != nil {
-			return err
-		}
+	if err := b.waitUntilSettled(ctx); err != nil {
+		return err
 	}
 	if b.cluster.local == nil || b.PreloadOnly {
 		return nil
@@ -171,6 +182,29 @@ func (b *benchmark) preload(ctx context.Context) error {
 		return fmt.Errorf("restart the caches: %w", err)
 	}
 	return nil
+}
+
+// splitKeySpace acts only in generator 0, which has the admin client. The others wait until it has
+// begun its preload.
+func (b *benchmark) splitKeySpace(ctx context.Context) (err error) {
+	switch admin := b.cluster.admin; {
+	case admin == nil:
+	case b.RangeCount > 0:
+		err = admin.SplitDataset(ctx, b.dataset, b.RangeCount, b.Progress)
+	default:
+		err = admin.ScatterDataset(ctx, b.dataset, b.Progress)
+	}
+	if err != nil {
+		return fmt.Errorf("split the key space: %w", err)
+	}
+	return nil
+}
+
+func (b *benchmark) waitUntilSettled(ctx context.Context) error {
+	if b.cluster.monitor == nil || b.Share.Count > 1 || !b.StartAt.IsZero() {
+		return nil
+	}
+	return b.cluster.monitor.WaitUntilSettled(ctx, b.SettleTimeout, b.Progress)
 }
 
 // prepareChecker waits for the whole preload, and finds out what else the cluster may hold.

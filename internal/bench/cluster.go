@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,12 +55,12 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 	if c.preloadTarget, err = target.NewNative(ctx, endpoints, certificateDirectory); err != nil {
 		return err
 	}
-	newTarget := target.Interfaces[cmp.Or(options.Interface, "native")]
+	newTarget := target.Interfaces[options.Interface]
 	if c.target, err = newTarget(ctx, endpoints, certificateDirectory); err != nil || options.Share.Index > 0 {
 		return err
 	}
 	if err := c.openMonitor(ctx, endpoints, certificateDirectory); err != nil {
-		if c.local != nil {
+		if c.local != nil || options.RangeCount > 0 {
 			return err
 		}
 		fmt.Fprintf(options.Progress, "the result will have no server figures: %v\n", err)
@@ -76,7 +75,7 @@ func (c *cluster) openMonitor(ctx context.Context, endpoints []string, certifica
 	var nodes []monitor.Node
 	if c.local != nil {
 		for _, node := range c.local.Nodes() {
-			nodes = append(nodes, monitor.Node{Role: node.Role, HTTPAddress: node.HTTPAddress})
+			nodes = append(nodes, monitor.Node{Role: node.Role, HTTPAddress: node.HTTPAddress, Cell: node.Cell})
 		}
 	} else if nodes, err = c.admin.ListNodes(ctx); err != nil {
 		return err

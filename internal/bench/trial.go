@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/faults"
 	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
 )
 
@@ -33,25 +34,28 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	origin := now.Add(startAt.Sub(now) + load.Warmup.ToDuration())
 	m := &report.Measurement{
 		Workload: load, Limits: b.Limits, StartedAt: startAt.UTC(), PreloadSeconds: b.preloadDuration.Seconds(),
-		GeneratorIndexes: []int{b.Share.Index}, GeneratorCount: b.Share.Count,
+		GeneratorIndexes: []int{b.Share.Index}, GeneratorCount: b.Share.Count, Version: b.Version, Interface: b.Interface,
 	}
-	measureCPU := func(getCPUTime func() time.Duration, seconds *float64) func() error {
+	measureIncrease := func(readCounter func() float64, increase *float64) func() error {
 		return func() error {
 			if err := driver.SleepUntil(ctx, origin); err != nil {
 				return err
 			}
-			before := getCPUTime()
+			before := readCounter()
 			err := driver.SleepUntil(ctx, origin.Add(load.Duration.ToDuration()))
-			*seconds = (getCPUTime() - before).Seconds()
+			*increase = readCounter() - before
 			return err
 		}
 	}
 
 	var group errgroup.Group
 	var localCPUSeconds float64
-	group.Go(measureCPU(getOwnCPUTime, &m.ClientCPUSeconds))
+	group.Go(measureIncrease(func() float64 { return getOwnCPUTime().Seconds() }, &m.ClientCPUSeconds))
 	if b.cluster.getCPUTime != nil {
-		group.Go(measureCPU(b.cluster.getCPUTime, &localCPUSeconds))
+		group.Go(measureIncrease(func() float64 { return b.cluster.getCPUTime().Seconds() }, &localCPUSeconds))
+	}
+	if counter, isCounter := b.cluster.target.(target.ByteCounter); isCounter {
+		group.Go(measureIncrease(func() float64 { return float64(counter.GetSentBytes()) }, &m.HTTPSentBytes))
 	}
 	if b.cluster.monitor != nil {
 		group.Go(func() (err error) {
@@ -73,6 +77,10 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	})
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	if m.Server != nil && m.Server.RangeCount < b.RangeCount {
+		m.Failures = append(m.Failures, fmt.Sprintf(
+			"the run ended with %d ranges, expected at least %d; raise the stores' --split-pin", m.Server.RangeCount, b.RangeCount))
 	}
 	if m.Server == nil && b.cluster.getCPUTime != nil {
 		m.Server = &report.Server{}

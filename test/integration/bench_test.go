@@ -48,5 +48,20 @@ func TestBenchChecksEveryInterface(t *testing.T) {
 		result := runBench(t, "--workload", "../../internal/bench/testdata/contended.json", "--rate-scale", "0.1", "--interface", name,
 			"--endpoint", cluster.Endpoints()[0], "--certs-dir", cluster.CertificateDirectory())
 		require.NotZero(t, result.Classes["hot"].Write.OK, name)
+		require.Positive(t, result.CacheHitRate, name)
 	}
+}
+
+func TestBenchSpreadsKeysOverRanges(t *testing.T) {
+	// Without their exemption, all these ranges would merge within the run.
+	result := runBench(t, strings.Fields("--local --cells 2 --no-load-splits --node-flag store:--merge-delay=100ms "+
+		"--node-flag store:--merge-max-rate=100000 --ranges 12 --limits loaded-fleet "+
+		"--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 2s --duration 4s")...)
+	require.Equal(t, 12, result.RangeCount)
+	require.Equal(t, 12, result.ActiveRangeCount)
+	require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
+	require.Equal(t, 2, result.Cluster.CellCount)
+	require.Equal(t, map[string]int{"store": 6, "witness": 6, "cache": 4}, result.Cluster.NodeCounts)
+	require.Len(t, result.Cluster.Versions, 1)
+	require.Positive(t, result.NetworkBytesPerOperation)
 }

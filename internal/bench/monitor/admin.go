@@ -51,7 +51,7 @@ func (a *Admin) ListNodes(ctx context.Context) ([]Node, error) {
 			return nil, errors.New(cell.Error)
 		}
 		for _, node := range cell.Nodes {
-			nodes = append(nodes, Node{Role: node.Role, HTTPAddress: node.HttpAddress})
+			nodes = append(nodes, Node{Role: node.Role, HTTPAddress: node.HttpAddress, Cell: int(cell.Cell)})
 		}
 	}
 	return nodes, err

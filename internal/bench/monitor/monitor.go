@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/bench/driver"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
@@ -22,6 +24,7 @@ const sampleTimeout = 900 * time.Millisecond
 // Node is a node whose metrics are read.
 type Node struct {
 	Role, HTTPAddress string
+	Cell              int
 }
 
 // Monitor samples a cluster once per second.
@@ -31,7 +34,7 @@ type Monitor struct {
 	certificateDirectory string
 	nodes                []Node
 
-	// latest holds each node's last answer, or nil, and ranges the last list of ranges.
+	// latest holds each node's last answer, and ranges the last list of ranges.
 	latest []metrics
 	ranges []*zephyrv1.RangeStatus
 }
@@ -64,12 +67,28 @@ func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin t
 		}
 	}
 	for index, node := range m.nodes {
-		server.ResidentBytesByRole[node.Role] += m.latest[index][metricResidentBytes] - m.latest[index][metricMappedBytes]
+		server.ResidentBytesByRole[node.Role] += m.latest[index].values[metricResidentBytes] - m.latest[index].values[metricMappedBytes]
 		if len(m.ranges) > 0 {
-			server.ReplicaBytes += m.latest[index][metricDataBytes] / float64(max(1, len(m.ranges[0].Voters)))
+			server.ReplicaBytes += m.latest[index].values[metricDataBytes] / float64(max(1, len(m.ranges[0].Voters)))
 		}
 	}
+	m.describeCluster(server)
 	return server, nil
+}
+
+// describeCluster records the shape of the cluster at the latest sample.
+func (m *Monitor) describeCluster(server *report.Server) {
+	shape, cells := &server.Cluster, map[int]bool{}
+	shape.NodeCounts = map[string]int{}
+	for index, node := range m.nodes {
+		cells[node.Cell] = true
+		shape.NodeCounts[node.Role]++
+		if version := m.latest[index].version; version != "" && !slices.Contains(shape.Versions, version) {
+			shape.Versions = append(shape.Versions, version)
+		}
+	}
+	shape.CellCount, shape.UsesTLS = len(cells), m.certificateDirectory != ""
+	server.RangeCount = len(m.ranges)
 }
 
 // takeSample updates whatever answers in time, and returns the metrics from before.
@@ -95,17 +114,39 @@ func (m *Monitor) takeSample(ctx context.Context) (previous []metrics) {
 
 func (m *Monitor) addSecond(server *report.Server, load *workload.Workload, previous []metrics) {
 	var second report.ServerSecond
+	// Stores on one machine may share a device.
+	deviceReads := map[[2]string]float64{}
 	for index, node := range m.nodes {
-		if previous[index] == nil {
+		if previous[index].values == nil {
 			continue
 		}
 		getIncrease := func(name string) float64 { return m.latest[index].getIncrease(previous[index], name) }
 		second.CPUSeconds += getIncrease(metricCPU)
 		second.ElectionCount += int(getIncrease(metricElections))
-		second.CompactionDebtBytes += m.latest[index][metricCompactionDebt]
+		second.CompactionDebtBytes += m.latest[index].values[metricCompactionDebt]
 		server.CPUSecondsByRole[node.Role] += getIncrease(metricCPU)
 		server.MessageCount += getIncrease(metricSentMessages)
 		server.SocketWriteCount += getIncrease(metricSocketWrites)
+		second.CacheHitCount += getIncrease(metricCacheHits)
+		second.CacheMissCount += getIncrease(metricCacheMisses)
+		if node.Role == localcluster.RoleCache {
+			server.CacheReceivedBytes += getIncrease(metricReceivedBytes)
+		}
+		if device := m.latest[index].device; node.Role == localcluster.RoleStore && device != "" && device == previous[index].device {
+			host, _, _ := net.SplitHostPort(node.HTTPAddress) // The node has answered at this address.
+			id := [2]string{host, device}
+			// This counter does not restart with the process.
+			deviceReads[id] = max(deviceReads[id], m.latest[index].values[metricDeviceReads]-previous[index].values[metricDeviceReads])
+		}
+	}
+	for _, readCount := range deviceReads {
+		server.DiskReadCount += readCount
+		server.HasDiskReadCount = true
+	}
+	for _, r := range m.ranges {
+		if r.ReadsPerSecond+r.WritesPerSecond > 0 {
+			second.ActiveRangeCount++
+		}
 	}
 	for class := range load.Tenants {
 		ranges, leaders := FilterRanges(m.ranges, &load.Tenants[class]), map[string]bool{}

@@ -27,7 +27,7 @@ func (m *Monitor) WaitUntilSettled(ctx context.Context, timeout time.Duration, p
 		moveCount, err := m.admin.CountMoves(ctx)
 		debtBytes, isIdle := 0.0, true
 		for index, latest := range m.latest {
-			if debt := latest[metricCompactionDebt]; debt > 0 {
+			if debt := latest.values[metricCompactionDebt]; debt > 0 {
 				debtBytes += debt
 				isIdle = isIdle && latest.getIncrease(previous[index], metricCPU) < idleCPUShare*settleInterval.Seconds()
 			}

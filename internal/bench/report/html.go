@@ -20,7 +20,27 @@ const (
 	plotHeight = 180
 )
 
-var seriesColors = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#777777"}
+// classColors can be told apart on light and dark backgrounds.
+var classColors = []string{
+	"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#8c564b", "#9457eb", "#8fa31e", "#888888",
+}
+
+// lineStyle holds the SVG attributes of a line.
+type lineStyle struct {
+	Color, Dashes string
+	Width         float64
+}
+
+var totalStyle = lineStyle{Color: "currentColor", Dashes: "none", Width: 2.6}
+
+// getClassStyle returns a style that no other index has: the dashes change whenever the colors repeat.
+func getClassStyle(index int) lineStyle {
+	style := lineStyle{Color: classColors[index%len(classColors)], Dashes: "none", Width: 1.6}
+	if repetition := index / len(classColors); repetition > 0 {
+		style.Dashes = "6 4" + strings.Repeat(" 0 4", repetition-1)
+	}
+	return style
+}
 
 type chart struct {
 	Title          string
@@ -31,7 +51,10 @@ type chart struct {
 	Limit *tick
 }
 
-type line struct{ Name, Color, Path string }
+type line struct {
+	Name, Path string
+	Style      lineStyle
+}
 
 type tick struct {
 	Position float64
@@ -46,6 +69,7 @@ type faultBand struct {
 // series has one value per second. NaN leaves a gap.
 type series struct {
 	name   string
+	style  lineStyle
 	values []float64
 }
 
@@ -57,7 +81,7 @@ func (r *Result) WriteHTML(output io.Writer) error {
 	}
 	return page.Execute(output, map[string]any{
 		"Result": r, "Figures": r.getFigures(), "ClassLines": r.getClassLines(), "Charts": r.buildCharts(),
-		"Width": plotWidth, "Height": plotHeight,
+		"Width": plotWidth, "Height": plotHeight, "SeriesCount": len(r.Classes) + 1,
 	})
 }
 
@@ -69,37 +93,58 @@ func (r *Result) buildCharts() []chart {
 		return interval.P99
 	}
 	type class = ClassSecondResult
-	cores := series{name: "all nodes"}
-	for _, second := range r.Timeline {
-		cores.values = append(cores.values, second.UsedCoreCount)
-	}
-	return []chart{
-		r.buildChart("Goodput, operations per second", 0, r.getSeries(func(c class) float64 {
-			return float64(c.Get.OK + c.List.OK + c.Write.OK)
-		})),
-		r.buildChart("Get p99, ms", r.Limits.ReadP99, r.getSeries(func(c class) float64 { return getP99(c.Get) })),
-		r.buildChart("Write p99, ms", r.Limits.OtherP99, r.getSeries(func(c class) float64 { return getP99(c.Write) })),
-		r.buildChart("List p99, ms", r.Limits.OtherP99, r.getSeries(func(c class) float64 { return getP99(c.List) })),
-		r.buildChart("Errors per second", 0, r.getSeries(func(c class) float64 {
+	getGoodput := func(c class) float64 { return float64(c.Get.OK + c.List.OK + c.Write.OK) }
+	getHitRate := func(c class) float64 { return 100 * c.CacheHitRate }
+	// The total has its own chart, because its scale would flatten the lines of many classes.
+	charts := []chart{
+		r.buildChart("Goodput, operations per second", 0, r.getTotalSeries(getGoodput)),
+		r.buildChart("Goodput by class, operations per second", 0, r.getClassSeries(getGoodput)),
+		r.buildChart("Get p99, ms", r.Limits.ReadP99, r.getAllSeries(func(c class) float64 { return getP99(c.Get) })),
+		r.buildChart("Write p99, ms", r.Limits.OtherP99, r.getAllSeries(func(c class) float64 { return getP99(c.Write) })),
+		r.buildChart("List p99, ms", r.Limits.OtherP99, r.getAllSeries(func(c class) float64 { return getP99(c.List) })),
+		r.buildChart("Errors per second", 0, r.getAllSeries(func(c class) float64 {
 			return float64(c.Get.Errors + c.List.Errors + c.Write.Errors)
 		})),
-		r.buildChart("Cache hit rate, %", 0, r.getSeries(func(c class) float64 { return 100 * c.CacheHitRate })),
-		r.buildChart("Ranges", 0, r.getSeries(func(c class) float64 { return float64(c.RangeCount) })),
-		r.buildChart("Server cores used", 0, []series{cores}),
 	}
+	switch r.HitRateSource {
+	case HitRateFromClients:
+		charts = append(charts, r.buildChart("Cache hit rate, %", 0, r.getAllSeries(getHitRate)))
+	case HitRateFromCaches:
+		charts = append(charts, r.buildChart("Cache hit rate, %", 0, r.getTotalSeries(getHitRate)))
+	}
+	if r.RangeCount > 0 {
+		charts = append(charts, r.buildChart("Ranges", 0, r.getClassSeries(func(c class) float64 { return float64(c.RangeCount) })))
+	}
+	if r.UsedCoreCount > 0 {
+		cores := r.newSeries("all nodes", totalStyle, func(second SecondResult) float64 { return second.UsedCoreCount })
+		charts = append(charts, r.buildChart("Server cores used", 0, []series{cores}))
+	}
+	return charts
 }
 
-// getSeries returns one series for each class.
-func (r *Result) getSeries(getValue func(ClassSecondResult) float64) []series {
-	var all []series
-	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
-		s := series{name: name}
-		for _, second := range r.Timeline {
-			s.values = append(s.values, getValue(second.Classes[name]))
-		}
-		all = append(all, s)
+func (r *Result) newSeries(name string, style lineStyle, getValue func(SecondResult) float64) series {
+	s := series{name: name, style: style}
+	for _, second := range r.Timeline {
+		s.values = append(s.values, getValue(second))
+	}
+	return s
+}
+
+func (r *Result) getClassSeries(getValue func(ClassSecondResult) float64) (all []series) {
+	for index, name := range slices.Sorted(maps.Keys(r.Classes)) {
+		all = append(all, r.newSeries(name, getClassStyle(index), func(second SecondResult) float64 { return getValue(second.Classes[name]) }))
 	}
 	return all
+}
+
+func (r *Result) getTotalSeries(getValue func(ClassSecondResult) float64) []series {
+	return []series{r.newSeries(totalName, totalStyle, func(second SecondResult) float64 {
+		return getValue(ClassSecondResult{ByKind: second.Total})
+	})}
+}
+
+func (r *Result) getAllSeries(getValue func(ClassSecondResult) float64) []series {
+	return append(r.getClassSeries(getValue), r.getTotalSeries(getValue)...)
 }
 
 // buildChart plots all. A chart with a latency limit has a logarithmic axis.
@@ -125,7 +170,7 @@ func (r *Result) buildChart(title string, limit float64, all []series) chart {
 	for second, step := 0.0, getTickStep(secondCount, 12); second <= secondCount; second += step {
 		result.XTicks = append(result.XTicks, tick{Position: getX(second), Label: fmt.Sprintf("%g s", second)})
 	}
-	for index, s := range all {
+	for _, s := range all {
 		var path strings.Builder
 		for second, value := range s.values {
 			if math.IsNaN(value) {
@@ -137,7 +182,7 @@ func (r *Result) buildChart(title string, limit float64, all []series) chart {
 			}
 			fmt.Fprintf(&path, "L%.1f %.1f", x, y)
 		}
-		result.Lines = append(result.Lines, line{Name: s.name, Color: seriesColors[index%len(seriesColors)], Path: path.String()})
+		result.Lines = append(result.Lines, line{Name: s.name, Style: s.style, Path: path.String()})
 	}
 	for _, fault := range r.Faults {
 		start, end := float64(fault.InjectedAt), secondCount

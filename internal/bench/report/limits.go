@@ -14,10 +14,12 @@ type Limits struct {
 	OtherP999 float64 `json:"other_p999_ms"`
 }
 
-// NamedLimits has the limits for one machine, and for machines 2 ms apart.
+// NamedLimits has the limits for one machine, for machines 2 ms apart, and for such machines on a
+// network whose loaded round trip alone has a p99 of up to 20 ms.
 var NamedLimits = map[string]Limits{
-	"machine": {ReadP99: 5, ReadP999: 25, OtherP99: 20, OtherP999: 100},
-	"fleet":   {ReadP99: 15, ReadP999: 50, OtherP99: 40, OtherP999: 150},
+	"machine":      {ReadP99: 5, ReadP999: 25, OtherP99: 20, OtherP999: 100},
+	"fleet":        {ReadP99: 15, ReadP999: 50, OtherP99: 40, OtherP999: 150},
+	"loaded-fleet": {ReadP99: 50, ReadP999: 150, OtherP99: 100, OtherP999: 300},
 }
 
 // findMisses describes each limit that a class of row exceeds.

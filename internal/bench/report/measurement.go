@@ -24,11 +24,16 @@ type Measurement struct {
 	StartedAt        time.Time `json:"started_at"`
 	GeneratorIndexes []int     `json:"generator_indexes"`
 	GeneratorCount   int       `json:"generator_count"`
+	// Version is the generator's build, and Interface is empty for a target other than Zephyr.
+	Version   string `json:"version"`
+	Interface string `json:"interface"`
 
 	Traffic          *Traffic `json:"traffic"`
 	ClientCPUSeconds float64  `json:"client_cpu_s"`
-	PreloadSeconds   float64  `json:"preload_s"`
-	Check            Check    `json:"check"`
+	// HTTPSentBytes is what gRPC and JSON clients sent to the caches.
+	HTTPSentBytes  float64 `json:"http_sent_bytes"`
+	PreloadSeconds float64 `json:"preload_s"`
+	Check          Check   `json:"check"`
 	// Server is nil in the result files of all generators but the first.
 	Server *Server      `json:"server,omitempty"`
 	Faults []FaultEvent `json:"faults,omitempty"`
@@ -59,6 +64,14 @@ type Server struct {
 	// MessageCount and SocketWriteCount count what the nodes sent.
 	MessageCount     float64 `json:"messages"`
 	SocketWriteCount float64 `json:"socket_writes"`
+	// CacheReceivedBytes is what the caches read from native connections and datagrams.
+	CacheReceivedBytes float64 `json:"cache_received_bytes"`
+	// DiskReadCount counts the reads of the stores' block devices, if HasDiskReadCount.
+	DiskReadCount    float64 `json:"disk_reads"`
+	HasDiskReadCount bool    `json:"has_disk_reads"`
+	// Cluster and RangeCount are sampled at the end.
+	Cluster    Cluster `json:"cluster"`
+	RangeCount int     `json:"range_count"`
 	// ReplicaBytes and ResidentBytesByRole are sampled at the end. ReplicaBytes is the stores'
 	// data divided by the replication factor.
 	ReplicaBytes        float64            `json:"replica_bytes"`
@@ -66,11 +79,25 @@ type Server struct {
 	Seconds             []ServerSecond     `json:"seconds"`
 }
 
+// Cluster is the shape of a Zephyr cluster.
+type Cluster struct {
+	CellCount int `json:"cells"`
+	// NodeCounts counts the nodes of all cells, by role.
+	NodeCounts map[string]int `json:"nodes"`
+	UsesTLS    bool           `json:"tls"`
+	// Versions has the distinct builds of the nodes.
+	Versions []string `json:"versions"`
+}
+
 // ServerSecond is the cluster's state at the end of one second.
 type ServerSecond struct {
 	ElectionCount       int     `json:"elections"`
 	CPUSeconds          float64 `json:"cpu_s"`
 	CompactionDebtBytes float64 `json:"compaction_debt_bytes"`
+	CacheHitCount       float64 `json:"cache_hits"`
+	CacheMissCount      float64 `json:"cache_misses"`
+	// ActiveRangeCount is the ranges whose stores report any load.
+	ActiveRangeCount int `json:"active_ranges"`
 	// Placements has one entry for each class, or none if the ranges are unknown.
 	Placements []Placement `json:"placements"`
 }
@@ -149,6 +176,7 @@ func (m *Measurement) Merge(other *Measurement) error {
 	m.GeneratorIndexes = append(m.GeneratorIndexes, other.GeneratorIndexes...)
 	m.Traffic.Add(other.Traffic)
 	m.ClientCPUSeconds += other.ClientCPUSeconds
+	m.HTTPSentBytes += other.HTTPSentBytes
 	m.PreloadSeconds = max(m.PreloadSeconds, other.PreloadSeconds)
 	m.Check.OperationCount += other.Check.OperationCount
 	m.Check.ReadBackKeyCount += other.Check.ReadBackKeyCount

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,7 +30,7 @@ func newMeasurement(generatorIndex, slowCount int) *Measurement {
 	m := &Measurement{
 		Workload: &workload.Workload{Name: "<test>", Duration: 4, Tenants: []workload.Tenant{{Name: "web", PreloadKeyCount: 100}}},
 		Limits:   NamedLimits["machine"], GeneratorIndexes: []int{generatorIndex}, GeneratorCount: 2,
-		Traffic: NewTraffic(1, 4), ClientCPUSeconds: 0.04, Check: Check{ViolationCounts: map[string]uint64{}},
+		Traffic: NewTraffic(1, 4), ClientCPUSeconds: 0.04, HTTPSentBytes: 80_000, Check: Check{ViolationCounts: map[string]uint64{}},
 	}
 	for second, row := range m.Traffic.Seconds {
 		row[0].CacheHitCount, row[0].Kinds[KindGet].OK = 750, 1000
@@ -53,7 +54,10 @@ func saveMeasurement(t *testing.T, m *Measurement) string {
 
 func TestMergedResult(t *testing.T) {
 	first := newMeasurement(0, 0)
-	first.Server = &Server{CoreCount: 2, CPUSeconds: 0.16, ReplicaBytes: 9000, Seconds: []ServerSecond{{}, {ElectionCount: 1}}}
+	first.Server = &Server{
+		CoreCount: 2, CPUSeconds: 0.16, ReplicaBytes: 9000, Seconds: []ServerSecond{{}, {ElectionCount: 1}},
+		CacheReceivedBytes: 640_000, DiskReadCount: 2000, HasDiskReadCount: true, RangeCount: 7,
+	}
 	first.Faults = []FaultEvent{{Fault: workload.Fault{Action: "kill", Target: "any:store"}, InjectedAt: 0.5}}
 	merged, err := MergeFiles([]string{saveMeasurement(t, newMeasurement(1, 50)), saveMeasurement(t, first)})
 	require.NoError(t, err)
@@ -66,12 +70,15 @@ func TestMergedResult(t *testing.T) {
 	require.Subset(t, fields, map[string]any{
 		"goodput_ops": 2000.0, "meets_limits": false, "violations": 0.0, "checked_ops": 0.0, "server_cores": 2.0,
 		"server_cpu_us_per_op": 20.0, "client_cpu_us_per_op": 10.0, "cache_hit_rate": 0.75, "disk_bytes_per_key": 90.0,
+		"network_bytes_per_op": 100.0, "disk_reads_per_op": 0.25, "range_count": 7.0,
 	})
 	encoded, err = json.Marshal(result.Timeline[1])
 	require.NoError(t, err)
 	require.JSONEq(t, `{"second": 1, "cache_hit_rate": 0.75, "elections": 1, "server_cores_used": 0, "compaction_debt_bytes": 0,
 		"classes": {"web": {"cache_hit_rate": 0.75, "ranges": 0, "leader_stores": 0, "get": {"ok": 2000, "errors": 0, "p99_ms": 303.104},
-		"list": {"ok": 0, "errors": 0, "p99_ms": 0}, "write": {"ok": 0, "errors": 0, "p99_ms": 0}}}}`, string(encoded))
+		"list": {"ok": 0, "errors": 0, "p99_ms": 0}, "write": {"ok": 0, "errors": 0, "p99_ms": 0}}},
+		"total": {"cache_hit_rate": 0.75, "get": {"ok": 2000, "errors": 0, "p99_ms": 303.104},
+		"list": {"ok": 0, "errors": 0, "p99_ms": 0}, "write": {"ok": 0, "errors": 0, "p99_ms": 0}}}`, string(encoded))
 	require.Equal(t, []string{"web get p99.9 303.1 ms > 25 ms"}, result.LimitMisses)
 	require.Equal(t, 1.5, *result.Faults[0].RecoverySeconds)
 	merged.Traffic.Seconds[3][0].Kinds[KindGet].Errors = 10
@@ -83,6 +90,44 @@ func TestMergedResult(t *testing.T) {
 	require.Contains(t, page.String(), `<rect class="fault" x="112.5"`)
 	require.NotContains(t, page.String(), "NaN")
 	require.NotContains(t, page.String(), "ZgotmplZ")
+}
+
+func TestHitRateFallsBackToTheCaches(t *testing.T) {
+	m := newMeasurement(0, 0)
+	m.Traffic.Totals[0].CacheHitCount = 0
+	var page strings.Builder
+	require.NoError(t, m.Summarize().WriteHTML(&page))
+	require.NotContains(t, page.String(), "hit rate")
+
+	m.Server = &Server{Seconds: []ServerSecond{{CacheMissCount: 60}, {CacheHitCount: 30, CacheMissCount: 10}, {}, {}}}
+	result := m.Summarize()
+	require.Equal(t, HitRateFromCaches, result.HitRateSource)
+	require.Equal(t, 0.3, result.CacheHitRate)
+	require.Equal(t, 0.75, result.Timeline[1].CacheHitRate)
+}
+
+func TestPageDistinguishesEveryClassAndHasTotals(t *testing.T) {
+	const classCount = 64
+	m := &Measurement{
+		Workload: &workload.Workload{Duration: 1}, Traffic: NewTraffic(classCount, 1), Version: "v1.2.3",
+		Server: &Server{Cluster: Cluster{CellCount: 2, NodeCounts: map[string]int{"store": 6}, UsesTLS: true, Versions: []string{"v1.2.4"}}},
+	}
+	for class := range classCount {
+		m.Workload.Tenants = append(m.Workload.Tenants, workload.Tenant{Name: fmt.Sprint("class", class)})
+		m.Traffic.Totals[class].Kinds[KindGet].OK = 10
+	}
+	result, styles := m.Summarize(), map[lineStyle]bool{}
+	for _, chart := range result.buildCharts() {
+		for _, line := range chart.Lines {
+			styles[line.Style] = true
+		}
+	}
+	require.Len(t, styles, classCount+1)
+	var page strings.Builder
+	require.NoError(t, result.WriteHTML(&page))
+	require.Contains(t, page.String(), "<td>all classes</td><td>get</td><td>640</td>")
+	require.Contains(t, page.String(), "generator v1.2.3, servers v1.2.4")
+	require.Contains(t, page.String(), "cells: 2; nodes by role: store 6; TLS")
 }
 
 func TestErrorsMissTheLimits(t *testing.T) {

@@ -7,6 +7,8 @@ import (
 // Result is the summary that `zephyr bench --json` prints. docs/benchmark.md defines its fields.
 type Result struct {
 	Workload        string  `json:"workload"`
+	Version         string  `json:"version"`
+	Interface       string  `json:"interface,omitempty"`
 	Seed            uint64  `json:"seed"`
 	DurationSeconds float64 `json:"duration_s"`
 	ClientCount     int     `json:"clients"`
@@ -22,6 +24,8 @@ type Result struct {
 	ErrorCounts  map[string]uint64 `json:"error_counts"`
 	Failures     []string          `json:"failures,omitempty"`
 	CacheHitRate float64           `json:"cache_hit_rate"`
+	// HitRateSource says who counted the hits. Only clients count them by class.
+	HitRateSource HitRateSource `json:"cache_hit_rate_source"`
 	// MaxAttemptMilliseconds is 0 if the clients do not time their attempts.
 	MaxAttemptMilliseconds float64 `json:"max_attempt_ms,omitempty"`
 
@@ -37,6 +41,7 @@ type Result struct {
 	ServerResult
 
 	Classes  map[string]ByKind[TotalResult] `json:"classes"`
+	Total    ByKind[TotalResult]            `json:"total"`
 	Faults   []FaultResult                  `json:"faults,omitempty"`
 	Trials   []Trial                        `json:"trials,omitempty"`
 	Timeline []SecondResult                 `json:"timeline"`
@@ -44,13 +49,19 @@ type Result struct {
 
 // ServerResult is the cost of the run at the servers.
 type ServerResult struct {
-	CoreCount             float64            `json:"server_cores"`
-	UsedCoreCount         float64            `json:"server_cores_used"`
-	GoodputPerCore        float64            `json:"goodput_ops_per_core"`
-	CPUMicroseconds       float64            `json:"server_cpu_us_per_op"`
-	CPUMicrosecondsByRole map[string]float64 `json:"server_cpu_us_per_op_by_role"`
-	MessagesPerOperation  float64            `json:"messages_per_op"`
-	WritesPerOperation    float64            `json:"socket_writes_per_op"`
+	CoreCount                float64            `json:"server_cores"`
+	UsedCoreCount            float64            `json:"server_cores_used"`
+	GoodputPerCore           float64            `json:"goodput_ops_per_core"`
+	CPUMicroseconds          float64            `json:"server_cpu_us_per_op"`
+	CPUMicrosecondsByRole    map[string]float64 `json:"server_cpu_us_per_op_by_role"`
+	MessagesPerOperation     float64            `json:"messages_per_op"`
+	WritesPerOperation       float64            `json:"socket_writes_per_op"`
+	NetworkBytesPerOperation float64            `json:"network_bytes_per_op"`
+	// DiskReadsPerOperation is nil if no store knows its block device.
+	DiskReadsPerOperation *float64           `json:"disk_reads_per_op"`
+	Cluster               Cluster            `json:"cluster"`
+	RangeCount            int                `json:"range_count"`
+	ActiveRangeCount      int                `json:"active_range_count"`
 	DiskBytesPerKey       float64            `json:"disk_bytes_per_key"`
 	MemoryBytesPerKey     float64            `json:"memory_bytes_per_key"`
 	ResidentBytesByRole   map[string]float64 `json:"resident_bytes_by_role"`
@@ -92,6 +103,7 @@ type SecondResult struct {
 	UsedCoreCount       float64                      `json:"server_cores_used"`
 	CompactionDebtBytes float64                      `json:"compaction_debt_bytes"`
 	Classes             map[string]ClassSecondResult `json:"classes"`
+	Total               ByKind[IntervalResult]       `json:"total"`
 }
 
 // ClassSecondResult describes one class in one second.
@@ -117,13 +129,13 @@ type FaultResult struct {
 func (m *Measurement) Summarize() *Result {
 	load, classNames := m.Workload, m.Workload.GetClassNames()
 	result := &Result{
-		Workload: load.Name, Seed: load.Seed, DurationSeconds: float64(load.Duration),
+		Workload: load.Name, Version: m.Version, Interface: m.Interface, Seed: load.Seed, DurationSeconds: float64(load.Duration),
 		ClientCount: load.ClientCount, GeneratorCount: len(m.GeneratorIndexes),
 		PreloadKeyCount: load.CountPreloadedKeys(), PreloadSeconds: round(m.PreloadSeconds),
 		OfferedRate: math.Round(load.GetTotalRate()),
 		Limits:      m.Limits, LimitMisses: m.Limits.findMisses(classNames, m.Traffic.Totals),
 		ErrorCounts: m.Traffic.ErrorCounts, Failures: m.Failures,
-		CacheHitRate:    round(m.Traffic.Totals.Sum().GetHitRate()),
+		Total:           summarizeClass(m.Traffic.Totals.Sum(), summarizeTotal),
 		ViolationCounts: m.Check.ViolationCounts, ViolationExamples: m.Check.ViolationExamples,
 		CheckedCount: m.Check.OperationCount, ReadBackKeyCount: m.Check.ReadBackKeyCount, CrossCacheCheckCount: m.Check.CrossCacheCount,
 		SendDelayP99: m.Traffic.SendDelay.GetMilliseconds(0.99),
@@ -143,6 +155,7 @@ func (m *Measurement) Summarize() *Result {
 		completedCount += float64(okCount)
 		result.Timeline = append(result.Timeline, m.summarizeSecond(second, classNames))
 	}
+	m.fillHitRates(result)
 	result.Goodput = math.Round(divide(completedCount, result.DurationSeconds))
 	result.ClientCPUMicroseconds = round(divide(1e6*m.ClientCPUSeconds, completedCount))
 	if m.Server != nil {
@@ -179,7 +192,7 @@ func (m *Measurement) summarizeSecond(second int, classNames []string) SecondRes
 	}
 	row := m.Traffic.Seconds[second]
 	result := SecondResult{
-		Second: second, CacheHitRate: round(row.Sum().GetHitRate()), ElectionCount: server.ElectionCount,
+		Second: second, Total: summarizeClass(row.Sum(), summarizeInterval), ElectionCount: server.ElectionCount,
 		UsedCoreCount: round(server.CPUSeconds), CompactionDebtBytes: server.CompactionDebtBytes,
 		Classes: make(map[string]ClassSecondResult),
 	}
@@ -198,12 +211,17 @@ func (m *Measurement) summarizeServer(completedCount float64) ServerResult {
 	keyCount := float64(m.Workload.CountPreloadedKeys() + m.Check.AddedKeyCount)
 	result := ServerResult{
 		CoreCount: float64(server.CoreCount), UsedCoreCount: round(divide(server.CPUSeconds, duration)),
-		CPUMicroseconds:       round(divide(1e6*server.CPUSeconds, completedCount)),
-		CPUMicrosecondsByRole: make(map[string]float64),
-		MessagesPerOperation:  round(divide(server.MessageCount, completedCount)),
-		WritesPerOperation:    round(divide(server.SocketWriteCount, completedCount)),
-		DiskBytesPerKey:       round(divide(server.ReplicaBytes, keyCount)),
-		ResidentBytesByRole:   server.ResidentBytesByRole,
+		CPUMicroseconds:          round(divide(1e6*server.CPUSeconds, completedCount)),
+		CPUMicrosecondsByRole:    make(map[string]float64),
+		MessagesPerOperation:     round(divide(server.MessageCount, completedCount)),
+		WritesPerOperation:       round(divide(server.SocketWriteCount, completedCount)),
+		DiskBytesPerKey:          round(divide(server.ReplicaBytes, keyCount)),
+		ResidentBytesByRole:      server.ResidentBytesByRole,
+		NetworkBytesPerOperation: round(divide(server.CacheReceivedBytes+m.HTTPSentBytes, completedCount)),
+		Cluster:                  server.Cluster, RangeCount: server.RangeCount,
+	}
+	if server.HasDiskReadCount {
+		result.DiskReadsPerOperation = new(round(divide(server.DiskReadCount, completedCount)))
 	}
 	if result.CoreCount == 0 {
 		result.CoreCount = result.UsedCoreCount
@@ -221,6 +239,7 @@ func (m *Measurement) summarizeServer(completedCount float64) ServerResult {
 	var sampleCounts [len(result.CompactionDebtBytes)]float64
 	for second, sample := range server.Seconds {
 		result.ElectionCount += sample.ElectionCount
+		result.ActiveRangeCount = sample.ActiveRangeCount
 		third := second * len(sampleCounts) / len(server.Seconds)
 		result.CompactionDebtBytes[third] += sample.CompactionDebtBytes
 		sampleCounts[third]++

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -8,6 +9,9 @@ import (
 	"strings"
 	"text/tabwriter"
 )
+
+// totalName labels the sum of all classes. No class has a space in its name.
+const totalName = "all classes"
 
 // figure is a labelled line of the summary.
 type figure struct{ Label, Text string }
@@ -26,7 +30,20 @@ func (r *Result) getFigures() []figure {
 	}
 	add("workload", "%s, seed %d, %d preloaded keys, %d clients, %g s",
 		r.Workload, r.Seed, r.PreloadKeyCount, r.ClientCount, r.DurationSeconds)
-	add("goodput", "%.0f ops/s at %.0f arrivals/s, cache hit rate %.1f%%", r.Goodput, r.OfferedRate, 100*r.CacheHitRate)
+	if r.Version != "" {
+		add("build", "generator %s, servers %s", r.Version, cmp.Or(strings.Join(r.Cluster.Versions, " and "), "unknown"))
+	}
+	if r.Interface != "" {
+		add("interface", "%s", r.Interface)
+	}
+	if r.Cluster.CellCount > 0 {
+		add("cluster", "cells: %d; %s", r.Cluster.CellCount, r.Cluster.formatNodes())
+		add("ranges", "%d at the end, %d of them with load", r.RangeCount, r.ActiveRangeCount)
+	}
+	add("goodput", "%.0f ops/s at %.0f arrivals/s", r.Goodput, r.OfferedRate)
+	if r.HitRateSource != HitRateUnknown {
+		add("cache hit rate", "%.1f%%, counted by the %s", 100*r.CacheHitRate, r.HitRateSource)
+	}
 	if len(r.LimitMisses) == 0 {
 		add("limits", "met")
 	} else {
@@ -51,6 +68,10 @@ func (r *Result) getFigures() []figure {
 		add("CPU by role", "%s", formatMap(r.CPUMicrosecondsByRole, "%.1f"))
 		add("server traffic", "%.2f messages and %.2f socket writes per op, %d elections",
 			r.MessagesPerOperation, r.WritesPerOperation, r.ElectionCount)
+		add("network", "%.0f bytes into the caches per op", r.NetworkBytesPerOperation)
+		if r.DiskReadsPerOperation != nil {
+			add("disk", "%.3f reads per op", *r.DiskReadsPerOperation)
+		}
 		add("storage", "%.0f disk bytes per key and replica, %.0f memory bytes per key, compaction debt %.0f, %.0f, %.0f MB",
 			r.DiskBytesPerKey, r.MemoryBytesPerKey,
 			r.CompactionDebtBytes[0]/1e6, r.CompactionDebtBytes[1]/1e6, r.CompactionDebtBytes[2]/1e6)
@@ -74,6 +95,14 @@ func (r *Result) getFigures() []figure {
 	return figures
 }
 
+func (c Cluster) formatNodes() string {
+	security := "plaintext"
+	if c.UsesTLS {
+		security = "TLS"
+	}
+	return "nodes by role: " + formatMap(c.NodeCounts, "%d") + "; " + security
+}
+
 func (t Trial) String() string {
 	verdict := "met the limits"
 	if len(t.LimitMisses) > 0 {
@@ -84,13 +113,18 @@ func (t Trial) String() string {
 
 func (r *Result) getClassLines() []classLine {
 	var lines []classLine
-	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
-		class := r.Classes[name]
+	addLines := func(name string, class ByKind[TotalResult]) {
 		for kind, total := range [KindCount]TotalResult{class.Get, class.List, class.Write} {
 			if total.OK+total.Errors > 0 {
 				lines = append(lines, classLine{Class: name, Kind: Kind(kind), TotalResult: total})
 			}
 		}
+	}
+	if len(r.Classes) > 1 {
+		addLines(totalName, r.Total)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
+		addLines(name, r.Classes[name])
 	}
 	return lines
 }
@@ -115,8 +149,12 @@ func (r Row) FormatProgress() string {
 	sum := r.Sum()
 	okCount, errorCount := sum.CountOperations()
 	getP99 := func(kind Kind) float64 { return sum.Kinds[kind].Latency.GetMilliseconds(0.99) }
-	return fmt.Sprintf("%8d ok %6d errors  hit rate %5.1f%%  p99 ms: get %6.1f  list %6.1f  write %6.1f",
-		okCount, errorCount, 100*sum.GetHitRate(), getP99(KindGet), getP99(KindList), getP99(KindWrite))
+	line := fmt.Sprintf("%8d ok %6d errors  p99 ms: get %6.1f  list %6.1f  write %6.1f",
+		okCount, errorCount, getP99(KindGet), getP99(KindList), getP99(KindWrite))
+	if sum.CacheHitCount > 0 { // Not every interface reports hits.
+		line += fmt.Sprintf("  hit rate %5.1f%%", 100*sum.GetHitRate())
+	}
+	return line
 }
 
 func formatMap[T any](values map[string]T, valueFormat string) string {

@@ -49,7 +49,7 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 		return 0, errors.New("scattering needs at least 2 distinct boundaries and 1 cell")
 	}
 	rangeCount := len(boundaries) - 1
-	if err := splitWithRetries(ctx, client, boundaries[rangeCount], 0); err != nil {
+	if err := Split(ctx, client, boundaries[rangeCount], 0); err != nil {
 		return 0, err
 	}
 	// Each step splits a span in the middle and moves the upper half, and both halves continue in
@@ -67,7 +67,7 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 			}
 			defer slots.Release(1)
 			middle := (start + end) / 2
-			if err := splitWithRetries(ctx, client, boundaries[middle], cells[middle%len(cells)]); err != nil {
+			if err := Split(ctx, client, boundaries[middle], cells[middle%len(cells)]); err != nil {
 				return err
 			}
 			scatterSpan(start, middle)
@@ -79,7 +79,8 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 	return rangeCount, group.Wait()
 }
 
-func splitWithRetries(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary Boundary, cell uint32) error {
+// Split starts a range at boundary, with retries. Unless cell is 0, it also moves that range to cell.
+func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary Boundary, cell uint32) error {
 	request := &zephyrv1.SplitRequest{Bucket: boundary.Bucket, Key: boundary.Key, Cell: cell}
 	for attempt := 1; ; attempt++ {
 		_, err := client.Split(ctx, connect.NewRequest(request))
