@@ -68,28 +68,43 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 	return nil, nil, fmt.Errorf("every version of %q was replaced before it was opened: %w", key, client.ErrDeadlineExceeded)
 }
 
-// put stores content under key, and frees the bytes that it replaces.
-func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
+// writeBlob stores the bytes of content, and returns the request that makes key refer to them.
+func (k keyspace) writeBlob(key string, content Content) (blobstore.Blob, client.PutRequest, error) {
 	digest := md5.New()
 	blob, err := k.catalog.blobs.Write(io.TeeReader(content.Body, digest))
+	return blob, client.PutRequest{
+		Bucket: k.namespace, Key: key, Account: k.account, ReturnPrevious: true,
+		Size: uint64(blob.Size), Location: blob.ID[:], UserMetadata: content.Attributes,
+		Checksum: []byte(cmp.Or(content.ETag, fmt.Sprintf(`"%x"`, digest.Sum(nil)))),
+	}, err
+}
+
+// validateCommitDelay fails if blob is too old for a write that is first sent at firstSentAt.
+func validateCommitDelay(blob blobstore.Blob, firstSentAt time.Time) error {
+	if age := firstSentAt.Round(0).Sub(blob.WrittenAt); age > maxCommitDelay {
+		return fmt.Errorf("the blob is %v old, the limit is %v: %w", age, maxCommitDelay, client.ErrDeadlineExceeded)
+	}
+	return nil
+}
+
+// isRefusal reports whether err proves that a write was not applied, whatever its condition.
+func isRefusal(err error) bool {
+	return errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrResourceExhausted)
+}
+
+// put stores content under key, and frees the bytes that it replaces.
+func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
+	blob, request, err := k.writeBlob(key, content)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	request := client.PutRequest{
-		Bucket: k.namespace, Key: key, Account: k.account, ReturnPrevious: true,
-		Size: uint64(blob.Size), Location: blob.ID[:], UserMetadata: content.Attributes,
-		Checksum: []byte(cmp.Or(content.ETag, fmt.Sprintf(`"%x"`, digest.Sum(nil)))),
-	}
 	for {
 		request.IfVersion, err = k.evaluateCondition(ctx, key, condition)
 		request.IfAbsent = condition != nil && request.IfVersion == nil
 		request.FirstSentAt = time.Now()
-		if age := request.FirstSentAt.Round(0).Sub(blob.WrittenAt); err == nil && age > maxCommitDelay {
-			err = fmt.Errorf("the blob is %v old, the limit is %v: %w", age, maxCommitDelay, client.ErrDeadlineExceeded)
-		}
-		if err != nil {
+		if err = cmp.Or(err, validateCommitDelay(blob, request.FirstSentAt)); err != nil {
 			k.catalog.removeBlob(request.Location)
 			return nil, err
 		}
@@ -100,7 +115,7 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 			return &result.Object, nil
 		case errors.Is(err, client.ErrFailedPrecondition):
 			continue
-		case errors.Is(err, client.ErrInvalidArgument), errors.Is(err, client.ErrResourceExhausted):
+		case isRefusal(err):
 			k.catalog.removeBlob(request.Location)
 		}
 		// After any other error the record may exist, so the blob stays.

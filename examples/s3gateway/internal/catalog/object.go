@@ -41,10 +41,16 @@ func (b *Bucket) PutObject(ctx context.Context, key string, content Content, con
 	if err != nil {
 		return nil, err
 	}
-	if err = b.confirm(ctx); errors.Is(err, ErrNoSuchBucket) {
+	return record, b.confirmObject(ctx, key)
+}
+
+// confirmObject follows each write of key. It deletes the object again if the bucket is deleted.
+func (b *Bucket) confirmObject(ctx context.Context, key string) error {
+	err := b.confirm(ctx)
+	if errors.Is(err, ErrNoSuchBucket) {
 		err = errors.Join(err, b.DeleteObject(ctx, key, nil))
 	}
-	return record, err
+	return err
 }
 
 // DeleteObject deletes key, if condition holds. A missing key is a success.

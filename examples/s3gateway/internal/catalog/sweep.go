@@ -39,7 +39,7 @@ func (c *Catalog) Sweep(ctx context.Context) (removedCount int, err error) {
 	return c.blobs.Sweep(cutoff, referenced)
 }
 
-// removeOrphanedParts finishes the work of interrupted Abort calls.
+// removeOrphanedParts finishes the work of interrupted Abort and Complete calls.
 func (b *Bucket) removeOrphanedParts(ctx context.Context) error {
 	parts := b.getParts()
 	for item, err := range b.catalog.metadata.ListAll(ctx, client.ListRequest{Bucket: parts.namespace, Account: parts.account, Delimiter: "/"}) {
@@ -49,7 +49,7 @@ func (b *Bucket) removeOrphanedParts(ctx context.Context) error {
 		if errors.Is(err, ErrNoSuchUpload) {
 			err = parts.removeAll(ctx, item.CommonPrefix)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errClaimUnresolved) {
 			return err
 		}
 	}

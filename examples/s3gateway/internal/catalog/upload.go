@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,21 +17,39 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
-// objectKeyField holds Upload.Key in the upload's record, beside the attributes of the object.
-const objectKeyField = ":key"
-
-// ErrPartReplaced means that a part was uploaded again, or deleted, while Complete was reading.
-var ErrPartReplaced = errors.New("a part changed while the upload was being completed")
+// The fields of an upload's record, beside the attributes of the object. No HTTP header has a colon.
+const (
+	objectKeyField = ":key"
+	stateField     = ":state"
+)
 
 // Upload is an unfinished multipart upload. Its record's key is ID, and a part's is ID/NUMBER.
+//
+// The upload's record orders all operations on it. PutPart rewrites it, Abort deletes it and
+// Complete claims it, each only at a version that has no claim.
 type Upload struct {
 	ID string
 	// Key is the key of the object that the upload will become.
-	Key       string
-	StartedAt time.Time
+	Key string
+	uploadState
 
 	bucket     *Bucket
 	attributes map[string]string
+	// version is that of the record when it was read.
+	version uint64
+}
+
+// uploadState is the JSON value of stateField.
+type uploadState struct {
+	StartedAt time.Time      `json:"started_at,omitzero"`
+	Checksum  ChecksumScheme `json:"checksum,omitzero"`
+	Claim     *claim         `json:"claim,omitempty"`
+}
+
+// ChecksumScheme is the checksum that an upload was created with. Both fields may be empty.
+type ChecksumScheme struct {
+	Algorithm string `json:"algorithm"`
+	Type      string `json:"type"`
 }
 
 // Part is the record of an uploaded part.
@@ -40,44 +59,106 @@ type Part struct {
 }
 
 // CreateUpload starts a multipart upload and returns its ID.
-func (b *Bucket) CreateUpload(ctx context.Context, key string, attributes map[string]string) (string, error) {
+func (b *Bucket) CreateUpload(ctx context.Context, key string, attributes map[string]string, checksum ChecksumScheme) (string, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	fields := map[string]string{objectKeyField: key}
-	maps.Copy(fields, attributes)
-	uploads, id := b.getUploads(), uuid.NewString()
-	_, err := b.catalog.metadata.Put(ctx, client.PutRequest{
-		Bucket: uploads.namespace, Account: uploads.account, Key: id, UserMetadata: fields,
-	})
-	return id, err
+	upload := Upload{ID: uuid.NewString(), Key: key, uploadState: uploadState{Checksum: checksum}, bucket: b, attributes: attributes}
+	return upload.ID, upload.writeRecord(ctx, nil)
 }
 
-// GetUpload returns an upload, or ErrNoSuchUpload.
+// GetUpload returns an upload without a claim, or ErrNoSuchUpload. If a Complete call has claimed
+// the upload, it first finishes that call's work, because the caller may have crashed.
 func (b *Bucket) GetUpload(ctx context.Context, id string) (*Upload, error) {
-	record, err := b.getUploads().get(ctx, id)
-	if errors.Is(err, client.ErrNotFound) {
-		return nil, ErrNoSuchUpload
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	for {
+		record, err := b.getUploads().get(ctx, id)
+		if errors.Is(err, client.ErrNotFound) {
+			return nil, ErrNoSuchUpload
+		}
+		if err != nil {
+			return nil, err
+		}
+		upload, err := b.decodeUpload(*record)
+		if err != nil || upload.Claim == nil {
+			return upload, err
+		}
+		if err := upload.recoverClaim(ctx); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return b.decodeUpload(*record), nil
 }
 
 // ListUploads returns all uploads, in no useful order.
-func (b *Bucket) ListUploads(ctx context.Context) ([]*Upload, error) {
+func (b *Bucket) ListUploads(ctx context.Context) (uploads []*Upload, err error) {
 	records, err := b.getUploads().listAll(ctx, "")
-	uploads := make([]*Upload, len(records))
-	for index, record := range records {
-		uploads[index] = b.decodeUpload(record)
+	for _, record := range records {
+		upload, err := b.decodeUpload(record)
+		if err == nil && upload.Claim != nil {
+			_, err = b.GetUpload(ctx, upload.ID)
+		}
+		switch {
+		case err == nil, errors.Is(err, errClaimUnresolved):
+			uploads = append(uploads, upload)
+		case !errors.Is(err, ErrNoSuchUpload):
+			return nil, err
+		}
 	}
 	return uploads, err
 }
 
-func (b *Bucket) decodeUpload(record client.Object) *Upload {
-	key := record.UserMetadata[objectKeyField]
-	delete(record.UserMetadata, objectKeyField)
-	return &Upload{ID: record.Key, Key: key, StartedAt: record.ModifiedAt, bucket: b, attributes: record.UserMetadata}
+func (b *Bucket) decodeUpload(record client.Object) (*Upload, error) {
+	fields := record.UserMetadata
+	upload := &Upload{ID: record.Key, Key: fields[objectKeyField], bucket: b, attributes: fields, version: record.Version}
+	upload.StartedAt = record.ModifiedAt // Only a rewritten record stores it.
+	if state, hasState := fields[stateField]; hasState {
+		if err := json.Unmarshal([]byte(state), &upload.uploadState); err != nil {
+			return nil, fmt.Errorf("decode the state of upload %s: %w", upload.ID, err)
+		}
+	}
+	delete(fields, objectKeyField)
+	delete(fields, stateField)
+	return upload, nil
+}
+
+// writeRecord stores u with newClaim, which may be nil. It returns client.ErrFailedPrecondition if
+// the record has changed since u was read.
+func (u *Upload) writeRecord(ctx context.Context, newClaim *claim) error {
+	state := u.uploadState
+	state.Claim = newClaim
+	encodedState, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	uploads := u.bucket.getUploads()
+	request := client.PutRequest{
+		Bucket: uploads.namespace, Account: uploads.account, Key: u.ID,
+		UserMetadata: map[string]string{objectKeyField: u.Key, stateField: string(encodedState)},
+	}
+	maps.Copy(request.UserMetadata, u.attributes)
+	if u.version != 0 {
+		request.IfVersion = new(u.version)
+	}
+	result, err := u.bucket.catalog.metadata.Put(ctx, request)
+	if err == nil {
+		u.uploadState, u.version = state, result.Object.Version
+	}
+	return err
+}
+
+// deleteRecord ends the upload, with the same condition as writeRecord.
+func (u *Upload) deleteRecord(ctx context.Context) error {
+	uploads := u.bucket.getUploads()
+	_, err := u.bucket.catalog.metadata.Delete(ctx, client.DeleteRequest{
+		Bucket: uploads.namespace, Account: uploads.account, Key: u.ID, IfVersion: &u.version,
+	})
+	if err == nil {
+		// The upload has ended, so a failure only leaves work for Sweep.
+		if err := u.bucket.getParts().removeAll(ctx, u.ID+"/"); err != nil {
+			slog.Warn("could not remove the parts of an upload", "upload_id", u.ID, "error", err)
+		}
+	}
+	return err
 }
 
 // PutPart creates or replaces a part.
@@ -87,17 +168,36 @@ func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader) (*clie
 	if err != nil {
 		return nil, err
 	}
-	// A concurrent Abort may have listed the parts before this one existed.
-	if _, err = u.bucket.GetUpload(ctx, u.ID); errors.Is(err, ErrNoSuchUpload) {
+	if err = u.advanceVersion(ctx); errors.Is(err, ErrNoSuchUpload) {
+		// The call that ended the upload may have listed the parts before this one existed.
 		err = errors.Join(err, parts.remove(ctx, key, nil))
 	}
 	return record, err
+}
+
+// advanceVersion returns nil once no Complete call can succeed with the parts that it listed before.
+func (u *Upload) advanceVersion(ctx context.Context) error {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	current, err := u.bucket.GetUpload(ctx, u.ID)
+	if err != nil {
+		return err
+	}
+	if err = current.writeRecord(ctx, nil); errors.Is(err, client.ErrFailedPrecondition) {
+		// Another call has advanced the version, which suffices unless it ended the upload.
+		_, err = u.bucket.GetUpload(ctx, u.ID)
+	}
+	return err
 }
 
 // ListParts returns all parts in ascending order.
 func (u *Upload) ListParts(ctx context.Context) ([]Part, error) {
 	records, err := u.bucket.getParts().listAll(ctx, u.ID+"/")
 	if err != nil {
+		return nil, err
+	}
+	// The listing is incomplete if the upload has ended meanwhile.
+	if _, err := u.bucket.GetUpload(ctx, u.ID); err != nil {
 		return nil, err
 	}
 	parts := make([]Part, len(records))
@@ -111,50 +211,14 @@ func (u *Upload) ListParts(ctx context.Context) ([]Part, error) {
 	return parts, nil
 }
 
-// Complete concatenates parts into the object, if condition holds, and then ends the upload.
-func (u *Upload) Complete(ctx context.Context, parts []Part, etag string, condition Condition) error {
-	reader, writer := io.Pipe()
-	isCopied := make(chan struct{})
-	go func() {
-		defer close(isCopied)
-		var err error
-		for index := 0; err == nil && index < len(parts); index++ {
-			err = u.copyPart(ctx, writer, parts[index])
+// Abort ends the upload and frees its parts. It returns ErrNoSuchUpload if a Complete call wins.
+func (u *Upload) Abort(ctx context.Context) (err error) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	for current := u; err == nil; current, err = u.bucket.GetUpload(ctx, u.ID) {
+		if err := current.deleteRecord(ctx); !errors.Is(err, client.ErrFailedPrecondition) {
+			return err
 		}
-		writer.CloseWithError(err)
-	}()
-	_, err := u.bucket.PutObject(ctx, u.Key, Content{Body: reader, ETag: etag, Attributes: u.attributes}, condition)
-	_ = reader.Close() // Closing a pipe never fails.
-	<-isCopied
-	if err != nil {
-		return err
 	}
-	if err := u.Abort(ctx); err != nil {
-		slog.Warn("could not remove a completed upload", "upload_id", u.ID, "error", err)
-	}
-	return nil
-}
-
-// Abort ends the upload and frees its parts.
-func (u *Upload) Abort(ctx context.Context) error {
-	if err := u.bucket.getUploads().remove(ctx, u.ID, nil); err != nil {
-		return err
-	}
-	return u.bucket.getParts().removeAll(ctx, u.ID+"/")
-}
-
-func (u *Upload) copyPart(ctx context.Context, destination io.Writer, part Part) error {
-	current, file, err := u.bucket.getParts().open(ctx, part.Key)
-	if errors.Is(err, client.ErrNotFound) {
-		return ErrPartReplaced
-	}
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if string(current.Checksum) != string(part.Checksum) {
-		return ErrPartReplaced
-	}
-	_, err = io.Copy(destination, file)
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -12,8 +11,8 @@ import (
 
 func (b *s3Backend) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) (err error) {
 	defer translateError(&err)
-	if aws.ToBool(input.ObjectLockEnabledForBucket) {
-		return s3err.GetAPIError(s3err.ErrNotImplemented)
+	if configuration := input.CreateBucketConfiguration; configuration != nil && len(configuration.Tags) > 0 {
+		return newNotImplementedError("CreateBucket does not support tags")
 	}
 	return b.catalog.CreateBucket(ctx, *input.Bucket)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 
@@ -51,21 +52,17 @@ func newInvalidArgumentError(description string) error {
 	return s3err.APIError{Code: "InvalidArgument", Description: description, HTTPStatusCode: http.StatusBadRequest}
 }
 
-// rejectUnsupported fails if any of the parameters is set: ignoring encryption, tags or a version
-// ID would silently change the meaning of the request.
-func rejectUnsupported(parameters ...*string) error {
-	for _, parameter := range parameters {
-		if parameter != nil && *parameter != "" {
-			return s3err.GetAPIError(s3err.ErrNotImplemented)
-		}
-	}
-	return nil
+// newNotImplementedError names the part of a request that the gateway would otherwise ignore.
+func newNotImplementedError(format string, arguments ...any) error {
+	err := s3err.GetAPIError(s3err.ErrNotImplemented)
+	err.Description = fmt.Sprintf(format, arguments...)
+	return err
 }
 
 // rejectVersionID accepts only "null", the version of every object in an unversioned bucket.
 func rejectVersionID(id *string) error {
-	if id != nil && *id == "null" {
-		return nil
+	if id != nil && *id != "" && *id != "null" {
+		return newNotImplementedError("version ID %q is not supported: buckets are not versioned", *id)
 	}
-	return rejectUnsupported(id)
+	return nil
 }

@@ -77,9 +77,23 @@ type interceptedMetadata struct {
 	afterPut     func(request client.PutRequest, err error) error
 	afterGet     func(request client.GetRequest)
 	beforeDelete func(request client.DeleteRequest)
+	// beforeCall precedes each Get, Put and Delete. Its error replaces the call.
+	beforeCall func() error
+	// beforePut may modify the request.
+	beforePut func(request *client.PutRequest)
+}
+
+func (m interceptedMetadata) admitCall() error {
+	if m.beforeCall == nil {
+		return nil
+	}
+	return m.beforeCall()
 }
 
 func (m interceptedMetadata) Get(ctx context.Context, request client.GetRequest) (*client.Object, error) {
+	if err := m.admitCall(); err != nil {
+		return nil, err
+	}
 	if m.afterGet != nil {
 		defer m.afterGet(request)
 	}
@@ -87,6 +101,12 @@ func (m interceptedMetadata) Get(ctx context.Context, request client.GetRequest)
 }
 
 func (m interceptedMetadata) Put(ctx context.Context, request client.PutRequest) (*client.PutResult, error) {
+	if err := m.admitCall(); err != nil {
+		return nil, err
+	}
+	if m.beforePut != nil {
+		m.beforePut(&request)
+	}
 	result, err := m.Client.Put(ctx, request)
 	if m.afterPut != nil {
 		err = m.afterPut(request, err)
@@ -95,6 +115,9 @@ func (m interceptedMetadata) Put(ctx context.Context, request client.PutRequest)
 }
 
 func (m interceptedMetadata) Delete(ctx context.Context, request client.DeleteRequest) (*client.DeleteResult, error) {
+	if err := m.admitCall(); err != nil {
+		return nil, err
+	}
 	if m.beforeDelete != nil {
 		m.beforeDelete(request)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -22,9 +23,6 @@ func (b *s3Backend) CreateMultipartUpload(
 	ctx context.Context, input s3response.CreateMultipartUploadInput,
 ) (result s3response.InitiateMultipartUploadResult, err error) {
 	defer translateError(&err)
-	if err := rejectUnsupported(input.SSECustomerKey, input.Tagging); err != nil {
-		return result, err
-	}
 	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
 	if err != nil {
 		return result, err
@@ -33,20 +31,21 @@ func (b *s3Backend) CreateMultipartUpload(
 		contentType: input.ContentType, contentEncoding: input.ContentEncoding,
 		contentDisposition: input.ContentDisposition, contentLanguage: input.ContentLanguage,
 		cacheControl: input.CacheControl, expires: input.Expires, userMetadata: input.Metadata,
-	}.encode())
+	}.encode(), catalog.ChecksumScheme{Algorithm: string(input.ChecksumAlgorithm), Type: string(input.ChecksumType)})
 	return s3response.InitiateMultipartUploadResult{Bucket: *input.Bucket, Key: *input.Key, UploadId: id}, err
 }
 
 func (b *s3Backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (_ *s3.UploadPartOutput, err error) {
 	defer translateError(&err)
-	body, err := verifyChecksums(input.Body,
-		input.ChecksumCRC32, input.ChecksumCRC32C, input.ChecksumCRC64NVME,
-		input.ChecksumMD5, input.ChecksumSHA1, input.ChecksumSHA256, input.ChecksumSHA512,
-		input.ChecksumXXHASH3, input.ChecksumXXHASH64, input.ChecksumXXHASH128)
+	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
 	if err != nil {
 		return nil, err
 	}
-	upload, err := b.getUpload(ctx, *input.Bucket, *input.Key, *input.UploadId)
+	algorithm, err := chooseAlgorithm(types.ChecksumAlgorithm(upload.Checksum.Algorithm), input.ChecksumAlgorithm)
+	if err != nil {
+		return nil, err
+	}
+	body, err := newChecksumReader(input.Body, algorithm, input)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +53,9 @@ func (b *s3Backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (
 	if err != nil {
 		return nil, err
 	}
-	return &s3.UploadPartOutput{ETag: new(string(record.Checksum))}, nil
+	output := &s3.UploadPartOutput{ETag: new(string(record.Checksum))}
+	checksum{algorithm, body.Sum()}.storeIn(output)
+	return output, nil
 }
 
 func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopyInput) (result s3response.CopyPartResult, err error) {
@@ -75,11 +76,18 @@ func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopy
 	if err != nil {
 		return result, err
 	}
-	record, err := upload.PutPart(ctx, int(*input.PartNumber), io.NewSectionReader(file, offset, length))
+	algorithm := types.ChecksumAlgorithm(upload.Checksum.Algorithm)
+	body, err := utils.NewHashReader(io.NewSectionReader(file, offset, length), "", getHashType(algorithm))
 	if err != nil {
 		return result, err
 	}
-	return s3response.CopyPartResult{ETag: new(string(record.Checksum)), LastModified: record.ModifiedAt}, nil
+	record, err := upload.PutPart(ctx, int(*input.PartNumber), body)
+	if err != nil {
+		return result, err
+	}
+	result = s3response.CopyPartResult{ETag: new(string(record.Checksum)), LastModified: record.ModifiedAt}
+	checksum{algorithm, body.Sum()}.storeIn(&result)
+	return result, nil
 }
 
 func (b *s3Backend) CompleteMultipartUpload(
@@ -98,8 +106,21 @@ func (b *s3Backend) CompleteMultipartUpload(
 	if err != nil {
 		return result, "", err
 	}
-	err = upload.Complete(ctx, parts, etag, newPutCondition(input.IfMatch, input.IfNoneMatch))
-	return s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: &etag}, "", err
+	verifier, err := newCompletionVerifier(upload.Checksum, input)
+	if err != nil {
+		return result, "", err
+	}
+	if err := upload.Complete(ctx, catalog.Completion{
+		Parts: parts, ETag: etag, Condition: newPutCondition(input.IfMatch, input.IfNoneMatch), Verifier: verifier,
+	}); err != nil {
+		return result, "", err
+	}
+	result = s3response.CompleteMultipartUploadResult{Bucket: input.Bucket, Key: input.Key, ETag: &etag}
+	if sum := verifier.getChecksum(); sum.algorithm != "" {
+		sum.storeIn(&result)
+		result.ChecksumType = &verifier.checksumType
+	}
+	return result, "", nil
 }
 
 func (b *s3Backend) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) (err error) {

@@ -134,6 +134,30 @@ func TestConditionalReadsAndDeletes(t *testing.T) {
 	require.Equal(t, "PreconditionFailed", getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: staleETag})))
 	require.Empty(t, getErrorCode(f.second.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: f.bucket, Key: key, IfMatch: etag})))
 	require.Empty(t, f.listBlobs())
+
+	for _, input := range []s3.DeleteObjectInput{{IfMatch: etag}, {IfMatch: new("*")}, {IfMatchSize: new(int64(1))}} {
+		input.Bucket, input.Key = f.bucket, key
+		require.Empty(t, getErrorCode(f.second.DeleteObject(ctx, &input)), "a delete of a missing key succeeds")
+	}
+}
+
+func TestIfMatchWildcardRequiresAnyObject(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.putObject("source", "copied")
+	putObject := func() string {
+		input := f.newPutInput("key", "changed")
+		input.IfMatch = new("*")
+		return getErrorCode(f.first.PutObject(ctx, input))
+	}
+	copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/source"), IfMatch: new("*")}
+	require.Equal(t, "NoSuchKey", putObject())
+	require.Equal(t, "NoSuchKey", getErrorCode(f.first.CopyObject(ctx, copyInput)))
+
+	f.putObject("key", "original")
+	require.Empty(t, putObject())
+	require.Equal(t, "changed", f.readObject("key"))
+	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
+	require.Equal(t, "copied", f.readObject("key"))
 }
 
 func TestBothListVersionsPaginate(t *testing.T) {

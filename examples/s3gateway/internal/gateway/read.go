@@ -9,10 +9,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3err"
 
 	"github.com/zephyrline/zephyr/client"
-	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 // fileSection reads a byte range of a file, and closes the file.
@@ -23,7 +21,7 @@ type fileSection struct {
 
 func (b *s3Backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (_ *s3.GetObjectOutput, err error) {
 	defer translateError(&err)
-	bucket, err := b.getBucketForRead(ctx, input)
+	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -43,11 +41,10 @@ func (b *s3Backend) GetObject(ctx context.Context, input *s3.GetObjectInput) (_ 
 func (b *s3Backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (_ *s3.HeadObjectOutput, err error) {
 	defer translateError(&err)
 	request := &s3.GetObjectInput{
-		Bucket: input.Bucket, Range: input.Range, VersionId: input.VersionId, PartNumber: input.PartNumber,
-		IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
+		Range: input.Range, IfMatch: input.IfMatch, IfNoneMatch: input.IfNoneMatch,
 		IfModifiedSince: input.IfModifiedSince, IfUnmodifiedSince: input.IfUnmodifiedSince,
 	}
-	bucket, err := b.getBucketForRead(ctx, request)
+	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -66,19 +63,9 @@ func (b *s3Backend) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (
 }
 
 // GetObjectTagging returns no tags. The AWS CLI asks for them before a multipart copy.
-func (b *s3Backend) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
-	_, err := b.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key, VersionId: &versionID})
+func (b *s3Backend) GetObjectTagging(ctx context.Context, bucket, key, _ string) (map[string]string, error) {
+	_, err := b.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &bucket, Key: &key})
 	return nil, err
-}
-
-func (b *s3Backend) getBucketForRead(ctx context.Context, input *s3.GetObjectInput) (*catalog.Bucket, error) {
-	if input.PartNumber != nil {
-		return nil, s3err.GetAPIError(s3err.ErrNotImplemented)
-	}
-	if err := rejectVersionID(input.VersionId); err != nil {
-		return nil, err
-	}
-	return b.catalog.GetBucket(ctx, *input.Bucket)
 }
 
 // describeObject evaluates the conditions and the byte range of input. It returns the headers also

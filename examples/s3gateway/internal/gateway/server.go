@@ -10,6 +10,7 @@ import (
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3api"
+	"github.com/versity/versitygw/s3api/controllers"
 	"github.com/versity/versitygw/s3api/middlewares"
 
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
@@ -44,6 +45,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		config.Region,
 		auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin}),
 		nil, nil, nil, nil, // No audit logs, event sender or metrics.
+		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
 		s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
@@ -69,8 +71,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 	return server.ShutDown()
 }
 
-// s3Backend translates between S3 and a catalog. An operation that it does not define is answered
-// with NotImplemented.
+// s3Backend translates between S3 and a catalog. It gets only the requests that validateRequest admits.
 type s3Backend struct {
 	backend.BackendUnsupported
 	catalog *catalog.Catalog

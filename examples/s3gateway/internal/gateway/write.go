@@ -3,14 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"io"
 	"os"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
-	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
@@ -18,20 +17,10 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
-// checksumTypes is the order of the arguments of verifyChecksums.
-var checksumTypes = [...]utils.HashType{
-	utils.HashTypeCRC32, utils.HashTypeCRC32C, utils.HashTypeCRC64NVME,
-	utils.HashTypeMd5, utils.HashTypeSha1, utils.HashTypeSha256, utils.HashTypeSha512,
-	utils.HashTypeXXHASH3, utils.HashTypeXXHASH64, utils.HashTypeXXHASH128,
-}
-
 func (b *s3Backend) PutObject(ctx context.Context, input s3response.PutObjectInput) (output s3response.PutObjectOutput, err error) {
 	defer translateError(&err)
-	body, checksumErr := verifyChecksums(input.Body,
-		input.ChecksumCRC32, input.ChecksumCRC32C, input.ChecksumCRC64NVME,
-		input.ChecksumMD5, input.ChecksumSHA1, input.ChecksumSHA256, input.ChecksumSHA512,
-		input.ChecksumXXHASH3, input.ChecksumXXHASH64, input.ChecksumXXHASH128)
-	if err := cmp.Or(checksumErr, rejectUnsupported(input.SSECustomerKey, input.Tagging)); err != nil {
+	body, err := newChecksumReader(input.Body, "", &input)
+	if err != nil {
 		return output, err
 	}
 	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
@@ -51,9 +40,6 @@ func (b *s3Backend) PutObject(ctx context.Context, input s3response.PutObjectInp
 
 func (b *s3Backend) CopyObject(ctx context.Context, input s3response.CopyObjectInput) (output s3response.CopyObjectOutput, err error) {
 	defer translateError(&err)
-	if err := rejectUnsupported(input.SSECustomerKey, input.Tagging); err != nil {
-		return output, err
-	}
 	bucket, err := b.catalog.GetBucket(ctx, *input.Bucket)
 	if err != nil {
 		return output, err
@@ -122,7 +108,7 @@ func deleteObject(ctx context.Context, bucket *catalog.Bucket, object types.Obje
 	if headers.IsSet() {
 		condition = func(current *client.Object) error {
 			if current == nil {
-				return client.ErrNotFound
+				return nil // As without a condition, so that a retry of a delete succeeds.
 			}
 			return backend.EvaluateObjectDeletePreconditions(string(current.Checksum), current.ModifiedAt, int64(current.Size), headers)
 		}
@@ -156,20 +142,14 @@ func newPutCondition(ifMatch, ifNoneMatch *string) catalog.Condition {
 		return nil
 	}
 	return func(current *client.Object) error {
-		if current == nil {
-			return backend.EvaluateObjectPutPreconditions("", ifMatch, ifNoneMatch, false)
+		var etag string
+		if current != nil {
+			etag = strings.Trim(string(current.Checksum), `"`)
 		}
-		return backend.EvaluateObjectPutPreconditions(string(current.Checksum), ifMatch, ifNoneMatch, true)
-	}
-}
-
-// verifyChecksums returns a reader that fails at EOF unless body matches the x-amz-checksum-*
-// headers. versitygw itself verifies the signed hash, Content-MD5 and trailing checksums.
-func verifyChecksums(body io.Reader, checksums ...*string) (_ io.Reader, err error) {
-	for index, checksum := range checksums {
-		if err == nil && aws.ToString(checksum) != "" {
-			body, err = utils.NewHashReader(body, *checksum, checksumTypes[index])
+		expectedETag := ifMatch
+		if aws.ToString(ifMatch) == "*" { // It matches any object, which versitygw does not implement.
+			expectedETag = &etag
 		}
+		return backend.EvaluateObjectPutPreconditions(etag, expectedETag, ifNoneMatch, current != nil)
 	}
-	return body, err
 }

@@ -1,0 +1,137 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+)
+
+// ErrPartReplaced means that a part was uploaded again with other bytes while Complete was running.
+var ErrPartReplaced = errors.New("a part changed while the upload was being completed")
+
+// Completion describes the object that an upload becomes.
+type Completion struct {
+	Parts     []Part
+	ETag      string
+	Condition Condition
+	Verifier  Verifier
+}
+
+// Verifier receives the bytes of a Completion's parts in order. An error leaves the upload as it was.
+type Verifier interface {
+	io.Writer
+	// FinishPart is called after the last byte of each part.
+	FinishPart() error
+	// FinishObject is called after the last part.
+	FinishObject() error
+}
+
+// Complete concatenates the parts into the object, if the condition holds, and ends the upload.
+// Of concurrent Complete and Abort calls, at most one succeeds.
+func (u *Upload) Complete(ctx context.Context, completion Completion) error {
+	reader, writer := io.Pipe()
+	isCopied := make(chan struct{})
+	go func() {
+		defer close(isCopied)
+		writer.CloseWithError(u.copyParts(ctx, writer, completion))
+	}()
+	blob, request, err := u.bucket.getObjects().writeBlob(u.Key, Content{Body: reader, ETag: completion.ETag})
+	_ = reader.Close() // Closing a pipe never fails.
+	<-isCopied
+	if err != nil {
+		return err
+	}
+
+	// The timeout is far below claimLifetime, so this call cannot succeed with an expired claim.
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	for {
+		current, replacedVersion, err := u.validateCompletion(ctx, completion)
+		firstSentAt := time.Now()
+		if err = cmp.Or(err, validateCommitDelay(blob, firstSentAt)); err != nil {
+			u.bucket.catalog.removeBlob(request.Location)
+			return err
+		}
+		err = current.writeRecord(ctx, &claim{
+			Location: request.Location, Size: request.Size, ETag: completion.ETag,
+			ReplacedVersion: replacedVersion, IsConditional: completion.Condition != nil,
+			RequestID: rand.Text(), FirstSentAt: firstSentAt,
+		})
+		if isRefusal(err) {
+			u.bucket.catalog.removeBlob(request.Location)
+		}
+		if err == nil {
+			err = current.executeClaim(ctx)
+		}
+		if !errors.Is(err, client.ErrFailedPrecondition) {
+			return err
+		}
+	}
+}
+
+// validateCompletion returns a version of the upload at which the parts are unchanged, and the
+// version of the object for which the condition holds, or 0 for the missing key.
+func (u *Upload) validateCompletion(ctx context.Context, completion Completion) (_ *Upload, replacedVersion uint64, err error) {
+	current, err := u.bucket.GetUpload(ctx, u.ID)
+	if err != nil {
+		return nil, 0, err
+	}
+	_, conditionErr := u.bucket.getObjects().evaluateCondition(ctx, u.Key, func(object *client.Object) error {
+		if object != nil {
+			replacedVersion = object.Version
+		}
+		if completion.Condition == nil {
+			return nil
+		}
+		return completion.Condition(object)
+	})
+	// ErrNoSuchUpload takes precedence, because this upload's own object may have failed the condition.
+	uploaded, err := current.ListParts(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	etagsByKey := make(map[string]string, len(uploaded))
+	for _, part := range uploaded {
+		etagsByKey[part.Key] = string(part.Checksum)
+	}
+	for _, part := range completion.Parts {
+		if etagsByKey[part.Key] != string(part.Checksum) {
+			return nil, 0, ErrPartReplaced
+		}
+	}
+	return current, replacedVersion, conditionErr
+}
+
+func (u *Upload) copyParts(ctx context.Context, destination io.Writer, completion Completion) error {
+	destination = io.MultiWriter(destination, completion.Verifier)
+	for _, part := range completion.Parts {
+		if err := u.copyPart(ctx, destination, part); err != nil {
+			return err
+		}
+		if err := completion.Verifier.FinishPart(); err != nil {
+			return err
+		}
+	}
+	return completion.Verifier.FinishObject()
+}
+
+func (u *Upload) copyPart(ctx context.Context, destination io.Writer, part Part) error {
+	current, file, err := u.bucket.getParts().open(ctx, part.Key)
+	if errors.Is(err, client.ErrNotFound) {
+		return ErrNoSuchUpload // Parts are deleted only after their upload.
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if string(current.Checksum) != string(part.Checksum) {
+		return ErrPartReplaced
+	}
+	_, err = io.Copy(destination, file)
+	return err
+}

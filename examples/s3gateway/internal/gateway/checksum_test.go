@@ -1,0 +1,102 @@
+package gateway_test
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"hash"
+	"hash/crc32"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+)
+
+func computeDigest(digest hash.Hash, data string) string {
+	digest.Write([]byte(data))
+	return string(digest.Sum(nil))
+}
+
+func encodeDigest(digest string) *string {
+	return new(base64.StdEncoding.EncodeToString([]byte(digest)))
+}
+
+// uploadWithChecksums uploads minimalPart, copies "last" as the second part, and returns the
+// request that completes the upload with the checksums that the gateway returned.
+func (f *fixture) uploadWithChecksums(algorithm types.ChecksumAlgorithm, checksumType types.ChecksumType) s3.CompleteMultipartUploadInput {
+	ctx, key := f.t.Context(), new("key")
+	f.putObject(*key, "last")
+	upload, err := f.first.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: f.bucket, Key: key, ChecksumAlgorithm: algorithm, ChecksumType: checksumType,
+	})
+	require.NoError(f.t, err)
+	first, err := f.second.UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: f.bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		Body: strings.NewReader(minimalPart), ChecksumAlgorithm: algorithm,
+	})
+	require.NoError(f.t, err)
+	copied, err := f.second.UploadPartCopy(ctx, &s3.UploadPartCopyInput{
+		Bucket: f.bucket, Key: key, UploadId: upload.UploadId, PartNumber: new(int32(2)), CopySource: new(*f.bucket + "/key"),
+	})
+	require.NoError(f.t, err)
+	second := copied.CopyPartResult
+	return s3.CompleteMultipartUploadInput{
+		Bucket: f.bucket, Key: key, UploadId: upload.UploadId,
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{
+			{PartNumber: new(int32(1)), ETag: first.ETag, ChecksumCRC32: first.ChecksumCRC32, ChecksumSHA256: first.ChecksumSHA256},
+			{PartNumber: new(int32(2)), ETag: second.ETag, ChecksumCRC32: second.ChecksumCRC32, ChecksumSHA256: second.ChecksumSHA256},
+		}},
+	}
+}
+
+func TestFullObjectChecksumIsVerified(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	for algorithm, checksumType := range map[types.ChecksumAlgorithm]types.ChecksumType{
+		types.ChecksumAlgorithmCrc32: types.ChecksumTypeFullObject,
+		"":                           "", // Only the completion has a checksum.
+	} {
+		input := f.uploadWithChecksums(algorithm, checksumType)
+		input.ChecksumCRC32 = encodeDigest(computeDigest(crc32.NewIEEE(), minimalPart))
+		require.Equal(t, "BadDigest", getErrorCode(f.first.CompleteMultipartUpload(ctx, &input)))
+		require.Equal(t, "last", f.readObject("key"))
+
+		input.ChecksumCRC32 = encodeDigest(computeDigest(crc32.NewIEEE(), minimalPart+"last"))
+		output, err := f.first.CompleteMultipartUpload(ctx, &input)
+		require.NoError(t, err)
+		require.Equal(t, input.ChecksumCRC32, output.ChecksumCRC32)
+		require.Equal(t, types.ChecksumTypeFullObject, output.ChecksumType)
+		require.Len(t, f.listBlobs(), 1)
+	}
+}
+
+func TestCompositeAndPartChecksumsAreVerified(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	input := f.uploadWithChecksums(types.ChecksumAlgorithmSha256, "")
+	first, second := computeDigest(sha256.New(), minimalPart), computeDigest(sha256.New(), "last")
+	parts := input.MultipartUpload.Parts
+	require.Equal(t, []*string{encodeDigest(first), encodeDigest(second)}, []*string{parts[0].ChecksumSHA256, parts[1].ChecksumSHA256})
+	composite := *encodeDigest(computeDigest(sha256.New(), first+second))
+
+	for _, test := range []struct {
+		expected string
+		input    s3.CompleteMultipartUploadInput
+	}{
+		{"BadDigest", s3.CompleteMultipartUploadInput{ChecksumSHA256: encodeDigest(computeDigest(sha256.New(), minimalPart+"last"))}},
+		{"BadDigest", s3.CompleteMultipartUploadInput{ChecksumSHA256: new(composite + "-3")}},
+		{"InvalidRequest", s3.CompleteMultipartUploadInput{ChecksumCRC32: new("AAAAAA==")}},
+		{"InvalidRequest", s3.CompleteMultipartUploadInput{ChecksumType: types.ChecksumTypeFullObject}},
+	} {
+		test.input.Bucket, test.input.Key, test.input.UploadId, test.input.MultipartUpload = f.bucket, input.Key, input.UploadId, input.MultipartUpload
+		require.Equal(t, test.expected, getErrorCode(f.first.CompleteMultipartUpload(ctx, &test.input)))
+	}
+	parts[1].ChecksumSHA256 = encodeDigest(first)
+	require.Equal(t, "InvalidPart", getErrorCode(f.first.CompleteMultipartUpload(ctx, &input)))
+	require.Equal(t, "last", f.readObject("key"))
+
+	parts[1].ChecksumSHA256, input.ChecksumSHA256 = encodeDigest(second), new(composite+"-2")
+	output, err := f.first.CompleteMultipartUpload(ctx, &input)
+	require.NoError(t, err)
+	require.Equal(t, input.ChecksumSHA256, output.ChecksumSHA256)
+	require.Len(t, f.listBlobs(), 1)
+}
