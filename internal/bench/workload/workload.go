@@ -2,13 +2,9 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"slices"
@@ -134,14 +130,9 @@ func Load(path string) (*Workload, error) {
 
 // Parse decodes a workload, fills in defaults and validates it.
 func Parse(data []byte) (*Workload, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
 	workload := &Workload{ClientCount: DefaultClientCount}
-	if err := decoder.Decode(workload); err != nil {
+	if err := decodeJSON(data, workload); err != nil {
 		return nil, err
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("unexpected data after the JSON object")
 	}
 	for i := range workload.Tenants {
 		tenant := &workload.Tenants[i]

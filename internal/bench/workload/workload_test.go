@@ -62,3 +62,28 @@ func TestErrorsNameTheField(t *testing.T) {
 		require.ErrorContains(t, err, test.expected)
 	}
 }
+
+func TestSyntaxErrorsNameTheLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"":                   "line 1, column 1: unexpected end",
+		"{\n\"seed\": 1,\n}": "line 3, column 1: invalid character '}'",
+		"\ufeff{\r\n\"name\": \"é\" \"seed\": 1}": "line 2, column 13: invalid character '\"'",
+		"{\n\"name\": \"main\n}":                  "line 2, column 14: invalid character '\\n'",
+		"{\n\"seed\": 1":                          "line 2, column 9: unexpected end",
+		"{}\n\n{}":                                "line 3, column 1: invalid character '{' after top-level value",
+		"\n\n{\n\"seed\": \"1\"}":                 "line 4, column 11: json: cannot unmarshal string",
+	} {
+		_, err := Parse([]byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestByteOrderMarkIsIgnored(t *testing.T) {
+	plain, err := os.ReadFile("../../../workloads/main.json")
+	require.NoError(t, err)
+	expected, err := Parse(plain)
+	require.NoError(t, err)
+	actual, err := Parse(append([]byte("\ufeff"), plain...))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
