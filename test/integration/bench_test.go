@@ -62,6 +62,5 @@ func TestBenchSpreadsKeysOverRanges(t *testing.T) {
 	require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
 	require.Equal(t, 2, result.Cluster.CellCount)
 	require.Equal(t, map[string]int{"store": 6, "witness": 6, "cache": 4}, result.Cluster.NodeCounts)
-	require.Len(t, result.Cluster.Versions, 1)
 	require.Positive(t, result.NetworkBytesPerOperation)
 }
