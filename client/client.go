@@ -13,10 +13,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -29,8 +31,11 @@ const readinessPollInterval = 2 * time.Millisecond
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
 	// Endpoints are the HTTP addresses (HOST:PORT) of some caches. One must be reachable during
-	// Dial. The client learns the other caches by itself.
+	// Dial. The client learns the other caches by itself, and asks Endpoints again when it loses them.
 	Endpoints []string
+	// ClusterID is the ID that "zephyr init" prints. The default is the cluster of most of the
+	// Endpoints that answer during Dial. Either way, the client never talks to another cluster.
+	ClusterID string
 	// CertificateDirectory holds ca.crt, ROLE.crt and ROLE.key. Empty means plaintext.
 	CertificateDirectory string
 	// Role selects the certificate in CertificateDirectory. The default is "client".
@@ -51,8 +56,10 @@ type Client struct {
 	credentials *certs.Credentials
 	loop        *transport.Loop
 	// core is used only on loop.
-	core      *clientcore.Client
-	closeOnce sync.Once
+	core *clientcore.Client
+	// cancelDiscovery aborts the background requests to the endpoints.
+	cancelDiscovery context.CancelFunc
+	closeOnce       sync.Once
 	// closed is closed once loop has stopped.
 	closed chan struct{}
 }
@@ -63,32 +70,35 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
 	}
 	c := &Client{closed: make(chan struct{})}
-	if err := c.connect(ctx, config); err != nil {
+	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	c.cancelDiscovery = cancel
+	if err := c.connect(ctx, lifetime, config); err != nil {
+		cancel()
 		return nil, fmt.Errorf("zephyr: %w", err)
 	}
 	return c, nil
 }
 
-func (c *Client) connect(ctx context.Context, config Config) (err error) {
+func (c *Client) connect(ctx, lifetime context.Context, config Config) (err error) {
 	if config.CertificateDirectory != "" {
 		if c.credentials, err = certs.Load(config.CertificateDirectory, cmp.Or(config.Role, certs.RoleClient)); err != nil {
 			return err
 		}
 	}
-	addresses, err := clientcore.Discover(ctx, config.Endpoints, c.credentials)
+	endpoints := clientcore.Endpoints{Addresses: slices.Clone(config.Endpoints), Credentials: c.credentials}
+	if endpoints.ClusterID, err = event.ParseClusterID(config.ClusterID); err != nil {
+		return err
+	}
+	coreConfig, err := endpoints.Discover(ctx, lifetime)
 	if err != nil {
 		return err
 	}
+	coreConfig.MaxBatchDelay, coreConfig.MaxOutstanding, coreConfig.Logger = config.MaxBatchDelay, config.MaxOutstanding, config.Logger
 	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger}
 	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
 		return err
 	}
-	c.loop.Run(func() {
-		c.core = clientcore.New(c.loop, clientcore.Config{
-			CacheAddresses: addresses, MaxBatchDelay: config.MaxBatchDelay,
-			MaxOutstanding: config.MaxOutstanding, Logger: config.Logger,
-		})
-	})
+	c.loop.Run(func() { c.core = clientcore.New(c.loop, coreConfig) })
 	if err = c.waitUntilReady(ctx); err != nil {
 		_ = c.Close()
 	}
@@ -128,6 +138,7 @@ func (c *Client) ReloadCertificates() error {
 // ErrClosed. Close always returns nil, and may be called more than once.
 func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
+		c.cancelDiscovery()
 		c.loop.Close()
 		close(c.closed)
 	})

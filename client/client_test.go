@@ -175,7 +175,10 @@ func TestDialErrorsNameTheCause(t *testing.T) {
 		"ca.crt":                       {Endpoints: []string{"127.0.0.1:0"}, CertificateDirectory: t.TempDir()},
 		"404 Not Found":                {Endpoints: startHTTPServer(http.StatusNotFound, "")},
 		"expected a JSON object":       {Endpoints: startHTTPServer(http.StatusOK, "<html>")},
-		"watch routing at 127.0.0.1:0": {Endpoints: startHTTPServer(http.StatusOK, `{"address": "127.0.0.1:0"}`)},
+		"watch routing at 127.0.0.1:0": {Endpoints: startHTTPServer(http.StatusOK, `{"address": "127.0.0.1:0", "cluster_id": "00000000000000a1"}`)},
+		"wire format version 1":        {Endpoints: startHTTPServer(http.StatusOK, `{"address": "127.0.0.1:0"}`)},
+		"has not found its cluster":    {Endpoints: startHTTPServer(http.StatusServiceUnavailable, "the cache has not found its cluster yet")},
+		"16 hexadecimal digits":        {Endpoints: []string{"127.0.0.1:0"}, ClusterID: "a1"},
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, err := client.Dial(ctx, config)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -23,6 +24,10 @@ import (
 // fakeCache serves discovery and the native protocol on loopback.
 type fakeCache struct {
 	endpoint string
+	loop     *transport.Loop
+	// discovery is the cache that endpoint describes. It starts as this one.
+	discovery atomic.Pointer[fakeCache]
+	listener  *transport.Listener
 	// respond returns the reply to a request, or nil to leave it unanswered.
 	respond func(request *wire.Message) *wire.Message
 	close   func()
@@ -31,20 +36,32 @@ type fakeCache struct {
 func startFakeCache(credentials *certs.Credentials, respond func(*wire.Message) *wire.Message) *fakeCache {
 	loop := requireValue(transport.NewLoop(transport.LoopConfig{}))
 	listener := requireValue(transport.Listen("127.0.0.1:0", credentials))
+	cache := &fakeCache{loop: loop, listener: listener, respond: respond}
+	cache.discovery.Store(cache)
+	cache.setClusterID(0xa1)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, `{"address": %q}`, listener.Addr())
+		described := cache.discovery.Load()
+		fmt.Fprintf(writer, `{"address": %q, "cluster_id": "%016x"}`, described.listener.Addr(), described.loop.GetIdentity().ClusterID)
 	}))
 	if credentials != nil {
 		server.Listener = tls.NewListener(server.Listener, credentials.ServerConfig())
 	}
 	server.Start()
-	cache := &fakeCache{endpoint: server.Listener.Addr().String(), respond: respond, close: func() {
+	cache.endpoint, cache.close = server.Listener.Addr().String(), func() {
 		server.Close()
-		listener.Close()
-		loop.Close()
-	}}
+		cache.closeNativePort()
+	}
 	listener.Serve([]*transport.Loop{loop}, []event.Handler{rpc.Serve(cache)})
 	return cache
+}
+
+func (c *fakeCache) setClusterID(clusterID uint64) {
+	c.loop.Run(func() { c.loop.SetIdentity(event.Identity{ClusterID: clusterID}) })
+}
+
+func (c *fakeCache) closeNativePort() {
+	c.listener.Close()
+	c.loop.Close()
 }
 
 func (c *fakeCache) HandleMessage(conn event.Conn, request *wire.Message) {

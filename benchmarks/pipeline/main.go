@@ -111,7 +111,7 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := clientcore.Discover(ctx, cluster.Endpoints(), credentials)
+	config, err := clientcore.Endpoints{Addresses: cluster.Endpoints(), Credentials: credentials}.Discover(ctx, ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func newGenerator(ctx context.Context, cluster *localcluster.Cluster) (*generato
 	g.loop.Run(func() {
 		for range *connectionCount {
 			c := &client{generator: g}
-			c.conn = g.loop.Dial(addresses[0], event.AnyNode, c)
+			c.conn = g.loop.Dial(config.CacheAddresses[0], event.AnyNode, c)
 			g.clients = append(g.clients, c)
 		}
 	})

@@ -39,7 +39,9 @@ func (h *controllerHost) start(l *leadership) {
 		return
 	}
 	hosted := &hostedController{leader: l, cell: keys.GetSystemCell(d.StartKey)}
-	term := systemrange.Term{Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, Bootstrap: &wire.Bootstrap{}}
+	term := systemrange.Term{
+		Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
+	}
 	s.mustRunOnWorker("read a system range", func() error {
 		source, err := s.engine.NewReader()
 		if err != nil {

@@ -33,12 +33,12 @@ func newNativeTarget(ctx context.Context, endpoints []string, certificateDirecto
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := clientcore.Discover(ctx, endpoints, credentials)
+	config, err := clientcore.Endpoints{Addresses: endpoints, Credentials: credentials}.Discover(ctx, context.WithoutCancel(ctx))
 	if err != nil {
 		return nil, err
 	}
 	// Failures are counted in the result. Hundreds of clients would each log them as well.
-	config := clientcore.Config{CacheAddresses: addresses, Logger: slog.New(slog.DiscardHandler)}
+	config.Logger = slog.New(slog.DiscardHandler)
 	return &nativeTarget{credentials: credentials, config: config}, nil
 }
 

@@ -36,9 +36,14 @@ const (
 
 // Config configures a Client. A zero field means the default.
 type Config struct {
+	// ClusterID is the only cluster that the client talks to. It becomes that of the loop. With 0,
+	// the client accepts any cache.
+	ClusterID uint64
 	// CacheAddresses are the native addresses of some caches, at least one. The client learns
 	// the others from them.
 	CacheAddresses []string
+	// Rediscover, if set, returns a replacement for CacheAddresses, or an error. It may block.
+	Rediscover func() ([]string, error)
 	// MaxBatchDelay is the longest that a request waits for others to share a write with.
 	// A negative value disables the wait.
 	MaxBatchDelay time.Duration
@@ -78,6 +83,7 @@ func New(loop event.Loop, config Config) *Client {
 	if len(config.CacheAddresses) == 0 {
 		panic("clientcore.Config.CacheAddresses is empty")
 	}
+	loop.SetIdentity(event.Identity{ClusterID: config.ClusterID})
 	seeds := slices.Compact(slices.Sorted(slices.Values(config.CacheAddresses)))
 	c := &Client{
 		loop:           loop,
@@ -90,7 +96,7 @@ func New(loop event.Loop, config Config) *Client {
 	c.router = newRouter(loop, seeds, func(address string) *cacheConn {
 		return newCacheConn(loop, address, c.handleReply)
 	})
-	c.watcher = startRoutingWatcher(loop, c.router, cmp.Or(config.Logger, slog.Default()))
+	c.watcher = startRoutingWatcher(loop, c.router, config.Rediscover, cmp.Or(config.Logger, slog.Default()))
 	return c
 }
 

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,89 +13,156 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
 	discoveryPath = "/discovery"
-	// discoveryGracePeriod is how long Discover waits for the other endpoints once one has answered.
-	discoveryGracePeriod = 100 * time.Millisecond
-	maxDiscoveryBytes    = 4 << 10
+	// discoveryGracePeriod is how long discovery waits for the other endpoints once one has answered.
+	discoveryGracePeriod = 500 * time.Millisecond
+	// discoveryRetryDelay is the pause before a cache that has not found its cluster is asked again.
+	discoveryRetryDelay = 50 * time.Millisecond
+	maxDiscoveryBytes   = 4 << 10
 )
 
-// Discover returns the sorted native addresses of the caches whose HTTP addresses (HOST:PORT) are
-// endpoints. It fails only if none answers. nil credentials mean plaintext. It blocks, for at most
-// rpc.DefaultTimeout, and is not part of the event loop code.
-func Discover(ctx context.Context, endpoints []string, credentials *certs.Credentials) ([]string, error) {
-	if len(endpoints) == 0 {
-		return nil, errors.New("no endpoint is configured")
+var errEndpointUnavailable = errors.New("the cache is unavailable")
+
+// Endpoints turns the HTTP addresses of some caches into native ones. Its methods block, for at most
+// rpc.DefaultTimeout, and are not part of the event loop code.
+type Endpoints struct {
+	// Addresses have the form HOST:PORT.
+	Addresses []string
+	// Credentials is nil for plaintext.
+	Credentials *certs.Credentials
+	// ClusterID selects among the caches that answer. If it is 0, their majority does.
+	ClusterID uint64
+}
+
+// Discover returns a Config with ClusterID, CacheAddresses and Rediscover set. ctx limits the call,
+// and the end of lifetime aborts the calls of Rediscover.
+func (e Endpoints) Discover(ctx, lifetime context.Context) (Config, error) {
+	if len(e.Addresses) == 0 {
+		return Config{}, errors.New("no endpoint is configured")
 	}
-	for _, endpoint := range endpoints {
+	for _, endpoint := range e.Addresses {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return nil, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
+			return Config{}, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
 		}
 	}
+	clusterID, addresses, err := e.findCaches(ctx)
+	if err != nil {
+		return Config{}, err
+	}
+	e.ClusterID = clusterID
+	return Config{ClusterID: clusterID, CacheAddresses: addresses, Rediscover: func() ([]string, error) {
+		_, addresses, err := e.findCaches(lifetime)
+		return addresses, err
+	}}, nil
+}
+
+// findCaches returns the cluster and the sorted native addresses of its caches among the endpoints.
+func (e Endpoints) findCaches(ctx context.Context) (clusterID uint64, addresses []string, err error) {
+	tally, err := e.askAllEndpoints(ctx)
+	clusterID = cmp.Or(e.ClusterID, tally.FindMajority(0))
+	switch {
+	case len(tally) == 0:
+		return 0, nil, err
+	case clusterID == 0:
+		return 0, nil, fmt.Errorf("no cluster has most of the endpoints: %v", tally)
+	case len(tally[clusterID]) == 0:
+		return 0, nil, errors.Join(fmt.Errorf("no endpoint belongs to cluster %s; found %v", event.FormatClusterID(clusterID), tally), err)
+	}
+	return clusterID, slices.Compact(slices.Sorted(slices.Values(tally[clusterID]))), nil
+}
+
+// askAllEndpoints returns the native addresses by cluster, and the failures of the other endpoints.
+func (e Endpoints) askAllEndpoints(ctx context.Context) (tally rpc.ClusterTally, failures error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.DefaultTimeout)
 	defer cancel()
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), DisableKeepAlives: true}}
-	scheme := "http"
-	if credentials != nil {
-		scheme = "https"
-	}
-
 	type result struct {
-		address string
-		err     error
+		cache discoveredCache
+		err   error
 	}
-	results := make(chan result, len(endpoints))
-	for _, endpoint := range endpoints {
+	results := make(chan result, len(e.Addresses))
+	for _, endpoint := range e.Addresses {
 		go func() {
-			address, err := fetchNativeAddress(ctx, httpClient, url.URL{Scheme: scheme, Host: endpoint, Path: discoveryPath})
+			cache, err := e.askEndpoint(ctx, endpoint)
 			if err != nil {
 				err = fmt.Errorf("discover the cache at %s: %w", endpoint, err)
 			}
-			results <- result{address, err}
+			results <- result{cache, err}
 		}()
 	}
-	var addresses []string
-	var failures []error
-	for range endpoints {
-		if result := <-results; result.err != nil {
-			failures = append(failures, result.err)
-		} else if addresses = append(addresses, result.address); len(addresses) == 1 {
+	tally = rpc.ClusterTally{}
+	for range e.Addresses {
+		result := <-results
+		if result.err != nil {
+			failures = errors.Join(failures, result.err)
+			continue
+		}
+		if len(tally) == 0 {
 			time.AfterFunc(discoveryGracePeriod, cancel)
 		}
+		tally.Add(result.cache.clusterID, result.cache.address)
 	}
-	if len(addresses) == 0 {
-		return nil, errors.Join(failures...)
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses), nil
+	return tally, failures
 }
 
-func fetchNativeAddress(ctx context.Context, httpClient *http.Client, location url.URL) (string, error) {
+type discoveredCache struct {
+	address   string
+	clusterID uint64
+}
+
+// askEndpoint waits for a cache that is starting, until ctx ends.
+func (e Endpoints) askEndpoint(ctx context.Context, endpoint string) (discoveredCache, error) {
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.Credentials.ClientConfig(), DisableKeepAlives: true}}
+	location := url.URL{Scheme: "http", Host: endpoint, Path: discoveryPath}
+	if e.Credentials != nil {
+		location.Scheme = "https"
+	}
+	cache, err := fetchDiscovery(ctx, httpClient, location)
+	for errors.Is(err, errEndpointUnavailable) {
+		time.Sleep(discoveryRetryDelay)
+		lastError := err
+		if cache, err = fetchDiscovery(ctx, httpClient, location); err != nil && ctx.Err() != nil {
+			return cache, errors.Join(lastError, ctx.Err())
+		}
+	}
+	return cache, err
+}
+
+func fetchDiscovery(ctx context.Context, httpClient *http.Client, location url.URL) (cache discoveredCache, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location.String(), nil)
 	if err != nil {
-		return "", err
+		return cache, err
 	}
 	response, err := httpClient.Do(request)
 	if err != nil {
-		return "", err
+		return cache, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxDiscoveryBytes))
-	if err != nil {
-		return "", err
-	}
-	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("GET %s returned %s: %.200q", discoveryPath, response.Status, body)
+	switch {
+	case err != nil:
+		return cache, err
+	case response.StatusCode == http.StatusServiceUnavailable:
+		return cache, fmt.Errorf("%w: %.200q", errEndpointUnavailable, body)
+	case response.StatusCode != http.StatusOK:
+		return cache, fmt.Errorf("GET %s returned %s: %.200q", discoveryPath, response.Status, body)
 	}
 	var document struct {
-		Address string `json:"address"`
+		Address   string `json:"address"`
+		ClusterID string `json:"cluster_id"`
 	}
 	if err := json.Unmarshal(body, &document); err != nil || document.Address == "" {
-		return "", fmt.Errorf("GET %s returned %.200q, expected a JSON object with an address", discoveryPath, body)
+		return cache, fmt.Errorf("GET %s returned %.200q, expected a JSON object with an address", discoveryPath, body)
 	}
-	return document.Address, nil
+	if document.ClusterID == "" {
+		return cache, fmt.Errorf("GET %s returned no cluster_id: the cache uses wire format version 1 and must be upgraded", discoveryPath)
+	}
+	cache.address = document.Address
+	cache.clusterID, err = event.ParseClusterID(document.ClusterID)
+	return cache, err
 }

@@ -33,9 +33,8 @@ func (r *router) tryBypassCell(cell uint32) bool {
 	return true
 }
 
-// findFallbackCache returns a responsive cache of the cells that follow o's cell, else a responsive
-// seed, else nil. The key and the rank choose where the search starts, so all clients agree on a
-// key's cache, and a retry takes another.
+// findFallbackCache returns a responsive cache of the cells that follow o's cell, or nil. The key
+// and the rank choose where the search starts, so all clients agree on a key's cache, and a retry takes another.
 func (r *router) findFallbackCache(o *Operation) *cacheConn {
 	cells := r.spans.Cells()
 	if index := slices.IndexFunc(cells, func(cell *wire.Cell) bool { return cell.Id == o.cell }); index >= 0 {
@@ -47,5 +46,5 @@ func (r *router) findFallbackCache(o *Operation) *cacheConn {
 			}
 		}
 	}
-	return r.findResponsiveCache(r.seeds, o.keyHash, o.rank, nil)
+	return nil
 }

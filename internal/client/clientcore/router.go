@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 // rendezvous hashing. Any cache can answer for any key, so a stale map costs only time.
 type router struct {
 	loop event.Loop
-	// seeds are the configured addresses. They serve the keys whose cell is unknown, and are the last fallback.
+	// seeds are the caches at the configured addresses. They serve the keys for which spans lists no cache.
 	seeds   []string
 	spans   *routing.SpanMap
 	hotKeys hotKeyDetector
@@ -62,7 +63,8 @@ func (r *router) pickCache(o *Operation) *cacheConn {
 			return cache
 		}
 	}
-	return r.getRankedCache(r.getCellAddresses(o.cell), o.keyHash, o.rank)
+	addresses := r.getCellAddresses(o.cell)
+	return cmp.Or(r.findResponsiveCache(addresses, o.keyHash, o.rank, nil), r.getRankedCache(addresses, o.keyHash, o.rank))
 }
 
 // substituteCache returns cache, or the key's next one in addresses if cache is avoided, or is

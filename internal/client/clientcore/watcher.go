@@ -15,6 +15,9 @@ import (
 // then before it moves to another cache.
 const watchCheckInterval = time.Second
 
+// warningInterval is the least time between two failed discoveries in the log.
+const warningInterval = 10 * time.Second
+
 var errWatchTimeout = errors.New("no routing update or ping response in time")
 
 // routingWatcher keeps a router current from one cache, and moves to another when that one fails.
@@ -23,6 +26,11 @@ type routingWatcher struct {
 	loop   event.Loop
 	router *router
 	logger *slog.Logger
+	// rediscover may be nil. isRediscovering is set while it runs, and hasFreshSeeds from its success
+	// until the next connection.
+	rediscover                     func() ([]string, error)
+	isRediscovering, hasFreshSeeds bool
+	nextWarningAt                  time.Duration
 
 	conn    event.Conn // nil between connections
 	address string
@@ -39,8 +47,8 @@ type routingWatcher struct {
 	isClosed     bool
 }
 
-func startRoutingWatcher(loop event.Loop, router *router, logger *slog.Logger) *routingWatcher {
-	w := &routingWatcher{loop: loop, router: router, logger: logger, nextIndex: loop.Rand().IntN(1 << 20)}
+func startRoutingWatcher(loop event.Loop, router *router, rediscover func() ([]string, error), logger *slog.Logger) *routingWatcher {
+	w := &routingWatcher{loop: loop, router: router, rediscover: rediscover, logger: logger, nextIndex: loop.Rand().IntN(1 << 20)}
 	w.connect()
 	return w
 }
@@ -49,9 +57,7 @@ func (w *routingWatcher) connect() {
 	if w.isClosed {
 		return
 	}
-	addresses := slices.Compact(slices.Sorted(w.router.getKnownAddresses()))
-	w.nextIndex++
-	w.address = addresses[w.nextIndex%len(addresses)]
+	w.address = w.takeNextAddress()
 	conn := w.loop.Dial(w.address, event.AnyNode, w)
 	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}})
 	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
@@ -61,6 +67,35 @@ func (w *routingWatcher) connect() {
 			w.checkProgress()
 		}
 		return w.conn == conn
+	})
+}
+
+// takeNextAddress prefers a cache that has just answered discovery, because all known ones may be gone.
+func (w *routingWatcher) takeNextAddress() string {
+	if w.hasFreshSeeds {
+		w.hasFreshSeeds = false
+		return w.router.seeds[w.loop.Rand().IntN(len(w.router.seeds))]
+	}
+	addresses := slices.Compact(slices.Sorted(w.router.getKnownAddresses()))
+	w.nextIndex++
+	return addresses[w.nextIndex%len(addresses)]
+}
+
+func (w *routingWatcher) refreshSeeds() {
+	if w.rediscover == nil || w.isRediscovering {
+		return
+	}
+	w.isRediscovering = true
+	var seeds []string
+	var err error
+	w.loop.Go(func() { seeds, err = w.rediscover() }, func() {
+		w.isRediscovering = false
+		if err == nil {
+			w.router.seeds, w.hasFreshSeeds = seeds, true
+		} else if w.loop.Now() >= w.nextWarningAt {
+			w.nextWarningAt = w.loop.Now() + warningInterval
+			w.logger.Warn("no endpoint leads to the cluster", "error", err)
+		}
 	})
 }
 
@@ -90,7 +125,9 @@ func (w *routingWatcher) HandleMessage(_ event.Conn, message *wire.Message) {
 func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 	w.conn, w.lastError = nil, fmt.Errorf("watch routing at %s: %w", w.address, err)
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
-	w.failureCount++
+	if w.failureCount++; w.failureCount%2 == 1 { // Every other attempt remains for the caches in the map.
+		w.refreshSeeds()
+	}
 	w.loop.After(addJitter(w.loop, getBackoff(w.failureCount)), w.connect)
 }
 

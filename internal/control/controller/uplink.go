@@ -64,7 +64,7 @@ func (u *uplink) getSeeds(cell uint32) []string {
 		}
 		return slices.Concat(c.directory.header.RootAddresses, c.getAddresses())
 	}
-	seeds := slices.Concat(c.directory.header.RootAddresses, c.term.Bootstrap.JoinAddresses)
+	seeds := slices.Concat(c.directory.header.RootAddresses, c.term.JoinAddresses, c.term.Bootstrap.JoinAddresses)
 	for _, other := range c.directory.Cells()[:min(maxFallbackCells, len(c.directory.Cells()))] {
 		seeds = append(seeds, other.ControllerAddresses...)
 	}

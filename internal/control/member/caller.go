@@ -16,12 +16,18 @@ type Caller struct {
 	peers    *rpc.Pool
 	// lastAddresses holds, by cell, the store that answered last.
 	lastAddresses map[uint32]string
-	isClosed      bool
+	// failedAt holds when each store last gave no reply, unless it has replied since. A search tries
+	// those last, because a silent one can take the whole timeout of every call that starts with it.
+	failedAt map[string]time.Duration
+	isClosed bool
 }
 
 // NewCaller returns a caller that starts each search for a cell's controller at getSeeds(cell).
 func NewCaller(loop event.Loop, getSeeds func(cell uint32) []string) *Caller {
-	return &Caller{loop: loop, getSeeds: getSeeds, peers: rpc.NewPool(loop), lastAddresses: map[uint32]string{}}
+	return &Caller{
+		loop: loop, getSeeds: getSeeds, peers: rpc.NewPool(loop),
+		lastAddresses: map[uint32]string{}, failedAt: map[string]time.Duration{},
+	}
 }
 
 // Call sends control and later calls done exactly once with the reply. Until timeout, it follows
@@ -29,7 +35,7 @@ func NewCaller(loop event.Loop, getSeeds func(cell uint32) []string) *Caller {
 func (c *Caller) Call(control *wire.Control, timeout time.Duration, done func(reply *wire.Message)) {
 	now := c.loop.Now()
 	call := &controlCall{caller: c, control: control, deadline: now + timeout, done: done}
-	call.search = search{startedAt: now, queue: call.getSeeds()}
+	call.search = search{startedAt: now, queue: call.getSeeds(), failedAt: c.failedAt}
 	call.retry(&wire.Error{Message: "no store address is known"})
 }
 
@@ -70,6 +76,11 @@ func (c *controlCall) retry(failure *wire.Error) {
 func (c *controlCall) send(address string) {
 	request := &wire.Message{Body: &wire.Message_Control{Control: c.control}}
 	c.caller.peers.Get(address).Call(request, c.deadline-c.caller.loop.Now(), func(reply *wire.Message) {
+		if reply.CallId == 0 { // a timeout or a connection error
+			c.caller.failedAt[address] = c.caller.loop.Now()
+		} else {
+			delete(c.caller.failedAt, address)
+		}
 		failure := reply.GetError()
 		switch failure.GetCode() {
 		case wire.Code_CODE_NOT_LEADER, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_DEADLINE_EXCEEDED:

@@ -3,8 +3,6 @@ package member
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -16,82 +14,60 @@ import (
 // probeTimeout is how long FindCluster waits for a silent address whose answer could change the result.
 const probeTimeout = 1500 * time.Millisecond
 
-// ErrAmbiguousCluster means that the join addresses lead to several clusters, and to none by a majority.
-var ErrAmbiguousCluster = errors.New("the join addresses belong to several clusters; correct --join")
-
-// FindCluster probes joinAddresses, and later calls done once with the cluster to which more than
-// half of the stores that answer with a cluster belong. The first answer would not do, because an
-// address in an old list may have passed to another cluster. loop must not have a cluster ID.
+// FindCluster probes joinAddresses, and later calls done once with the cluster of the majority of the
+// stores that answer with one. loop must not have a cluster ID.
 func FindCluster(loop event.Loop, joinAddresses []string, done func(clusterID uint64, err error)) {
 	addresses := appendMissing(nil, joinAddresses...)
 	if len(addresses) == 0 {
 		loop.Post(func() { done(0, errors.New("no join address is configured")) })
 		return
 	}
-	tally := clusterTally{pendingCount: len(addresses), addressesByCluster: map[uint64][]string{}}
-	peers, isDone := rpc.NewPool(loop), false
+	s := &clusterSurvey{peers: rpc.NewPool(loop), done: done, pendingCount: len(addresses), tally: rpc.ClusterTally{}}
 	probe := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
+	request := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: probe}}
 	for _, address := range addresses {
-		peers.Get(address).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: probe}}, probeTimeout, func(reply *wire.Message) {
-			if isDone {
-				return
-			}
-			tally.recordReply(address, reply)
-			if clusterID := tally.findMajority(); clusterID != 0 {
-				isDone = true
-				done(clusterID, nil)
-			} else if isDone = tally.pendingCount == 0; isDone {
-				done(0, tally.describeFailure())
-			}
-			if isDone {
-				peers.Close()
-			}
-		})
+		s.peers.Get(address).Call(request, probeTimeout, func(reply *wire.Message) { s.handleReply(address, reply) })
 	}
 }
 
-// clusterTally counts the replies to the probes of FindCluster.
-type clusterTally struct {
-	pendingCount       int
-	addressesByCluster map[uint64][]string
+// clusterSurvey is one call of FindCluster.
+type clusterSurvey struct {
+	peers *rpc.Pool
+	// done is nil once it has been called.
+	done         func(clusterID uint64, err error)
+	pendingCount int
+	tally        rpc.ClusterTally
 	// failures describes the replies without a cluster.
 	failures []string
 }
 
-func (t *clusterTally) recordReply(address string, reply *wire.Message) {
-	t.pendingCount--
+func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
+	if s.done == nil {
+		return
+	}
+	s.pendingCount--
 	switch clusterID := reply.GetProbeResponse().GetClusterId(); {
 	case clusterID != 0:
-		t.addressesByCluster[clusterID] = append(t.addressesByCluster[clusterID], address)
+		s.tally.Add(clusterID, address)
 	case reply.GetError() != nil:
-		t.failures = append(t.failures, reply.GetError().Message)
+		s.failures = append(s.failures, reply.GetError().Message)
 	default:
-		t.failures = append(t.failures, address+" belongs to no cluster yet")
+		s.failures = append(s.failures, address+" belongs to no cluster yet")
+	}
+	switch clusterID := s.tally.FindMajority(s.pendingCount); {
+	case clusterID != 0:
+		s.finish(clusterID, nil)
+	case s.pendingCount > 0:
+	case len(s.tally) > 0:
+		s.finish(0, fmt.Errorf("no cluster has most of the --join addresses: %v", s.tally))
+	default:
+		s.finish(0, fmt.Errorf("no --join address leads to a cluster: %s", strings.Join(s.failures, "; ")))
 	}
 }
 
-// findMajority returns the cluster that has a majority whatever the pending replies say, or 0.
-func (t *clusterTally) findMajority() uint64 {
-	total := t.pendingCount
-	for _, addresses := range t.addressesByCluster {
-		total += len(addresses)
-	}
-	for clusterID, addresses := range t.addressesByCluster {
-		if 2*len(addresses) > total {
-			return clusterID
-		}
-	}
-	return 0
-}
-
-func (t *clusterTally) describeFailure() error {
-	if len(t.addressesByCluster) == 0 {
-		return fmt.Errorf("no join address leads to a cluster: %s", strings.Join(t.failures, "; "))
-	}
-	var clusters []string
-	for _, clusterID := range slices.Sorted(maps.Keys(t.addressesByCluster)) {
-		clusters = append(clusters, fmt.Sprintf("cluster %s at %s",
-			event.FormatClusterID(clusterID), strings.Join(t.addressesByCluster[clusterID], ", ")))
-	}
-	return fmt.Errorf("%w: %s", ErrAmbiguousCluster, strings.Join(clusters, "; "))
+func (s *clusterSurvey) finish(clusterID uint64, err error) {
+	done := s.done
+	s.done = nil
+	s.peers.Close()
+	done(clusterID, err)
 }

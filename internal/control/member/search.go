@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -22,6 +23,8 @@ type search struct {
 	startedAt time.Duration
 	queue     []string
 	tried     []string // in this round
+	// failedAt, which may be nil, moves addresses to the end of each round, the latest failure last.
+	failedAt map[string]time.Duration
 }
 
 // advance returns the address to try after a failure, and the delay before the attempt. The
@@ -35,6 +38,7 @@ func (s *search) advance(now time.Duration, redirects []string, getSeeds func() 
 		delay = min(maxRetryDelay, minRetryDelay+(now-s.startedAt)/retryDelayDivisor)
 	}
 	if len(s.queue) > 0 {
+		slices.SortStableFunc(s.queue, func(a, b string) int { return cmp.Compare(s.failedAt[a], s.failedAt[b]) })
 		address = s.queue[0]
 		s.tried = append(s.tried, address)
 	}

@@ -45,6 +45,8 @@ type Term struct {
 	// Host is the store that runs the controller.
 	Host  *wire.Member
 	Range Range
+	// JoinAddresses are those of the host. They lead to the root when all remembered addresses are outdated.
+	JoinAddresses []string
 	// Bootstrap is the record that founded the cell, or the first cell for the root controller.
 	Bootstrap *wire.Bootstrap
 	// Records is everything that earlier controllers committed, in key order.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 // Backend answers requests. *cache.Cache implements it.
@@ -20,6 +21,8 @@ type Backend interface {
 	Submit(request *wire.Message, done func(reply *wire.Message))
 	// Address returns the address of the native protocol.
 	Address() string
+	// GetClusterID returns 0 until the backend has found its cluster.
+	GetClusterID() uint64
 }
 
 // Register adds MetadataService, gRPC reflection and /discovery to mux. Reflection also lists
@@ -37,7 +40,13 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxRequestBytes)))
 
 	mux.HandleFunc("GET /discovery", func(writer http.ResponseWriter, _ *http.Request) {
+		clusterID := backend.GetClusterID()
+		if clusterID == 0 {
+			http.Error(writer, "the cache has not found its cluster yet", http.StatusServiceUnavailable)
+			return
+		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(map[string]string{"address": backend.Address()}) // fails only if the client is gone
+		document := map[string]string{"address": backend.Address(), "cluster_id": event.FormatClusterID(clusterID)}
+		_ = json.NewEncoder(writer).Encode(document) // fails only if the client is gone
 	})
 }

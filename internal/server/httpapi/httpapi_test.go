@@ -30,6 +30,8 @@ func (f backendFunc) Submit(request *wire.Message, done func(*wire.Message)) {
 
 func (backendFunc) Address() string { return "cache1:7500" }
 
+func (backendFunc) GetClusterID() uint64 { return 0xa1 }
+
 func startServer(t *testing.T, backend backendFunc) *httptest.Server {
 	mux := http.NewServeMux()
 	Register(mux, backend)
@@ -141,7 +143,7 @@ func TestDeadlineReachesBackend(t *testing.T) {
 
 func TestDiscoveryAndReflection(t *testing.T) {
 	server := startServer(t, answerRequest)
-	require.JSONEq(t, `{"address": "cache1:7500"}`, sendRequest(t, server, http.MethodGet, "/discovery", "", ""))
+	require.JSONEq(t, `{"address": "cache1:7500", "cluster_id": "00000000000000a1"}`, sendRequest(t, server, http.MethodGet, "/discovery", "", ""))
 
 	stream := grpcreflect.NewClient(server.Client(), server.URL, connect.WithGRPC()).NewStream(t.Context())
 	services, err := stream.ListServices()
