@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
+	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
 // instantLoop has no timers and no encoding, and its peers answer at the end of the iteration.
@@ -27,6 +28,8 @@ func (l *instantLoop) Now() time.Duration               { return time.Second }
 func (l *instantLoop) After(time.Duration, func())      {}
 func (l *instantLoop) RecycleMessage(*wire.Message)     {}
 func (l *instantLoop) Defer(callback func())            { l.deferred = append(l.deferred, callback) }
+
+func (l *instantLoop) ReadClocks() (time.Duration, time.Time) { return time.Second, time.Unix(1, 0) }
 
 func (l *instantLoop) Dial(_ string, _ uint32, handler event.Handler) event.Conn {
 	return &instantConn{loop: l, handler: handler}
@@ -80,7 +83,10 @@ func BenchmarkGet(b *testing.B) {
 			require.NoError(b, err)
 			defer entries.Close()
 			loop := &instantLoop{}
-			w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries)
+			w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries, nil)
+			sinceBoot, wallTime := loop.ReadClocks()
+			lease := member.NewLease(&wire.HeartbeatResponse{LeaseMilliseconds: 1}, sinceBoot, wallTime)
+			w.checker.grants.set(1, grant{registrationID: 1, roster: &wire.Roster{Cell: 1}, lease: lease})
 			template := newFakeCluster(1).getRoutes()[0].Range
 			for i := range rangeCount {
 				d := template.CloneVT()

@@ -76,8 +76,9 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 			return nil, err
 		}
 	}
+	register := func(cell uint32) { loops[0].Post(func() { c.membership.registrar.register(cell) }) }
 	for _, loop := range loops {
-		c.workers = append(c.workers, newWorker(loop, &config, c.entries))
+		c.workers = append(c.workers, newWorker(loop, &config, c.entries, register))
 	}
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{c}); err != nil {
@@ -107,7 +108,7 @@ func (c *Cache) GetClusterID() uint64 { return c.membership.clusterID.Load() }
 // Link returns the link to the cell's controller. It belongs to the first loop.
 func (c *Cache) Link() *member.Link { return c.membership.link }
 
-// IsReady reports whether the cache has its routing tables and is not stopping.
+// IsReady reports whether the cache has its routing tables, has registered and is not stopping.
 func (c *Cache) IsReady() bool { return c.membership.isServing() }
 
 // Submit handles a Get, Put, Delete or List that did not arrive on a connection. It takes ownership
@@ -123,7 +124,8 @@ type callbackReplier struct{ done func(reply *wire.Message) }
 func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(reply.CloneVT()) }
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
-// done on the first loop once the requests in flight have been answered. It takes at most about 3 s.
+// done on the first loop once the requests in flight have been answered and the registrations
+// released. It takes at most about 4 s.
 func (c *Cache) Drain(done func()) {
 	c.membership.loop.Post(func() { c.membership.drain(done) })
 }

@@ -47,6 +47,7 @@ func TestKeysOfAnotherCellAreForwardedUncached(t *testing.T) {
 	h.commitPut("a")
 	moved := h.splitAt("m", 2)
 	other := h.startCache("cache2", 2, Config{})
+	other.membership.registrar.register(1) // whose witnesses the moved range keeps
 	h.assignSpan(h.cache, moved, 2)
 
 	// cache1 still has the route from before the move.

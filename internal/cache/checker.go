@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -20,19 +21,22 @@ const (
 // witnessClient is one loop's view of a witness.
 type witnessClient struct {
 	remote
+	grant      *cellGrant // from the cell that issued the ID
 	avoidUntil time.Duration
 	openBatch  *checkBatch // the batch that this iteration is filling, or nil
 }
 
 func (c *witnessClient) isPreferred(now time.Duration) bool {
-	return now >= c.avoidUntil && c.isHealthy(now)
+	return now >= c.avoidUntil && c.grant.includes(c.id) && c.isHealthy(now)
 }
 
 // checker sends each witness one CheckRequest per iteration. A batch is sent at the end of the
 // iteration that filled it and takes no read afterwards, so every check is sent after its request
-// arrived.
+// arrived. That is also when the grant is tested: a witness that may be asked then had not been
+// revoked when the request arrived.
 type checker struct {
 	loop    event.Loop
+	grants  *grantTable
 	flusher *event.Trigger
 	open    []*checkBatch
 	pool    pool[checkBatch]
@@ -52,8 +56,8 @@ type checkWaiter struct {
 	witnessIndex int
 }
 
-func newChecker(loop event.Loop) *checker {
-	c := &checker{loop: loop}
+func newChecker(loop event.Loop, grants *grantTable) *checker {
+	c := &checker{loop: loop, grants: grants}
 	c.flusher = event.NewTrigger(loop, c.flushBatches)
 	return c
 }
@@ -98,10 +102,22 @@ func (c *checker) openBatch(witness *witnessClient) *checkBatch {
 
 func (c *checker) flushBatches() {
 	now := c.loop.Now()
+	sinceBoot, wallTime := c.loop.ReadClocks()
 	for _, batch := range c.open {
 		batch.witness.openBatch, batch.sentAt = nil, now
 		batch.witness.recordCall(now)
-		batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
+		granted := &batch.witness.grant.grant
+		if !granted.lease.IsValid(sinceBoot, wallTime) {
+			*granted = grant{}
+		}
+		if granted.includes(batch.witness.id) {
+			batch.request.RegistrationId = granted.registrationID
+			batch.witness.peer.Call(&batch.message, checkTimeout, batch.onReply)
+		} else {
+			c.loop.Post(func() {
+				batch.onReply(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the cache has no lease for witness %d", batch.witness.id))
+			})
+		}
 	}
 	c.open = resetSlice(c.open)
 }

@@ -89,8 +89,7 @@ type exportingController struct {
 func (c *exportingController) HandleClose(event.Conn, error) {}
 
 func (c *exportingController) HandleMessage(conn event.Conn, message *wire.Message) {
-	response := &wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: &wire.HeartbeatResponse{ClusterId: 1}}}
-	rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_ControlResponse{ControlResponse: response}})
+	grantLease(conn, message)
 	if !c.hasStarted {
 		c.hasStarted = true
 		c.sendChunk(conn, 0)

@@ -75,7 +75,7 @@ func newFakeCluster(seed uint64) *fakeCluster {
 		store.Process = c.startServer(store.member.Address, func(conn event.Conn, m *wire.Message) { c.serveStore(store, conn, m) })
 		store.SetIdentity(event.Identity{ClusterID: 1, NodeID: id})
 		witness := &fakeWitness{
-			member: &wire.Member{Id: 10 + id, Address: fmt.Sprint("witness", id)},
+			member: &wire.Member{Id: routing.NewNodeID(1, 10+id), Address: fmt.Sprint("witness", id)},
 			floors: map[routing.Tag]routing.Position{}, bounds: map[uint64]routing.Position{},
 		}
 		witness.Process = c.startServer(witness.member.Address, witness.serveCheck)

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func newSeededHarness(t *testing.T, seed uint64, config Config) *harness {
 // serveHeartbeat sends a cache the routes of its cell once.
 func (h *harness) serveHeartbeat(conn event.Conn, message *wire.Message) {
 	heartbeat := message.GetControl().GetHeartbeat()
-	if h.reports[heartbeat.Node.Address] == nil {
+	if h.reports[heartbeat.Node.Address] == nil && heartbeat.Cache != nil {
 		update := &wire.RoutingUpdate{IsComplete: true}
 		for _, route := range h.getRoutes() {
 			if route.Range.Cell == heartbeat.Node.Cell {
@@ -58,8 +59,18 @@ func (h *harness) serveHeartbeat(conn event.Conn, message *wire.Message) {
 		}
 		conn.Send(wrapRoutingUpdate(update))
 	}
-	h.reports[heartbeat.Node.Address] = heartbeat.Cache
-	response := &wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: &wire.HeartbeatResponse{ClusterId: 1, NodeId: 20}}}
+	h.reports[heartbeat.Node.Address] = cmp.Or(heartbeat.Cache, h.reports[heartbeat.Node.Address])
+	grantLease(conn, message)
+}
+
+// grantLease answers the heartbeat of a cache with a roster that revokes no witness.
+func grantLease(conn event.Conn, message *wire.Message) {
+	granted := &wire.HeartbeatResponse{ClusterId: 1}
+	if heartbeat := message.GetControl().GetHeartbeat(); !heartbeat.ReleasesRegistration {
+		granted.RegistrationId, granted.LeaseMilliseconds = 1, 10_000
+		granted.Roster = &wire.Roster{Cell: heartbeat.Node.Cell, Version: 1}
+	}
+	response := &wire.ControlResponse{Body: &wire.ControlResponse_Heartbeat{Heartbeat: granted}}
 	rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_ControlResponse{ControlResponse: response}})
 }
 

@@ -28,9 +28,13 @@ type membership struct {
 	logger  *slog.Logger
 	link    *member.Link
 	workers []*worker
+	// registration is with the cache's own cell, on link. registrar has those with other cells.
+	registration *registration
+	registrar    *registrar
 
 	// routedWorkerCount counts the workers that have complete routing tables.
 	routedWorkerCount atomic.Int32
+	hasRegistered     atomic.Bool
 	isStopping        atomic.Bool
 	// clusterID is 0 until the link has found the cluster, and then never changes.
 	clusterID atomic.Uint64
@@ -43,7 +47,8 @@ type membership struct {
 
 func newMembership(workers []*worker, config *Config) *membership {
 	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, workers: workers}
-	m.link = member.NewLink(m.loop, member.LinkConfig{
+	m.registrar = &registrar{loop: m.loop, config: config, workers: workers}
+	m.registration = newRegistration(workers, member.LinkConfig{
 		Node:            config.Node,
 		JoinAddresses:   config.JoinAddresses,
 		ClusterID:       config.ClusterID,
@@ -51,12 +56,13 @@ func newMembership(workers []*worker, config *Config) *membership {
 		FillHeartbeat:   m.fillHeartbeat,
 		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
-	})
+	}, func() { m.hasRegistered.Store(true) })
+	m.link = m.registration.link
 	return m
 }
 
 func (m *membership) isServing() bool {
-	return int(m.routedWorkerCount.Load()) == len(m.workers) && !m.isStopping.Load()
+	return int(m.routedWorkerCount.Load()) == len(m.workers) && m.hasRegistered.Load() && !m.isStopping.Load()
 }
 
 func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
@@ -109,19 +115,14 @@ func (m *membership) drain(done func()) {
 }
 
 func (m *membership) drainWorkers(done func()) {
-	remainingCount := len(m.workers)
-	countWorker := func() {
-		if remainingCount--; remainingCount == 0 {
-			done()
-		}
-	}
-	for _, w := range m.workers {
-		w.loop.Post(func() { w.drain(func() { m.loop.Post(countWorker) }) })
-	}
+	runOnWorkers(m.workers, (*worker).drain, func() {
+		m.registration.release(func() { m.registrar.releaseAll(done) })
+	})
 }
 
 // close may be called from any goroutine.
 func (m *membership) close() {
 	m.isStopping.Store(true)
 	m.loop.Post(m.link.Close)
+	m.loop.Post(m.registrar.close)
 }

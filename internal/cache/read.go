@@ -96,7 +96,8 @@ func (r *read) startCheck() {
 }
 
 func (r *read) askWitness(index int) {
-	if !r.target.witnesses[index].peer.IsResponsive() {
+	if witness := r.target.witnesses[index]; !witness.grant.includes(witness.id) || !witness.peer.IsResponsive() {
+		r.worker.checker.grants.requestIfMissing(witness, r.worker.loop.Now())
 		r.check.statuses[index] = witnessFailed
 		return
 	}

@@ -32,9 +32,10 @@ type router struct {
 	peers     *rpc.Pool
 	stores    map[uint32]*storeClient
 	witnesses map[uint32]*witnessClient
+	grants    *grantTable
 }
 
-func newRouter(loop event.Loop, node *wire.Node) *router {
+func newRouter(loop event.Loop, node *wire.Node, grants *grantTable) *router {
 	r := &router{
 		loop:      loop,
 		cell:      node.Cell,
@@ -44,6 +45,7 @@ func newRouter(loop event.Loop, node *wire.Node) *router {
 		peers:     rpc.NewPool(loop),
 		stores:    map[uint32]*storeClient{},
 		witnesses: map[uint32]*witnessClient{},
+		grants:    grants,
 	}
 	r.feed = &spanFeed{loop: loop, spans: r.spans}
 	r.finder = newRouteFinder(loop, r.spans, r.routes)
@@ -156,6 +158,7 @@ func (r *router) getWitness(witness *wire.Member) *witnessClient {
 	client := r.witnesses[witness.GetId()]
 	if client == nil {
 		client = &witnessClient{remote: remote{id: witness.GetId(), peer: r.peers.Get(witness.GetAddress())}}
+		client.grant = r.grants.get(routing.GetIssuingCell(client.id))
 		r.witnesses[client.id] = client
 	}
 	return client

@@ -51,13 +51,14 @@ type worker struct {
 	valueBuffer []byte
 }
 
-func newWorker(loop event.Loop, config *Config, entries *entrytable.Table) *worker {
+func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, register func(cell uint32)) *worker {
+	grants := newGrantTable(register)
 	w := &worker{
 		loop:           loop,
 		entries:        newEntryBatcher(loop, entries),
-		router:         newRouter(loop, config.Node),
+		router:         newRouter(loop, config.Node, grants),
 		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
-		checker:        newChecker(loop),
+		checker:        newChecker(loop, grants),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
 		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
 	}
@@ -169,4 +170,18 @@ func (w *worker) close() {
 	}
 	// Batches of this iteration are flushed first; they would dial again.
 	w.loop.Defer(w.router.close)
+}
+
+// runOnWorkers runs task on the loop of each worker, and calls done on the first worker's loop once
+// each task has called finish.
+func runOnWorkers(workers []*worker, task func(w *worker, finish func()), done func()) {
+	remainingCount := len(workers)
+	countWorker := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for _, w := range workers {
+		w.loop.Post(func() { task(w, func() { workers[0].loop.Post(countWorker) }) })
+	}
 }

@@ -55,6 +55,7 @@ type leadership struct {
 	// blockedTicks counts while the gate stays at blockedIndex, and blockedTickLimit backs off.
 	blockedTicks, blockedTickLimit int
 	blockedIndex                   uint64
+	gateMonitor                    witness.GateMonitor
 }
 
 func (r *replica) startLeadership() {
@@ -175,6 +176,7 @@ func (l *leadership) tick() {
 	r.raft.Tick()
 	l.transferTicks = max(0, l.transferTicks-1)
 	l.expireWrites()
+	r.store.reporter.markBlocking(l.gateMonitor.Tick(l.gate))
 	l.transferIfGateIsBlocked()
 	l.advanceReconfiguration()
 	l.resumeAbandonedMerge()

@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/witness"
 )
 
 const (
@@ -105,13 +106,15 @@ func (s *peerSet) isDegraded(storeID uint32) bool {
 
 // reachesWitnessQuorum reports whether another store could open the commit gate for witnesses.
 func (s *peerSet) reachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool {
-	count := 0
-	for _, witness := range witnesses {
-		if s.byID[storeID].reportsWitness(witness.Id) || s.isWitnessRevoked(witness.Id) {
-			count++
+	reachableCount, revokedCount := 0, 0
+	for _, member := range witnesses {
+		if s.isWitnessRevoked(member.Id) {
+			revokedCount++
+		} else if s.byID[storeID].reportsWitness(member.Id) {
+			reachableCount++
 		}
 	}
-	return count >= routing.WitnessQuorum
+	return witness.IsQuorum(reachableCount, revokedCount)
 }
 
 func (s *peerSet) isWitnessRevoked(witnessID uint32) bool {

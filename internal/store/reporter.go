@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,6 +15,7 @@ const maxReportedRanges = 2000
 type reporter struct {
 	store                       *Store
 	changedRanges, changedLoads rangeIDQueue
+	blockingWitnessIDs          []uint32
 
 	hasReachedController bool
 	hasRemovedQuarantine bool
@@ -55,6 +57,16 @@ func (r *reporter) markChanged(rangeID uint64) {
 
 func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.push(rangeID) }
 
+// markBlocking reports witnesses for which a write is waiting, so that the controller probes them.
+func (r *reporter) markBlocking(witnessIDs []uint32) {
+	for _, id := range witnessIDs {
+		if !slices.Contains(r.blockingWitnessIDs, id) {
+			r.blockingWitnessIDs = append(r.blockingWitnessIDs, id)
+			r.store.link.Expedite()
+		}
+	}
+}
+
 func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	s := r.store
 	if isFirst {
@@ -67,6 +79,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 		IsFirst: isFirst, IsStopping: s.isStopping, ShedPerSecond: r.measureShedRate(),
 		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes,
 	}
+	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.pop(maxReportedRanges) {
 		if replica := s.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.getRoute())

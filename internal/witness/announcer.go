@@ -73,8 +73,7 @@ func (a *Announcer) GetReachableIDs() []uint32 {
 	return ids
 }
 
-// RecheckRevocations is called when IsRevoked may have changed. A revoked witness counts as having
-// acknowledged everything.
+// RecheckRevocations is called when IsRevoked may have changed. No entry waits for a revoked witness.
 func (a *Announcer) RecheckRevocations() {
 	for _, s := range a.streams {
 		if !s.isRevoked && a.config.IsRevoked(s.witnessID) {

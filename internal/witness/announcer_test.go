@@ -100,7 +100,7 @@ func TestRefusalIsNoAcknowledgement(t *testing.T) {
 	require.EqualValues(t, 10, gate.Witnessed())
 }
 
-func TestRevocationAcknowledgesEverything(t *testing.T) {
+func TestEntryWaitsForEveryRemainingWitnessAfterARevocation(t *testing.T) {
 	f := newFixture(t)
 	gate := NewGate(10)
 	f.processes[0].Crash(false)
@@ -108,6 +108,11 @@ func TestRevocationAcknowledgesEverything(t *testing.T) {
 	f.announce(gate, 11, 100)
 	require.EqualValues(t, 10, gate.Witnessed())
 	f.isRevoked[1] = true
+	f.announcer.RecheckRevocations()
+	f.RunFor(100 * time.Millisecond)
+	require.EqualValues(t, 10, gate.Witnessed(), "a revocation is no acknowledgement")
+	require.Equal(t, []uint32{2}, gate.GetBlockingWitnessIDs())
+	f.isRevoked[2] = true
 	f.announcer.RecheckRevocations()
 	f.RunFor(100 * time.Millisecond)
 	require.EqualValues(t, 11, gate.Witnessed())

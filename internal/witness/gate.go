@@ -31,8 +31,9 @@ type replicaIndex struct {
 type gateEntry struct {
 	gate         *Gate
 	announcement *wire.Announcement
-	// acknowledged has one bit for each member of the entry's witness set.
-	acknowledged uint8
+	witnesses    []*wire.Member
+	// Each has one bit for each of witnesses.
+	acknowledged, revoked uint8
 }
 
 // NewGate returns the gate of a term that starts with the given commit index.
@@ -73,6 +74,20 @@ func (g *Gate) Close() { g.isClosed, g.entries = true, nil }
 // IsBlocked reports whether an entry is waiting for a witness quorum.
 func (g *Gate) IsBlocked() bool { return len(g.entries) > 0 }
 
+// GetBlockingWitnessIDs returns the witnesses for which the first entry without a quorum waits.
+func (g *Gate) GetBlockingWitnessIDs() (ids []uint32) {
+	if !g.IsBlocked() {
+		return nil
+	}
+	first := g.entries[0]
+	for i, witness := range first.witnesses {
+		if (first.acknowledged|first.revoked)&(1<<i) == 0 {
+			ids = append(ids, witness.Id)
+		}
+	}
+	return ids
+}
+
 func (g *Gate) findReplica(replicaID uint64) *replicaIndex {
 	for i := range g.realIndexes {
 		if g.realIndexes[i].replicaID == replicaID {
@@ -92,7 +107,7 @@ func (g *Gate) appendEntry(index uint64, announcement *wire.Announcement, witnes
 	}
 	var entry *gateEntry
 	if announcement != nil && len(witnesses) > 0 {
-		entry = &gateEntry{gate: g, announcement: announcement}
+		entry = &gateEntry{gate: g, announcement: announcement, witnesses: witnesses}
 	}
 	g.entries = append(g.entries, entry)
 	g.advance()
@@ -120,5 +135,15 @@ func (g *Gate) advance() bool {
 
 // isPending reports whether another acknowledgement of the entry would matter.
 func (e *gateEntry) isPending() bool {
-	return e != nil && !e.gate.isClosed && bits.OnesCount8(e.acknowledged) < routing.WitnessQuorum
+	return e != nil && !e.gate.isClosed && !IsQuorum(bits.OnesCount8(e.acknowledged), bits.OnesCount8(e.revoked&^e.acknowledged))
+}
+
+// IsQuorum reports whether an entry may commit if acknowledgedCount of its witnesses have it and
+// revokedCount of the others are revoked.
+//
+// A revoked witness does not count as an acknowledgement: it is only no longer waited for. So two
+// witnesses can both miss a committed entry only if both are revoked, and one that answers after
+// its revocation, because its clocks and a cache's were stopped, causes no stale read.
+func IsQuorum(acknowledgedCount, revokedCount int) bool {
+	return acknowledgedCount >= min(routing.WitnessQuorum, routing.WitnessCount-revokedCount)
 }

@@ -90,7 +90,7 @@ func (n *Node) handleHeartbeatResponse(response *wire.HeartbeatResponse, sentSin
 	}
 	n.setID(n.identity.Get().NodeId)
 	if response.LeaseMilliseconds > 0 && response.NodeId == n.id {
-		n.lease = newLease(sentSinceBoot, sentWallTime, time.Duration(response.LeaseMilliseconds)*time.Millisecond)
+		n.lease, n.registrations = member.NewLease(response, sentSinceBoot, sentWallTime), response.Registrations
 	}
 }
 

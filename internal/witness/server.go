@@ -1,11 +1,14 @@
 package witness
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -29,7 +32,9 @@ type server struct {
 
 	// id is 0 while the node is not a member. lease and tags belong to this ID only.
 	id    uint32
-	lease lease
+	lease member.Lease
+	// registrations came with lease.
+	registrations *wire.RegistrationList
 
 	checks         []*queuedCheck
 	queuedKeyCount int
@@ -74,12 +79,12 @@ func newServer(loop event.Loop, config Config) *server {
 // setID discards the lease and the state of the previous ID.
 func (s *server) setID(id uint32) {
 	if id != s.id {
-		s.id, s.lease = id, lease{}
+		s.id, s.lease = id, member.Lease{}
 		s.tags.forgetAll()
 	}
 }
 
-func (s *server) hasLease() bool { return s.lease.isValid(s.loop.ReadClocks()) }
+func (s *server) hasLease() bool { return s.lease.IsValid(s.loop.ReadClocks()) }
 
 // HandleMessage implements [event.Handler].
 func (s *server) HandleMessage(conn event.Conn, message *wire.Message) {
@@ -109,6 +114,15 @@ func (s *server) checkAddressee(witnessID uint32) *wire.Message {
 		return nil
 	}
 	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the message is for witness %d, and this is witness %d", witnessID, s.id)
+}
+
+// checkRegistration returns a refusal for a cache whose registration has ended, or nil. The
+// controller no longer waits for that cache when it revokes a witness.
+func (s *server) checkRegistration(id uint64) *wire.Message {
+	if id == 0 || id > s.registrations.GetLastIssuedId() || slices.Contains(s.registrations.GetIds(), id) {
+		return nil
+	}
+	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache registration %d has ended", id)
 }
 
 // recordAnnouncements needs neither state nor a lease: a tag without state will be initialized to
@@ -155,7 +169,7 @@ func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *
 	}
 	check := s.takeCheck()
 	check.conn, check.callID, check.deadline = conn, message.CallId, s.loop.Now()+rpc.GetTimeout(message)
-	check.request.WitnessId = request.WitnessId
+	check.request.WitnessId, check.request.RegistrationId = request.WitnessId, request.RegistrationId
 	check.request.RangeIds = append(check.request.RangeIds[:0], request.RangeIds...)
 	check.request.WitnessEpochs = append(check.request.WitnessEpochs[:0], request.WitnessEpochs...)
 	check.request.KeyHashes = append(check.request.KeyHashes[:0], request.KeyHashes...)
@@ -193,7 +207,7 @@ func (s *server) answerChecks() {
 			continue
 		}
 		keyCount += len(request.KeyHashes)
-		if check.reply = s.checkAddressee(request.WitnessId); check.reply == nil {
+		if check.reply = cmp.Or(s.checkAddressee(request.WitnessId), s.checkRegistration(request.RegistrationId)); check.reply == nil {
 			check.response.Bounds, check.reply = s.readBounds(request, check.response.Bounds), &check.answer
 		}
 	}

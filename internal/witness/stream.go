@@ -84,7 +84,7 @@ func (s *stream) isUnused() bool {
 	return s.referenceCount == 0 && s.callCount == 0 && len(s.queue) == 0
 }
 
-// revoke fails the calls in flight. Their deliveries return to the queue, which flush acknowledges.
+// revoke fails the calls in flight. Their deliveries return to the queue, which flush settles.
 func (s *stream) revoke() {
 	s.isRevoked = true
 	s.peer.Close()
@@ -105,7 +105,10 @@ func (s *stream) flush() {
 	s.queue, s.initReplies = nil, nil
 	switch {
 	case s.isRevoked:
-		s.acknowledge(queue)
+		for _, d := range queue {
+			d.entry.revoked |= d.witnessBit
+		}
+		s.advanceGates(queue)
 	case !s.peer.IsResponsive():
 		// The witness repeats its InitRequests, so their replies can be dropped.
 		s.queue = queue
@@ -154,6 +157,10 @@ func (s *stream) acknowledge(batch []delivery) {
 	for _, d := range batch {
 		d.entry.acknowledged |= d.witnessBit
 	}
+	s.advanceGates(batch)
+}
+
+func (s *stream) advanceGates(batch []delivery) {
 	for _, d := range batch {
 		if !s.isClosed && d.entry.gate.advance() {
 			s.config.OnAdvance(d.rangeID, d.entry.gate)

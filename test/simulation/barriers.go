@@ -13,6 +13,7 @@ import (
 
 // barrierMonitor checks the invariant behind the read rule, from messages alone: once any store has
 // shown a newer version of a key, no two witnesses report bounds that an older version would pass.
+// Two revoked witnesses may, except to checks that caches sent after the revocation.
 //
 // A history shows a broken barrier only if a cache holds that very version, asks those two
 // witnesses, and is read just then. The monitor needs none of the three.
@@ -52,6 +53,8 @@ type keyView struct {
 type missedWrite struct {
 	witnessID     uint32
 	stalePosition routing.Position
+	// isLate means that a cache asked after the witness's revocation.
+	isLate bool
 }
 
 func newBarrierMonitor(c *Cluster) *barrierMonitor {
@@ -101,7 +104,7 @@ func (m *barrierMonitor) inspectPacket(packet *simloop.Packet) {
 		request := body.WriteRequest.CloneVT()
 		m.onReply[id] = func(reply *wire.Message) { m.recordWrites(request, reply.GetWriteResponse()) }
 	case *wire.Message_CheckRequest:
-		m.onReply[id] = m.expectBounds(body.CheckRequest)
+		m.onReply[id] = m.expectBounds(body.CheckRequest, m.cluster.revocations.isLateCheck(packet))
 	case *wire.Message_ReadResponse, *wire.Message_WriteResponse, *wire.Message_CheckResponse, *wire.Message_Error:
 		if handleReply := m.onReply[id]; handleReply != nil {
 			delete(m.onReply, id)
@@ -176,7 +179,7 @@ func (s *keyState) findView(tag routing.Tag) *keyView {
 }
 
 // expectBounds notes what is stale as request arrives, and returns the handler of its reply.
-func (m *barrierMonitor) expectBounds(request *wire.CheckRequest) func(reply *wire.Message) {
+func (m *barrierMonitor) expectBounds(request *wire.CheckRequest, isLate bool) func(reply *wire.Message) {
 	witnessID := request.WitnessId
 	views, stalePositions := make([]*keyView, len(request.KeyHashes)), make([]routing.Position, len(request.KeyHashes))
 	for i, keyHash := range request.KeyHashes {
@@ -188,7 +191,7 @@ func (m *barrierMonitor) expectBounds(request *wire.CheckRequest) func(reply *wi
 	return func(reply *wire.Message) {
 		for i, bound := range reply.GetCheckResponse().GetBounds() {
 			if bound != 0 && routing.Position(bound) <= stalePositions[i] {
-				m.recordMissedWrite(views[i], missedWrite{witnessID, stalePositions[i]}, routing.Position(bound))
+				m.recordMissedWrite(views[i], missedWrite{witnessID, stalePositions[i], isLate}, routing.Position(bound))
 			}
 		}
 	}
@@ -198,9 +201,9 @@ func (m *barrierMonitor) expectBounds(request *wire.CheckRequest) func(reply *wi
 func (m *barrierMonitor) recordMissedWrite(view *keyView, added missedWrite, bound routing.Position) {
 	isKnown := false
 	for i, earlier := range view.missedWrites {
-		if earlier.witnessID == added.witnessID {
+		if earlier.witnessID == added.witnessID && earlier.isLate == added.isLate {
 			view.missedWrites[i].stalePosition, isKnown = max(earlier.stalePosition, added.stalePosition), true
-		} else if bound <= earlier.stalePosition && earlier.stalePosition <= added.stalePosition {
+		} else if bound <= earlier.stalePosition && earlier.stalePosition <= added.stalePosition && m.canFormBarrier(earlier, added) {
 			m.cluster.Failf("witnesses %d and %d both pass a superseded version of %s at position %v under tag %v",
 				earlier.witnessID, added.witnessID, keys.Format(view.key), earlier.stalePosition, view.tag)
 		}
@@ -208,4 +211,11 @@ func (m *barrierMonitor) recordMissedWrite(view *keyView, added missedWrite, bou
 	if !isKnown {
 		view.missedWrites = append(view.missedWrites, added)
 	}
+}
+
+// canFormBarrier reports whether a read could rest on both answers.
+func (m *barrierMonitor) canFormBarrier(a, b missedWrite) bool {
+	revocations, now := m.cluster.revocations, m.cluster.Now()
+	areRevoked := revocations.isRevoked(a.witnessID, now) && revocations.isRevoked(b.witnessID, now)
+	return a.witnessID != b.witnessID && (!areRevoked || a.isLate && b.isLate)
 }

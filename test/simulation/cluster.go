@@ -83,6 +83,7 @@ type Cluster struct {
 	firstReports map[rangeGeneration]*wire.Descriptor
 	losses       *lossTracker
 	barriers     *barrierMonitor
+	revocations  *revocationMonitor
 	clientCount  int
 	err          error
 }
@@ -97,6 +98,7 @@ func NewCluster(seed uint64, options Options) *Cluster {
 	}
 	c.logger = c.newLogger("simulation")
 	c.barriers, c.losses = newBarrierMonitor(c), newLossTracker(c)
+	c.revocations = newRevocationMonitor(c)
 	c.SetFilter(c.inspectPacket)
 	c.Operator = newOperator(c)
 	for cell := range uint32(c.options.CellCount) {
@@ -230,6 +232,7 @@ func (c *Cluster) inspectPacket(packet *simloop.Packet) bool {
 		}
 		c.Ranges.Update(route)
 	}
+	c.revocations.inspectPacket(packet)
 	c.barriers.inspectPacket(packet)
 	isDelivered := c.Filter == nil || c.Filter(packet)
 	if c.options.Log.IncludesMessages {

@@ -29,6 +29,8 @@ type injector struct {
 	quietUntil time.Duration
 	isStopped  bool
 
+	suspensions []*suspension
+
 	network    *networkFaults
 	savedNode  *Node
 	savedID    uint32
@@ -45,8 +47,11 @@ var allFaults = []fault{
 	{"crash a leader", func(i *injector) { i.crash(i.pickLeader()) }},
 	{"crash many nodes", (*injector).crashManyNodes},
 	{"crash during a sync", (*injector).crashDuringSync},
-	{"restart a store gracefully", (*injector).restartGracefully},
+	{"restart a store gracefully", func(i *injector) { i.restartGracefully(i.pickLeader()) }},
+	{"restart a cache gracefully", func(i *injector) { i.restartGracefully(i.pickNodeWithRole(RoleCache)) }},
 	{"pause a node", (*injector).pauseNode},
+	{"suspend a node", (*injector).suspendNode},
+	{"suspend lease holders", (*injector).suspendLeaseHolders},
 	{"stall a disk", (*injector).stallDisk},
 	{"slow a disk", (*injector).slowDisk},
 	{"jump a clock", (*injector).jumpClock},
@@ -171,8 +176,7 @@ func (i *injector) crashDuringSync() {
 	})
 }
 
-func (i *injector) restartGracefully() {
-	node := i.pickLeader()
+func (i *injector) restartGracefully(node *Node) {
 	if !node.IsRunning() || node.Process.IsPaused() {
 		return
 	}

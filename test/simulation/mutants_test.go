@@ -30,7 +30,7 @@ func replace(file, original, replacement string) []mutation.Mutation {
 
 var mutants = []mutant{
 	{"no-commit-gate", simulationPackage, replace("witness/gate.go", "return min(index, g.witnessed)", "return index")},
-	{"write-quorum-of-one", simulationPackage, replace("witness/gate.go", "< routing.WitnessQuorum", "< routing.WitnessQuorum-1")},
+	{"write-quorum-of-one", simulationPackage, replace("witness/gate.go", "min(routing.WitnessQuorum,", "min(routing.WitnessQuorum-1,")},
 	{"refusal-acknowledges", simulationPackage, replace("witness/stream.go", "s.isAcknowledging = reply.Body == nil", "s.isAcknowledging = true")},
 	{"new-leader-does-not-announce", simulationPackage, replace("store/leadership.go", "entry.GetIndex(), announcement, command.GetWitnesses())",
 		"entry.GetIndex(), map[bool]*wire.Announcement{true: announcement}[entry.GetTerm() == l.term], command.GetWitnesses())")},
@@ -139,16 +139,13 @@ var mutants = []mutant{
 	{"nonce-repeats-after-restart", "internal/witness", replace("witness/tagset.go", "nonce: s.random.Uint64()", "nonce: 1")},
 	{"announcement-needs-lease", "internal/witness", replace("witness/server.go", "\ts.initializer.addStore(conn)\n",
 		"if !s.hasLease() {\nreturn s.checkAddressee(0)\n}\ns.initializer.addStore(conn)\n")},
-	{"revocation-acknowledges-nothing", "internal/witness", replace("witness/stream.go", "\t\ts.acknowledge(queue)\n", "")},
+	{"gate-waits-for-revoked-witness", "internal/witness", replace("witness/stream.go", "d.entry.revoked |= d.witnessBit", "_ = d")},
 	{"data-directory-is-not-locked", "internal/control/member", replace("control/member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))", "io.NopCloser(nil), error(nil)")},
 	{"empty-directory-keeps-id", "internal/control/controller", replace("control/controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
 		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
 	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller/leases.go", "\tm.save()\n", "")},
 	{"no-drift-margin", "internal/control/controller", replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
-	{"lease-during-revocation", "internal/control/controller", slices.Concat(
-		replace("control/controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:"),
-		replace("control/controller/leases.go", "IsRetired: n.IsRevoking, ", ""),
-		replace("control/controller/leases.go", "if !n.IsRevoking {", "{"))},
+	{"lease-during-revocation", "internal/control/controller", replace("control/controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:")},
 	{"failed-write-fills-entry", "internal/cache", replace("cache/write.go", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",
 		"case wire.Code_CODE_FAILED_PRECONDITION:\nw.fillEntry(result, tag, position)\n")},
 	{"lease-without-read-index", "internal/control/controller", replace("store/controllers.go", "\tc.leader.confirm(func(result confirmation) {",
@@ -159,14 +156,14 @@ var mutants = []mutant{
 				earlier.acknowledged |= d.witnessBit
 			}
 		}`)},
-	{"lease-ignores-boot-clock", "internal/witness", replace("witness/lease.go", "sinceBoot < l.endSinceBoot && ", "")},
-	{"lease-ignores-wall-clock", "internal/witness", replace("witness/lease.go", " && wallTime.UnixNano() < l.endUnixNanoseconds", "")},
-	{"lease-counts-from-reply", "internal/witness", replace("witness/node.go", "\t\tn.lease = newLease(",
-		"sentSinceBoot, sentWallTime = n.loop.ReadClocks()\nn.lease = newLease(")},
+	{"lease-ignores-boot-clock", "internal/witness", replace("control/member/lease.go", "sinceBoot < l.endSinceBoot && ", "")},
+	{"lease-ignores-wall-clock", "internal/witness", replace("control/member/lease.go", " && wallTime.UnixNano() < l.endUnixNanoseconds", "")},
+	{"lease-counts-from-reply", "internal/witness", replace("witness/node.go", "\t\tn.lease, n.registrations = ",
+		"sentSinceBoot, sentWallTime = n.loop.ReadClocks()\nn.lease, n.registrations = ")},
 	{"lease-tested-before-table", "internal/witness", slices.Concat(
 		replace("witness/server.go", "\thasLease := s.hasLease()\n", ""),
 		replace("witness/server.go", "\tcount, keyCount := 0, 0\n", "count, keyCount, hasLease := 0, 0, s.hasLease()\n"))},
-	{"new-controller-skips-revocation-wait", "internal/control/controller", replace("control/controller/membership.go", "m.awaitLeaseExpiry(n)",
+	{"new-controller-skips-revocation-wait", "internal/control/controller", replace("control/controller/membership.go", "m.awaitRevocation(n)",
 		"c.loop.After(0, func() { m.remove(n) })")},
 	{"id-is-reused", "internal/control/controller", replace("control/controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
@@ -219,7 +216,7 @@ var mutants = []mutant{
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, leaseMutants) {
 		assert.NoError(t, mutation.Check(t.Context(), m.mutations...), m.name)
 	}
 }
@@ -230,7 +227,7 @@ func TestMutantsFail(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants")
 	}
-	for _, m := range mutants {
+	for _, m := range slices.Concat(mutants, leaseMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			arguments := []string{"-vet=off", "-timeout=0", "./" + m.testPackage, "-failfast"}

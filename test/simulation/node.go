@@ -38,6 +38,7 @@ type Node struct {
 	disk     *disk
 	identity *member.IdentityFile
 	isReady  func() bool
+	drain    func(done func())
 	// release frees what a crashed run holds outside the Go heap.
 	release func()
 	// store is the current or the last run of a store, and nil for another role.
@@ -114,10 +115,10 @@ func (n *Node) SaveDisk() *vfs.MemFS { return copyDisk(n.disk.memory, false) }
 // RestoreDisk stops the node and replaces its disk by image.
 func (n *Node) RestoreDisk(image *vfs.MemFS) { n.crash("restore", copyDisk(image, false), true) }
 
-// DrainAndStop makes a running store hand off its leaderships and then exit.
+// DrainAndStop makes a running store or cache hand off its work and then exit.
 func (n *Node) DrainAndStop() {
 	process := n.Process
-	n.store.Drain(func() {
+	n.drain(func() {
 		n.cluster.After(0, func() {
 			if !process.IsCrashed() {
 				n.Kill()
@@ -151,7 +152,7 @@ func (n *Node) startStore() error {
 		return err
 	}
 	n.Process.Listen(rpc.Serve(s))
-	n.isReady, n.store = s.IsReady, s
+	n.isReady, n.drain, n.store = s.IsReady, s.Drain, s
 	n.release = func() {
 		s.Close(func() {})
 		loop.finishAllJobs()
@@ -197,7 +198,7 @@ func (n *Node) startCache() error {
 	for i, handler := range c.Handlers() {
 		simulatedLoops[i].Listen(rpc.Serve(handler))
 	}
-	n.isReady, n.release = c.IsReady, c.Close
+	n.isReady, n.drain, n.release = c.IsReady, c.Drain, c.Close
 	return nil
 }
 

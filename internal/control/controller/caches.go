@@ -44,11 +44,13 @@ func (s *cacheSet) findOrAdd(address string) *cacheNode {
 }
 
 func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
-	cache := s.findOrAdd(heartbeat.Node.Address)
-	cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
-	s.cell.feed.subscribe(r.conn)
-	s.publishCell()
-	s.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{IntervalMilliseconds: s.cell.getIdleInterval()})
+	if heartbeat.Cache != nil { // A cache of another cell only registers.
+		cache := s.findOrAdd(heartbeat.Node.Address)
+		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
+		s.cell.feed.subscribe(r.conn)
+		s.publishCell()
+	}
+	s.cell.members.registry.handleHeartbeat(r, heartbeat)
 }
 
 func (s *cacheSet) tick() {

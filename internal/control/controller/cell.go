@@ -154,7 +154,7 @@ func (c *cellController) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 }
 
 // getIdleInterval returns the heartbeat interval of a node that has no load to report. Each
-// heartbeat wakes two processes, and a witness's also wakes the stores of the system range.
+// heartbeat wakes two processes, and a witness's or cache's also wakes the stores of the system range.
 func (c *cellController) getIdleInterval() (milliseconds uint32) {
 	const heartbeatsPerTimeout = 4
 	return uint32(min(c.config.SuspectTimeout, c.config.DeadTimeout/2, c.config.LeaseDuration).Milliseconds() / heartbeatsPerTimeout)

@@ -1,7 +1,7 @@
 // Package controller implements the two levels of control. Each controller is the leader of a
 // system range, runs on that store's loop, and lasts for one Raft term.
 //
-// A cell controller persists the cell's members and a copy of the directory, grants witness leases,
+// A cell controller persists the cell's members and a copy of the directory, grants leases,
 // rebuilds the table of ranges from the stores' reports, and carries out the plans of package
 // placement. The root controller persists the directory, which lists the cells and assigns key
 // spans to them, and pairs the cells that should exchange ranges.
@@ -28,6 +28,9 @@ import (
 // healthy witnesses are revoked, and so are their replacements.
 const MinDeadTimeout = 2 * time.Second
 
+// DefaultLeaseDuration is the default of Config.LeaseDuration.
+const DefaultLeaseDuration = 10 * time.Second
+
 const defaultMergeMaxRate = 20
 
 // Config configures the controllers that one store may run. A zero field means the default.
@@ -35,11 +38,11 @@ type Config struct {
 	// SuspectTimeout is the silence after which a node receives no new work. Default: 3 s.
 	SuspectTimeout time.Duration
 	// DeadTimeout is the silence after which a store's replicas are rebuilt. A witness is revoked
-	// after half as long, because two dead ones block writes. At least MinDeadTimeout.
+	// after half as long, or at once if it blocks writes. At least MinDeadTimeout.
 	// Default: 30 s.
 	DeadTimeout time.Duration
-	// LeaseDuration is the length of a witness's lease. It must be the same on all stores of a
-	// cell, because a controller waits out the leases of its predecessors. Default: 10 s.
+	// LeaseDuration is the length of a witness's or cache's lease. It must be the same on all stores
+	// of a cell, because a controller waits out the leases of its predecessors. Default: 10 s.
 	LeaseDuration time.Duration
 	// VerifyInterval is the time in which every range's checksums are compared once. A negative
 	// value disables it. Default: 24 h.
@@ -62,7 +65,7 @@ type Config struct {
 func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.SuspectTimeout = cmp.Or(config.SuspectTimeout, 3*time.Second)
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, 30*time.Second)
-	config.LeaseDuration = cmp.Or(config.LeaseDuration, 10*time.Second)
+	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
 	config.ImportCooldown = cmp.Or(config.ImportCooldown, 10*time.Second)
 	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)
 	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, defaultMergeMaxRate)

@@ -1,34 +1,45 @@
 package controller
 
-import wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+import (
+	"slices"
 
-// A witness answers checks only under a lease, which it counts from when it sent the renewal. A
-// revoked witness counts as having acknowledged every write, so its last lease must have run out
-// before a store learns of the revocation:
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// Stores stop waiting for a revoked witness, so no cache may use its answers by the time that a
+// store learns of the revocation. A witness answers only under a lease, and a cache asks only under
+// a lease, whose roster names the witnesses that it may ask. Both count from when the renewal was sent.
 //
 //  1. A lease is granted only after a ReadIndex round that started after the renewal arrived. So
 //     no earlier controller grants one that was requested after this controller was elected.
-//  2. This controller grants none once it has decided to revoke, and commits that intent, so that
-//     no later controller does either.
-//  3. It waits for a whole lease and a margin, counted from the commit, or from its own start if
-//     an earlier controller committed the intent.
-//  4. It commits the removal of the ID, and only then sends a roster without it.
+//  2. This controller commits its intent to revoke. From then on no controller grants the witness
+//     a lease, or a cache a lease that names the witness.
+//  3. It waits until every registered cache has confirmed such a roster, which needs no clock. If
+//     one is silent, it waits out the leases instead, counted from the commit, or from its own
+//     start if an earlier controller committed the intent. Either end's clock then suffices.
+//  4. It commits the removal of the ID, and only then sends stores a roster without it.
 
-// The margin is the lease divided by driftMarginDivisor. It tolerates a witness whose clocks run a
+// The margin is the lease divided by driftMarginDivisor. It tolerates a node whose clocks run a
 // sixth slower than the controller's.
 const driftMarginDivisor = 5
 
+// grantLease sends response with a lease. response must show the state from after r arrived.
+func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse) {
+	response.LeaseMilliseconds, response.IntervalMilliseconds = uint32(c.config.LeaseDuration.Milliseconds()), c.getIdleInterval()
+	c.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })
+}
+
+// runAfterLeases calls callback once every lease has run out that predates the commits so far.
+func (c *cellController) runAfterLeases(callback func()) {
+	lease := c.config.LeaseDuration
+	c.storage.runAfterCommits(func() { c.loop.After(lease+lease/driftMarginDivisor, callback) })
+}
+
 func (m *membership) renewLease(r request, n *node) {
-	c := m.cell
-	n.recordHeartbeat(r.conn, c.uptime)
+	n.recordHeartbeat(r.conn, m.cell.uptime)
 	m.updateState(n)
-	c.term.Range.ConfirmLeadership(func() {
-		response := &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: n.IsRevoking, IntervalMilliseconds: c.getIdleInterval()}
-		if !n.IsRevoking {
-			response.LeaseMilliseconds = uint32(c.config.LeaseDuration.Milliseconds())
-		}
-		c.replyToHeartbeat(r, response)
-	})
+	m.cell.grantLease(r, &wire.HeartbeatResponse{NodeId: n.Id, Registrations: m.registry.getList()})
 }
 
 func (m *membership) startRevocation(n *node, reason string) {
@@ -36,22 +47,68 @@ func (m *membership) startRevocation(n *node, reason string) {
 	n.IsRevoking = true
 	m.updateState(n)
 	m.save()
-	m.cell.storage.runAfterCommits(func() { m.awaitLeaseExpiry(n) })
-}
-
-func (m *membership) awaitLeaseExpiry(n *node) {
-	lease := m.cell.config.LeaseDuration
-	m.cell.loop.After(lease+lease/driftMarginDivisor, func() {
-		m.cell.events.add("revoke", 0, "witness %s with ID %d is revoked", n.getName(), n.Id)
-		m.remove(n)
+	m.awaitRevocation(n)
+	m.cell.storage.runAfterCommits(func() {
+		for _, cache := range m.registry.registrations {
+			sendRosterChange(cache.conn)
+		}
+		m.finishConfirmedRevocations()
 	})
 }
 
-// getRoster returns the roster of the current membership. It may be sent once that is committed.
-func (m *membership) getRoster() *wire.Roster {
+// awaitRevocation requires that the current version of the membership has the intent to revoke n.
+func (m *membership) awaitRevocation(n *node) {
+	n.intentVersion = m.record.Version
+	m.cell.runAfterLeases(func() {
+		if m.find(n.Id) == n {
+			m.finishRevocation(n, "the leases have run out")
+		}
+	})
+}
+
+func (m *membership) finishConfirmedRevocations() {
+	for _, n := range slices.Clone(m.nodes) {
+		if n.IsRevoking && m.registry.haveAllConfirmed(n.intentVersion) {
+			m.finishRevocation(n, "no cache asks it")
+		}
+	}
+}
+
+func (m *membership) finishRevocation(n *node, reason string) {
+	m.cell.events.add("revoke", 0, "witness %s with ID %d is revoked: %s", n.getName(), n.Id, reason)
+	m.remove(n)
+	m.cell.storage.runAfterCommits(func() {
+		for _, other := range m.nodes {
+			if other.isStore() {
+				sendRosterChange(other.conn)
+			}
+		}
+	})
+}
+
+// sendRosterChange does nothing if conn is nil. The node's next heartbeat has the same effect.
+func sendRosterChange(conn event.Conn) {
+	if conn != nil {
+		change := &wire.ControlResponse{Body: &wire.ControlResponse_RosterChange{RosterChange: &wire.RosterChange{}}}
+		conn.Send(&wire.Message{Body: &wire.Message_ControlResponse{ControlResponse: change}})
+	}
+}
+
+// getStoreRoster returns the roster that omits the revoked witnesses.
+func (m *membership) getStoreRoster() *wire.Roster {
+	return m.getRoster(func(*node) bool { return true })
+}
+
+// getCacheRoster returns the roster that also omits the witnesses that are about to be revoked.
+func (m *membership) getCacheRoster() *wire.Roster {
+	return m.getRoster(func(witness *node) bool { return !witness.IsRevoking })
+}
+
+// getRoster returns a roster of the current membership. It may be sent once that is committed.
+func (m *membership) getRoster(isListed func(witness *node) bool) *wire.Roster {
 	roster := &wire.Roster{Cell: m.cell.term.Cell, Version: m.record.Version, LastIssuedId: m.record.LastIssuedId}
 	for _, n := range m.nodes {
-		if !n.isStore() {
+		if !n.isStore() && isListed(n) {
 			roster.WitnessIds = append(roster.WitnessIds, n.Id)
 		}
 	}

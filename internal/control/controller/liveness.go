@@ -30,6 +30,10 @@ type node struct {
 	// hasConnected tells a reconnection from the first connection of the term.
 	hasConnected bool
 
+	// For witnesses. Every roster from intentVersion on tells caches not to ask one that is revoking.
+	intentVersion uint64
+	isProbing     bool
+
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
 	replicas                      map[uint64]*wire.Descriptor
 	hasReportedAll, isStopping    bool
@@ -104,6 +108,8 @@ func (m *membership) updateState(n *node) {
 
 func (m *membership) tick() {
 	c := m.cell
+	m.registry.tick()
+	m.finishConfirmedRevocations()
 	for _, n := range slices.Clone(m.nodes) {
 		switch silence := c.uptime - n.lastSeenAt; {
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:

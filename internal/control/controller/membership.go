@@ -16,8 +16,9 @@ import (
 type membership struct {
 	cell *cellController
 	// record may be ahead of what is committed. Its members are those of nodes.
-	record *wire.MembershipRecord
-	nodes  []*node // by ID
+	record   *wire.MembershipRecord
+	nodes    []*node // by ID
+	registry *registry
 }
 
 func newMembership(c *cellController, record *wire.MembershipRecord) *membership {
@@ -28,12 +29,13 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 	for _, memberRecord := range m.record.Members {
 		m.nodes = append(m.nodes, newNode(memberRecord, c.uptime))
 	}
+	m.registry = newRegistry(m)
 	if record == nil {
 		m.save()
 	}
 	for _, n := range m.nodes {
 		if n.IsRevoking {
-			m.awaitLeaseExpiry(n)
+			m.awaitRevocation(n)
 		}
 	}
 	return m
@@ -54,7 +56,7 @@ func newFoundingRecord(bootstrap *wire.Bootstrap) *wire.MembershipRecord {
 // save commits the current membership.
 func (m *membership) save() {
 	m.record.Version++
-	m.record.Members = nil
+	m.record.Members, m.record.Registrations = nil, m.registry.getRecords()
 	for _, n := range m.nodes {
 		m.record.Members = append(m.record.Members, n.MemberRecord)
 	}
@@ -163,7 +165,7 @@ func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
 	return n
 }
 
-// retire ends the ID of n: a store's at once, and a witness's once its lease has run out.
+// retire ends the ID of n: a store's at once, and a witness's once no cache can use it.
 func (m *membership) retire(n *node, reason string) {
 	switch {
 	case n.isStore():
@@ -190,8 +192,11 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
+	for _, id := range report.BlockingWitnessIds {
+		m.probeWitness(id)
+	}
 	response := &wire.HeartbeatResponse{
-		NodeId: n.Id, Roster: m.getRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
+		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime

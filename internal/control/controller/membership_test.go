@@ -9,11 +9,12 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-const defaultLease = 10 * time.Second
+const defaultLease = controller.DefaultLeaseDuration
 
 func newHeartbeat(address string, incarnation uint64) *wire.Heartbeat {
 	return &wire.Heartbeat{Node: &wire.Node{Role: simulation.RoleWitness, Cell: 1, Address: address}, Incarnation: incarnation}
@@ -21,6 +22,11 @@ func newHeartbeat(address string, incarnation uint64) *wire.Heartbeat {
 
 func (f *fixture) sendHeartbeat(heartbeat *wire.Heartbeat) *wire.Message {
 	return f.call(&wire.Control{Cell: 1, Body: &wire.Control_Heartbeat{Heartbeat: heartbeat}})
+}
+
+// isRevocation reports whether response tells a store that a witness is revoked.
+func isRevocation(response *wire.HeartbeatResponse, witnessID uint32) bool {
+	return response.RegistrationId == 0 && routing.IsRevoked(response.Roster, witnessID)
 }
 
 func TestRegistrationIsIdempotentAndNeverReusesAnID(t *testing.T) {
@@ -87,7 +93,7 @@ func TestRevocationWaitsOutTheLastLeaseAcrossAFailover(t *testing.T) {
 		if response.NodeId == lost[0].Id && response.LeaseMilliseconds > 0 {
 			lastLeaseAt = f.Now()
 		}
-		if revokedAt == 0 && routing.IsRevoked(response.Roster, lost[0].Id) {
+		if revokedAt == 0 && isRevocation(response, lost[0].Id) {
 			revokedAt = f.Now()
 		}
 	})
@@ -95,6 +101,8 @@ func TestRevocationWaitsOutTheLastLeaseAcrossAFailover(t *testing.T) {
 	returning := f.FindNode(lost[0].Id)
 	returning.CutPower()
 	f.FindNode(lost[1].Id).CutPower()
+	f.RunFor(defaultLease)
+	f.GetNodes(1, simulation.RoleCache)[0].Process.Pause() // shortly before the intent, so that it stays registered
 	f.waitUntil("the intent to revoke", func() bool { return f.getNodeState(returning) == "dead" })
 	intentAt := f.Now()
 
@@ -107,17 +115,19 @@ func TestRevocationWaitsOutTheLastLeaseAcrossAFailover(t *testing.T) {
 	require.Greater(t, revokedAt, failoverAt+defaultLease, "the next controller restarts the wait")
 	require.NotEqual(t, lost[0].Id, returning.GetID())
 
+	f.GetNodes(1, simulation.RoleCache)[0].Process.Resume()
 	f.waitUntil("the replacement", func() bool { return f.countRanges(lost[0].Id)+f.countRanges(lost[1].Id) == 0 })
 	f.requireService("key")
 }
 
-func TestWipedWitnessIsRevokedOnlyAfterItsLease(t *testing.T) {
+func TestWipedWitnessIsRevokedOnlyAfterItsLeaseWhileACacheIsSilent(t *testing.T) {
 	f := newFixture(t, simulation.Options{})
 	witness := f.GetNodes(1, simulation.RoleWitness)[0]
 	oldID, wipedAt, isRevoked := witness.GetID(), f.Now(), false
 	f.observeHeartbeatResponses(func(_ string, response *wire.HeartbeatResponse) {
-		isRevoked = isRevoked || routing.IsRevoked(response.Roster, oldID)
+		isRevoked = isRevoked || isRevocation(response, oldID)
 	})
+	f.GetNodes(1, simulation.RoleCache)[0].CutPower()
 	witness.Wipe()
 	witness.Start()
 	f.waitUntil("the replacement", func() bool { return f.countRanges(oldID) == 0 })

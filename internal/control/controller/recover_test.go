@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -40,8 +42,10 @@ func TestRecoverInvalidatesACacheThatMissesTheNewRoute(t *testing.T) {
 		for range 100 { // until all three witnesses have initialized the tag
 			require.NoError(t, outdated.GetAndWait("key"))
 		}
-		for _, store := range f.GetNodes(1, simulation.RoleStore) {
-			f.SetPartition(store.Address, cache.Address, true)
+		// The cache keeps its lease, and learns no route.
+		f.Filter = func(packet *simloop.Packet) bool {
+			isFromStore := slices.ContainsFunc(f.GetNodes(1, simulation.RoleStore), func(store *simulation.Node) bool { return store.Address == packet.From })
+			return !isFromStore || packet.To != cache.Address || packet.Message.GetControlResponse() != nil
 		}
 	})
 	require.NoError(t, outdated.GetAndWait("key"), "the entry is current, and needs only the witnesses")

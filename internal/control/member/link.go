@@ -80,7 +80,8 @@ type Link struct {
 func NewLink(loop event.Loop, config LinkConfig) *Link {
 	l := &Link{loop: loop, config: config, logger: cmp.Or(config.Logger, slog.Default()), peers: map[string]*rpc.Peer{}}
 	if config.Identity == nil {
-		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64())}
+		// A cache's link to a second cell keeps the cluster that the first has found.
+		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
 	}
 	l.bindLoop()
 	l.caller = NewCaller(loop, func(uint32) []string {

@@ -29,6 +29,7 @@ const (
 type segment struct {
 	kind      segmentKind
 	frame     []byte
+	sentAt    time.Duration
 	arrivesAt time.Duration
 }
 
@@ -107,6 +108,7 @@ func (c *conn) appendSegment(s segment) {
 		c.loop.dirtyConns = append(c.loop.dirtyConns, c)
 		c.loop.scheduleIteration()
 	}
+	s.sentAt = c.loop.process.world.now
 	c.unflushed = append(c.unflushed, s)
 	c.inFlightBytes += len(s.frame)
 }
@@ -175,7 +177,7 @@ func (c *conn) deliverSegment(s segment, target *Process) {
 			c.fail(errReset)
 		}
 	default:
-		c.loop.process.world.deliverFrame(c, s.frame)
+		c.loop.process.world.deliverFrame(c, s.frame, s.sentAt)
 	}
 }
 

@@ -17,10 +17,11 @@ func (c *conn) sendDatagram(frame []byte, faults *DatagramFaults) {
 	if w.Rand().Float64() < faults.LossProbability {
 		return
 	}
+	sentAt := w.now
 	propagate := func() {
 		w.After(w.Draw(w.latency)+c.link.delay+w.Draw(faults.ExtraDelay), func() {
 			if c.remote != nil && !c.remote.isClosed && !c.link.isBlocked {
-				w.deliverFrame(c, frame)
+				w.deliverFrame(c, frame, sentAt)
 			}
 		})
 	}

@@ -28,6 +28,7 @@ type Loop struct {
 
 	iterate     func() // runIteration, bound once
 	isScheduled bool
+	isBlocked   bool
 }
 
 var _ event.Loop = (*Loop)(nil)
@@ -36,17 +37,23 @@ var _ event.Loop = (*Loop)(nil)
 // process listen, each connection goes to a random one.
 func (l *Loop) Listen(handler event.Handler) { l.listener = handler }
 
+// SetBlocked stops or continues this loop alone, like a thread that is not scheduled.
+func (l *Loop) SetBlocked(isBlocked bool) {
+	l.isBlocked = isBlocked
+	l.scheduleIteration()
+}
+
 // Now implements [event.Loop].
-func (l *Loop) Now() time.Duration { return l.process.world.now - l.process.startedAt + 1 }
+func (l *Loop) Now() time.Duration { return l.process.getClockTime() - l.process.startedAt + 1 }
 
 // WallTime implements [event.Loop].
 func (l *Loop) WallTime() time.Time {
-	return wallEpoch.Add(l.process.world.now + l.process.wallOffset)
+	return wallEpoch.Add(l.process.getClockTime() + l.process.wallCorrection + l.process.wallOffset)
 }
 
 // ReadClocks implements [event.Loop].
 func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
-	return time.Hour + l.process.world.now, l.WallTime()
+	return time.Hour + l.process.getClockTime(), l.WallTime()
 }
 
 // GetPacingInterval implements [event.Loop]. A simulated loop is never short of CPU.
@@ -126,7 +133,7 @@ func (l *Loop) scheduleIteration() {
 
 func (l *Loop) runIteration() {
 	p := l.process
-	if p.isPaused {
+	if p.IsPaused() || l.isBlocked {
 		l.isScheduled = false
 		return
 	}

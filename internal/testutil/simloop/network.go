@@ -48,6 +48,8 @@ type Packet struct {
 	From, To string
 	// ConnectionID is the same for both directions of a connection, and unique in the world.
 	ConnectionID uint64
+	// SentAt is the time of the world at which the sender passed the message to the connection.
+	SentAt time.Duration
 	// Message is what the receiver gets if the filter returns true. The filter may modify it.
 	Message *wire.Message
 
@@ -132,7 +134,7 @@ func (w *World) resumeLink(l *link) {
 	l.blockedConns = nil
 }
 
-func (w *World) deliverFrame(sender *conn, frame []byte) {
+func (w *World) deliverFrame(sender *conn, frame []byte, sentAt time.Duration) {
 	var timestamp [8]byte
 	binary.LittleEndian.PutUint64(timestamp[:], uint64(w.now))
 	// Writes to a hasher never fail.
@@ -147,7 +149,7 @@ func (w *World) deliverFrame(sender *conn, frame []byte) {
 	}
 	packet := &Packet{
 		From: sender.link.from, To: sender.link.to, ConnectionID: sender.id, Message: decodeFrame(&w.decoder, frame),
-		receiver: receiver, frame: frame,
+		SentAt: sentAt, receiver: receiver, frame: frame,
 	}
 	if w.filter(packet) {
 		receiver.receive(encodeFrame(packet.Message))

@@ -29,6 +29,11 @@ type Process struct {
 	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.
 	isHostDown bool
 	isPaused   bool
+	// suspension is nil unless the process is suspended. stoppedDuration sums the earlier ones.
+	suspension      *suspension
+	stoppedDuration time.Duration
+	// wallCorrection is the part of stoppedDuration that the wall clock has made up.
+	wallCorrection time.Duration
 
 	workDelay     Interval
 	isWorkStalled bool
@@ -65,14 +70,17 @@ func (p *Process) AddLoop() *Loop {
 	return loop
 }
 
+// GetLoops returns the loops of the process, its own first.
+func (p *Process) GetLoops() []*Loop { return p.loops }
+
 // Address returns the address at which the process listens.
 func (p *Process) Address() string { return p.address }
 
 // IsCrashed reports whether Crash has been called.
 func (p *Process) IsCrashed() bool { return p.isCrashed }
 
-// IsPaused reports whether the process is between Pause and Resume.
-func (p *Process) IsPaused() bool { return p.isPaused }
+// IsPaused reports whether the process is between Pause and Resume, or Suspend and Wake.
+func (p *Process) IsPaused() bool { return p.isPaused || p.suspension != nil }
 
 // Crash ends the process: no further callback or work of it runs, and the messages of its current
 // iteration are lost. With resetConnections its peers notice at once, as after SIGKILL. Without,
@@ -98,6 +106,10 @@ func (p *Process) Pause() { p.isPaused = true }
 // Resume ends a pause.
 func (p *Process) Resume() {
 	p.isPaused = false
+	p.continueRunning()
+}
+
+func (p *Process) continueRunning() {
 	for _, loop := range p.loops {
 		loop.scheduleIteration()
 	}
@@ -119,7 +131,7 @@ func (p *Process) SetWorkStalled(isStalled bool) {
 func (p *Process) runWork(work func()) {
 	switch {
 	case p.isCrashed:
-	case p.isPaused || p.isWorkStalled:
+	case p.IsPaused() || p.isWorkStalled:
 		p.blockedWork = append(p.blockedWork, work)
 	default:
 		work()

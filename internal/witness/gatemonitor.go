@@ -1,0 +1,24 @@
+package witness
+
+// blockedTickCount is the number of consecutive ticks for which one entry must lack its quorum
+// before its witnesses count as blocking: 250 ms on a store.
+const blockedTickCount = 5
+
+// GateMonitor finds the witnesses that keep a [Gate] closed. The zero value is ready for use.
+type GateMonitor struct {
+	witnessed uint64
+	tickCount int
+}
+
+// Tick returns the blocking witnesses after every blockedTickCount ticks in which gate was blocked
+// at one entry, and otherwise nil.
+func (m *GateMonitor) Tick(gate *Gate) (witnessIDs []uint32) {
+	if !gate.IsBlocked() || gate.Witnessed() != m.witnessed {
+		m.witnessed, m.tickCount = gate.Witnessed(), 0
+		return nil
+	}
+	if m.tickCount++; m.tickCount%blockedTickCount != 0 {
+		return nil
+	}
+	return gate.GetBlockingWitnessIDs()
+}

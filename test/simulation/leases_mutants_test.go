@@ -1,0 +1,32 @@
+package simulation
+
+import "slices"
+
+const leasesFile, registryFile = "control/controller/leases.go", "control/controller/registry.go"
+
+// leaseMutants remove the rules of cache registrations and of revocation without a wait.
+var leaseMutants = []mutant{
+	{"revocation-without-confirmations", simulationPackage, replace(leasesFile, " && m.registry.haveAllConfirmed(n.intentVersion)", "")},
+	{"roster-before-intent-confirms", simulationPackage, replace(leasesFile, "n.intentVersion = m.record.Version", "n.intentVersion = m.record.Version - 1")},
+	{"cache-roster-lists-revoking-witness", simulationPackage, replace(leasesFile, "return !witness.IsRevoking", "return true")},
+	{"store-roster-omits-revoking-witness", simulationPackage, replace("control/controller/membership.go", "m.getStoreRoster()", "m.getCacheRoster()")},
+	{"cache-lease-without-read-index", simulationPackage, replace(leasesFile, "c.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })",
+		"if response.RegistrationId != 0 {\nc.replyToHeartbeat(r, response)\nreturn\n}\nc.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })")},
+	{"registration-is-not-committed", simulationPackage, replace("control/controller/membership.go", "nil, m.registry.getRecords()", "nil, nil")},
+	{"registration-is-per-address", simulationPackage, replace(registryFile, "\tif cache == nil {\n",
+		"if cache == nil {\ng.registrations = slices.DeleteFunc(g.registrations, func(old *registration) bool { return old.Address == heartbeat.Node.Address })\n")},
+	{"expiry-without-wait", simulationPackage, replace(registryFile, "c.runAfterLeases(func() {", "c.loop.Post(func() {")},
+	{"expiring-registration-counts-as-confirmed", simulationPackage, replace(registryFile, "return cache.confirmedRosterVersion <", "return !cache.IsExpiring && cache.confirmedRosterVersion <")},
+	{"expiring-registration-is-listed", simulationPackage, replace(registryFile, "\t\tif !cache.IsExpiring {\n", "{\n")},
+	{"returned-cache-expires", simulationPackage, replace(registryFile, " && cache.Id == expiringID", " && expiringID > 0")},
+	{"witness-answers-ended-registration", simulationPackage, replace("witness/server.go", "if id == 0 || ", "if true || ")},
+	{"revocation-acknowledges", simulationPackage, replace("witness/gate.go", "acknowledgedCount >= min(routing.WitnessQuorum, routing.WitnessCount-revokedCount)",
+		"acknowledgedCount+revokedCount >= routing.WitnessQuorum")},
+	{"cache-ignores-its-lease", simulationPackage, replace("cache/checker.go", "if !granted.lease.IsValid(sinceBoot, wallTime) {", "if !granted.lease.IsValid(sinceBoot, wallTime) && false {")},
+	{"cache-ignores-roster", simulationPackage, replace("cache/grant.go", " && !routing.IsRevoked(g.roster, witnessID)", "")},
+	{"first-loop-confirms-roster", simulationPackage, replace("cache/worker.go", "remainingCount := len(workers)", "remainingCount := 1")},
+	{"release-keeps-grants", simulationPackage, replace("cache/registration.go", "r.distributeGrant(grant{}, func() {", "r.loop.Post(func() {")},
+	{"cache-does-not-register-with-other-cell", simulationPackage, slices.Concat(
+		replace("cache/router.go", "r.grants.get(routing.GetIssuingCell(client.id))", "r.grants.get(r.cell)"),
+		replace("cache/checker.go", "= granted.registrationID", "= 1 << 40"))},
+}
