@@ -105,6 +105,42 @@ func waitUntilDrained(
 	return latest, nil
 }
 
+func newRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Declare a store or witness lost for good",
+		Long: `Declare a store or witness lost for good. NODE is a name or a native address.
+
+Restarted replicas stop waiting for the store, so writes that only it had are lost.
+The node's ranges are repaired at once. The command works without a controller, and
+refuses a node that is alive: use "zephyr drain" for that.`,
+		Args: cobra.ExactArgs(1),
+	}
+	endpoint := addEndpointFlags(command, 30*time.Second, certs.RoleAdmin)
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Remove, &zephyrv1.RemoveRequest{Node: arguments[0]})
+		if err != nil {
+			return err
+		}
+		writer, name := command.OutOrStdout(), quoteIfUnsafe(arguments[0])
+		if endpoint.isJSON {
+			return printJSON(writer, response)
+		}
+		if response.RetirementError == "" {
+			fmt.Fprintf(writer, "%s is removed\n", name)
+		} else {
+			fmt.Fprintf(writer, "%s is declared lost, but not retired yet: %s\n", name, escapeMessage(response.RetirementError))
+		}
+		if len(response.UninformedStores) > 0 {
+			fmt.Fprintf(writer, "%s did not answer; repeat the command if \"zephyr status\" shows that they wait for %s\n",
+				escapeMessage(strings.Join(response.UninformedStores, ", ")), name)
+		}
+		return nil
+	}
+	return command
+}
+
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover RANGE_ID",

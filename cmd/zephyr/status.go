@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
 
@@ -43,27 +42,71 @@ func newStatusCommand() *cobra.Command {
 	return command
 }
 
-func printCell(writer io.Writer, cell *zephyrv1.CellStatus) error {
+// unknown stands for a figure that only a controller has.
+const unknown = "?"
+
+// printCell returns an error if the cell's controller did not answer.
+func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	if cell.Error != "" {
-		return fmt.Errorf("cell %d: %s", cell.Cell, cell.Error)
+		err = errors.New(cell.Error)
+		fmt.Fprintf(writer, "cell %d, NO CONTROLLER; this is what its reachable stores know (%s is unknown)\n", cell.Cell, unknown)
+	} else {
+		fmt.Fprintf(writer, "cell %d, controller on %s\n", cell.Cell, quoteIfUnsafe(cell.Controller))
 	}
-	fmt.Fprintf(writer, "cell %d, controller on %s\n", cell.Cell, quoteIfUnsafe(cell.Controller))
-	fmt.Fprintf(writer, "ranges: %d (%d under-replicated, %d under-witnessed, %d leaderless, %d moving)\n",
-		cell.RangeCount, cell.UnderReplicatedRangeCount, cell.UnderWitnessedRangeCount, cell.LeaderlessRangeCount, cell.MovesInProgress)
+	printRangeCounts(writer, cell)
+	var downNames []string
+	for _, node := range cell.Nodes {
+		if !node.IsUp {
+			downNames = append(downNames, quoteIfUnsafe(node.Name))
+		}
+	}
+	if len(downNames) > 0 {
+		fmt.Fprintf(writer, "DOWN: %s\n", strings.Join(downNames, ", "))
+	}
+	for _, awaited := range cell.AwaitedStores {
+		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(awaited.Advice))
+	}
+	return errors.Join(err, printNodes(writer, cell))
+}
+
+func printRangeCounts(writer io.Writer, cell *zephyrv1.CellStatus) {
+	if cell.MayLackRanges && cell.RangeCount+cell.SystemRangeCount == 0 {
+		fmt.Fprintf(writer, "ranges: %s\n", unknown)
+		return
+	}
+	fmt.Fprintf(writer, "ranges: %d and %d system (%d unavailable, %d under-replicated, %d under-witnessed, %d leaderless, %v moving)\n",
+		cell.RangeCount, cell.SystemRangeCount, cell.UnavailableRangeCount, cell.UnderReplicatedRangeCount,
+		cell.UnderWitnessedRangeCount, cell.LeaderlessRangeCount, maskIf(cell.Error != "", cell.MovesInProgress))
+	if cell.MayLackRanges {
+		fmt.Fprintln(writer, "ranges whose stores are all down are not counted")
+	}
 	if len(cell.InconsistentRangeIds) > 0 {
 		fmt.Fprintf(writer, "INCONSISTENT ranges: %v\n", cell.InconsistentRangeIds)
 	}
+}
+
+func printNodes(writer io.Writer, cell *zephyrv1.CellStatus) error {
 	rows := newTable(writer)
 	rows.addRow("NAME", "ROLE", "STATE", "ADDRESS", "ZONE", "RANGES", "LEADERS", "STORED", "READS/S", "WRITES/S", "SHED/S", "HIT RATE")
+	lacksLoad, lacksRanges := cell.Error != "", cell.MayLackRanges && cell.RangeCount+cell.SystemRangeCount == 0
 	for _, node := range cell.Nodes {
-		hitRate := "-"
+		var hitRate any = "-"
 		if node.Role == "cache" {
-			hitRate = fmt.Sprintf("%.0f%%", 100*node.CacheHitRate)
+			hitRate = maskIf(lacksLoad, fmt.Sprintf("%.0f%%", 100*node.CacheHitRate))
 		}
-		rows.addRow(node.Name, node.Role, node.State, node.Address, cmp.Or(node.Zone, "-"), node.RangeCount, node.LeaderCount,
-			formatByteCount(node.StoredBytes), roundRate(node.ReadsPerSecond), roundRate(node.WritesPerSecond), roundRate(node.ShedPerSecond), hitRate)
+		rows.addRow(node.Name, node.Role, node.State, node.Address, cmp.Or(node.Zone, "-"),
+			maskIf(lacksRanges, node.RangeCount), maskIf(lacksRanges, node.LeaderCount), maskIf(lacksLoad, formatByteCount(node.StoredBytes)),
+			maskIf(lacksLoad, roundRate(node.ReadsPerSecond)), maskIf(lacksLoad, roundRate(node.WritesPerSecond)),
+			maskIf(lacksLoad, roundRate(node.ShedPerSecond)), hitRate)
 	}
 	return rows.Flush()
+}
+
+func maskIf(isUnknown bool, value any) any {
+	if isUnknown {
+		return unknown
+	}
+	return value
 }
 
 func printEvents(writer io.Writer, events []*zephyrv1.CellEvent) error {
@@ -74,32 +117,4 @@ func printEvents(writer io.Writer, events []*zephyrv1.CellEvent) error {
 	return rows.Flush()
 }
 
-func newRangesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "ranges", Short: "List the ranges in key order", Args: cobra.NoArgs}
-	endpoint := addEndpointFlags(command, time.Minute, certs.RoleAdmin)
-	request := &zephyrv1.ListRangesRequest{}
-	command.Flags().BoolVar(&request.IncludeSystem, "system", false, "include the system ranges")
-
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.ListRanges, request)
-		if err != nil {
-			return err
-		}
-		if endpoint.isJSON {
-			return printJSON(command.OutOrStdout(), response)
-		}
-		rows := newTable(command.OutOrStdout())
-		rows.addRow("ID", "CELL", "START", "SIZE", "READS/S", "WRITES/S", "LEADER", "VOTERS", "LEARNERS", "WITNESSES")
-		for _, r := range response.Ranges {
-			rows.addRow(r.Id, r.Cell, keys.Format(r.StartKey), formatByteCount(r.SizeBytes),
-				roundRate(r.ReadsPerSecond), roundRate(r.WritesPerSecond),
-				cmp.Or(r.Leader, "-"), joinNames(r.Voters), joinNames(r.Learners), joinNames(r.Witnesses))
-		}
-		return rows.Flush()
-	}
-	return command
-}
-
 func roundRate(perSecond float64) int64 { return int64(math.Round(perSecond)) }
-
-func joinNames(names []string) string { return cmp.Or(strings.Join(names, ","), "-") }

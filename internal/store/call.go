@@ -76,6 +76,8 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_Probe:
 		s.handleProbe(c)
+	case *wire.StoreRequest_Describe:
+		s.handleDescribe(c, operation.Describe)
 	case *wire.StoreRequest_Bootstrap:
 		s.handleBootstrap(c, operation.Bootstrap)
 	case *wire.StoreRequest_OfferSnapshot:

@@ -104,13 +104,15 @@ func (x *GetStatusResponse) GetCells() []*CellStatus {
 type CellStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	// Why the cell's controller gave no status. The fields below are then empty.
+	// Why the cell's controller gave no status. The fields below then hold what the reachable stores
+	// know, without rates, sizes, events, moves and inconsistent ranges.
 	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Name of the store that runs the controller.
 	Controller string        `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
 	Nodes      []*NodeStatus `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Counts of user ranges.
-	RangeCount                uint32 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// User ranges. The counts of degraded ranges include the system ranges.
+	RangeCount uint32 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// Ranges with a voter that is missing, is down, or has not applied the final configuration.
 	UnderReplicatedRangeCount uint32 `protobuf:"varint,6,opt,name=under_replicated_range_count,json=underReplicatedRangeCount,proto3" json:"under_replicated_range_count,omitempty"`
 	LeaderlessRangeCount      uint32 `protobuf:"varint,7,opt,name=leaderless_range_count,json=leaderlessRangeCount,proto3" json:"leaderless_range_count,omitempty"`
 	// Ranges with fewer than 3 live witnesses.
@@ -120,8 +122,14 @@ type CellStatus struct {
 	MovesInProgress uint32       `protobuf:"varint,10,opt,name=moves_in_progress,json=movesInProgress,proto3" json:"moves_in_progress,omitempty"`
 	// Ranges whose last checksum comparison found a difference.
 	InconsistentRangeIds []uint64 `protobuf:"varint,11,rep,packed,name=inconsistent_range_ids,json=inconsistentRangeIds,proto3" json:"inconsistent_range_ids,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Ranges without a majority of their voters.
+	UnavailableRangeCount uint32 `protobuf:"varint,12,opt,name=unavailable_range_count,json=unavailableRangeCount,proto3" json:"unavailable_range_count,omitempty"`
+	SystemRangeCount      uint32 `protobuf:"varint,13,opt,name=system_range_count,json=systemRangeCount,proto3" json:"system_range_count,omitempty"`
+	// The counts may lack ranges, because no reachable store has a replica of them.
+	MayLackRanges bool            `protobuf:"varint,14,opt,name=may_lack_ranges,json=mayLackRanges,proto3" json:"may_lack_ranges,omitempty"`
+	AwaitedStores []*AwaitedStore `protobuf:"bytes,15,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -231,6 +239,140 @@ func (x *CellStatus) GetInconsistentRangeIds() []uint64 {
 	return nil
 }
 
+func (x *CellStatus) GetUnavailableRangeCount() uint32 {
+	if x != nil {
+		return x.UnavailableRangeCount
+	}
+	return 0
+}
+
+func (x *CellStatus) GetSystemRangeCount() uint32 {
+	if x != nil {
+		return x.SystemRangeCount
+	}
+	return 0
+}
+
+func (x *CellStatus) GetMayLackRanges() bool {
+	if x != nil {
+		return x.MayLackRanges
+	}
+	return false
+}
+
+func (x *CellStatus) GetAwaitedStores() []*AwaitedStore {
+	if x != nil {
+		return x.AwaitedStores
+	}
+	return nil
+}
+
+// AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
+type AwaitedStore struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Names of the restarted stores.
+	WaitingStores []string `protobuf:"bytes,4,rep,name=waiting_stores,json=waitingStores,proto3" json:"waiting_stores,omitempty"`
+	// The most replicas that wait on one of them.
+	RangeCount uint32 `protobuf:"varint,5,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	// Why the store is never skipped without an operator, or empty.
+	Veto string `protobuf:"bytes,6,opt,name=veto,proto3" json:"veto,omitempty"`
+	// When the store is skipped without an operator. 0 if veto is set.
+	SkippedInMilliseconds uint32 `protobuf:"varint,7,opt,name=skipped_in_milliseconds,json=skippedInMilliseconds,proto3" json:"skipped_in_milliseconds,omitempty"`
+	// The reason for the wait and the operator's choice, in sentences.
+	Advice        string `protobuf:"bytes,8,opt,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitedStore) Reset() {
+	*x = AwaitedStore{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitedStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitedStore) ProtoMessage() {}
+
+func (x *AwaitedStore) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitedStore.ProtoReflect.Descriptor instead.
+func (*AwaitedStore) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AwaitedStore) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AwaitedStore) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AwaitedStore) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *AwaitedStore) GetWaitingStores() []string {
+	if x != nil {
+		return x.WaitingStores
+	}
+	return nil
+}
+
+func (x *AwaitedStore) GetRangeCount() uint32 {
+	if x != nil {
+		return x.RangeCount
+	}
+	return 0
+}
+
+func (x *AwaitedStore) GetVeto() string {
+	if x != nil {
+		return x.Veto
+	}
+	return ""
+}
+
+func (x *AwaitedStore) GetSkippedInMilliseconds() uint32 {
+	if x != nil {
+		return x.SkippedInMilliseconds
+	}
+	return 0
+}
+
+func (x *AwaitedStore) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for a cache.
@@ -242,7 +384,8 @@ type NodeStatus struct {
 	HttpAddress string `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Machine     string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
-	// "live", "suspect", "dead", "draining" or "drained".
+	// "live", "suspect", "dead", "draining" or "drained". Without a controller, a node that does not
+	// answer the cache is "unreachable".
 	State string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// Replicas on a store, or ranges assigned to a witness.
 	RangeCount      uint32  `protobuf:"varint,9,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
@@ -253,13 +396,15 @@ type NodeStatus struct {
 	// A cache's share of point reads answered without a store.
 	CacheHitRate  float64 `protobuf:"fixed64,14,opt,name=cache_hit_rate,json=cacheHitRate,proto3" json:"cache_hit_rate,omitempty"`
 	ShedPerSecond float64 `protobuf:"fixed64,15,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
+	// The node is running, reachable and caught up.
+	IsUp          bool `protobuf:"varint,16,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +416,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[3]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +429,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -392,6 +537,13 @@ func (x *NodeStatus) GetShedPerSecond() float64 {
 	return 0
 }
 
+func (x *NodeStatus) GetIsUp() bool {
+	if x != nil {
+		return x.IsUp
+	}
+	return false
+}
+
 type CellEvent struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	UnixMilliseconds int64                  `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
@@ -405,7 +557,7 @@ type CellEvent struct {
 
 func (x *CellEvent) Reset() {
 	*x = CellEvent{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +569,7 @@ func (x *CellEvent) String() string {
 func (*CellEvent) ProtoMessage() {}
 
 func (x *CellEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[4]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +582,7 @@ func (x *CellEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEvent.ProtoReflect.Descriptor instead.
 func (*CellEvent) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellEvent) GetUnixMilliseconds() int64 {
@@ -465,13 +617,18 @@ type ListRangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return the root range and the cells' system ranges.
 	IncludeSystem bool `protobuf:"varint,1,opt,name=include_system,json=includeSystem,proto3" json:"include_system,omitempty"`
+	// Answer with incomplete_cells, not with an error, if a controller does not answer.
+	AllowPartial bool `protobuf:"varint,2,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// If bucket is set, return only the range that holds this key. An empty key is the bucket's start.
+	Bucket        string `protobuf:"bytes,3,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +640,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +653,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListRangesRequest) GetIncludeSystem() bool {
@@ -506,17 +663,39 @@ func (x *ListRangesRequest) GetIncludeSystem() bool {
 	return false
 }
 
+func (x *ListRangesRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *ListRangesRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListRangesRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type ListRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
-	Ranges        []*RangeStatus `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges          []*RangeStatus    `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	IncompleteCells []*IncompleteCell `protobuf:"bytes,2,rep,name=incomplete_cells,json=incompleteCells,proto3" json:"incomplete_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +707,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +720,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeStatus {
@@ -549,6 +728,66 @@ func (x *ListRangesResponse) GetRanges() []*RangeStatus {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *ListRangesResponse) GetIncompleteCells() []*IncompleteCell {
+	if x != nil {
+		return x.IncompleteCells
+	}
+	return nil
+}
+
+// IncompleteCell is a cell whose ranges may be missing from a list.
+type IncompleteCell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IncompleteCell) Reset() {
+	*x = IncompleteCell{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncompleteCell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncompleteCell) ProtoMessage() {}
+
+func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncompleteCell.ProtoReflect.Descriptor instead.
+func (*IncompleteCell) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IncompleteCell) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *IncompleteCell) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
 }
 
 type RangeStatus struct {
@@ -559,7 +798,7 @@ type RangeStatus struct {
 	StartKey   []byte `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey     []byte `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Node names. leader is empty during an election.
+	// Node names. leader is empty during an election, and while its store is down.
 	Leader          string   `protobuf:"bytes,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Voters          []string `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners        []string `protobuf:"bytes,8,rep,name=learners,proto3" json:"learners,omitempty"`
@@ -568,13 +807,20 @@ type RangeStatus struct {
 	ReadsPerSecond  float64  `protobuf:"fixed64,11,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64  `protobuf:"fixed64,12,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	IsSystem        bool     `protobuf:"varint,13,opt,name=is_system,json=isSystem,proto3" json:"is_system,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those of the voters, learners and witnesses that are down.
+	DownNodes []string `protobuf:"bytes,14,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	// The worst that applies of "unavailable", "leaderless", "under-replicated", "under-witnessed"
+	// and "healthy".
+	State string `protobuf:"bytes,15,opt,name=state,proto3" json:"state,omitempty"`
+	// The range was reported by its stores, not by a controller, so the size and rates are unknown.
+	IsLoadUnknown bool `protobuf:"varint,16,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +832,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +845,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeStatus) GetId() uint64 {
@@ -693,6 +939,27 @@ func (x *RangeStatus) GetIsSystem() bool {
 	return false
 }
 
+func (x *RangeStatus) GetDownNodes() []string {
+	if x != nil {
+		return x.DownNodes
+	}
+	return nil
+}
+
+func (x *RangeStatus) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *RangeStatus) GetIsLoadUnknown() bool {
+	if x != nil {
+		return x.IsLoadUnknown
+	}
+	return false
+}
+
 type SplitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -705,7 +972,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +984,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +997,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SplitRequest) GetBucket() string {
@@ -764,7 +1031,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +1043,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +1056,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -811,7 +1078,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1090,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1103,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -862,7 +1129,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1141,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1154,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainResponse) GetRemainingRangeCount() uint32 {
@@ -895,6 +1162,114 @@ func (x *DrainResponse) GetRemainingRangeCount() uint32 {
 		return x.RemainingRangeCount
 	}
 	return 0
+}
+
+type RemoveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node's name or address.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveRequest) Reset() {
+	*x = RemoveRequest{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveRequest) ProtoMessage() {}
+
+func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
+func (*RemoveRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RemoveRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+type RemoveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names of the stores that no longer wait for the node, and of the running ones that did not
+	// acknowledge the declaration. Both are empty for a witness.
+	InformedStores   []string `protobuf:"bytes,1,rep,name=informed_stores,json=informedStores,proto3" json:"informed_stores,omitempty"`
+	UninformedStores []string `protobuf:"bytes,2,rep,name=uninformed_stores,json=uninformedStores,proto3" json:"uninformed_stores,omitempty"`
+	// Why the cell's controller has not retired the node, or empty if it has.
+	RetirementError string `protobuf:"bytes,3,opt,name=retirement_error,json=retirementError,proto3" json:"retirement_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RemoveResponse) Reset() {
+	*x = RemoveResponse{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveResponse) ProtoMessage() {}
+
+func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
+func (*RemoveResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RemoveResponse) GetInformedStores() []string {
+	if x != nil {
+		return x.InformedStores
+	}
+	return nil
+}
+
+func (x *RemoveResponse) GetUninformedStores() []string {
+	if x != nil {
+		return x.UninformedStores
+	}
+	return nil
+}
+
+func (x *RemoveResponse) GetRetirementError() string {
+	if x != nil {
+		return x.RetirementError
+	}
+	return ""
 }
 
 type VerifyRequest struct {
@@ -907,7 +1282,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1294,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1307,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -960,7 +1335,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1347,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1360,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -1015,7 +1390,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1402,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1415,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1083,7 +1458,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1470,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1483,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -1143,7 +1518,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1530,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1543,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -1192,7 +1567,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xea\x03\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xb8\x05\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1209,7 +1584,21 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x06events\x18\t \x03(\v2\x14.zephyr.v1.CellEventR\x06events\x12*\n" +
 	"\x11moves_in_progress\x18\n" +
 	" \x01(\rR\x0fmovesInProgress\x124\n" +
-	"\x16inconsistent_range_ids\x18\v \x03(\x04R\x14inconsistentRangeIds\"\xd0\x03\n" +
+	"\x16inconsistent_range_ids\x18\v \x03(\x04R\x14inconsistentRangeIds\x126\n" +
+	"\x17unavailable_range_count\x18\f \x01(\rR\x15unavailableRangeCount\x12,\n" +
+	"\x12system_range_count\x18\r \x01(\rR\x10systemRangeCount\x12&\n" +
+	"\x0fmay_lack_ranges\x18\x0e \x01(\bR\rmayLackRanges\x12>\n" +
+	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\"\xf8\x01\n" +
+	"\fAwaitedStore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12%\n" +
+	"\x0ewaiting_stores\x18\x04 \x03(\tR\rwaitingStores\x12\x1f\n" +
+	"\vrange_count\x18\x05 \x01(\rR\n" +
+	"rangeCount\x12\x12\n" +
+	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
+	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xe5\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1228,16 +1617,24 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\f \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\r \x01(\x01R\x0fwritesPerSecond\x12$\n" +
 	"\x0ecache_hit_rate\x18\x0e \x01(\x01R\fcacheHitRate\x12&\n" +
-	"\x0fshed_per_second\x18\x0f \x01(\x01R\rshedPerSecond\"\x89\x01\n" +
+	"\x0fshed_per_second\x18\x0f \x01(\x01R\rshedPerSecond\x12\x13\n" +
+	"\x05is_up\x18\x10 \x01(\bR\x04isUp\"\x89\x01\n" +
 	"\tCellEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
 	"\brange_id\x18\x03 \x01(\x04R\arangeId\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\":\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x89\x01\n" +
 	"\x11ListRangesRequest\x12%\n" +
-	"\x0einclude_system\x18\x01 \x01(\bR\rincludeSystem\"D\n" +
+	"\x0einclude_system\x18\x01 \x01(\bR\rincludeSystem\x12#\n" +
+	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12\x16\n" +
+	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"\x8a\x01\n" +
 	"\x12ListRangesResponse\x12.\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\"\x83\x03\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12D\n" +
+	"\x10incomplete_cells\x18\x02 \x03(\v2\x19.zephyr.v1.IncompleteCellR\x0fincompleteCells\":\n" +
+	"\x0eIncompleteCell\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xe0\x03\n" +
 	"\vRangeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x1b\n" +
@@ -1255,7 +1652,11 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	" \x01(\x04R\tsizeBytes\x12(\n" +
 	"\x10reads_per_second\x18\v \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\f \x01(\x01R\x0fwritesPerSecond\x12\x1b\n" +
-	"\tis_system\x18\r \x01(\bR\bisSystem\"L\n" +
+	"\tis_system\x18\r \x01(\bR\bisSystem\x12\x1d\n" +
+	"\n" +
+	"down_nodes\x18\x0e \x03(\tR\tdownNodes\x12\x14\n" +
+	"\x05state\x18\x0f \x01(\tR\x05state\x12&\n" +
+	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\"L\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -1266,7 +1667,13 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"C\n" +
 	"\rDrainResponse\x122\n" +
-	"\x15remaining_range_count\x18\x01 \x01(\rR\x13remainingRangeCount\">\n" +
+	"\x15remaining_range_count\x18\x01 \x01(\rR\x13remainingRangeCount\"#\n" +
+	"\rRemoveRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\x91\x01\n" +
+	"\x0eRemoveResponse\x12'\n" +
+	"\x0finformed_stores\x18\x01 \x03(\tR\x0einformedStores\x12+\n" +
+	"\x11uninformed_stores\x18\x02 \x03(\tR\x10uninformedStores\x12)\n" +
+	"\x10retirement_error\x18\x03 \x01(\tR\x0fretirementError\">\n" +
 	"\rVerifyRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\"m\n" +
@@ -1285,13 +1692,14 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0fRecoverResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12 \n" +
 	"\fnew_range_id\x18\x02 \x01(\x04R\n" +
-	"newRangeId2\x9a\x03\n" +
+	"newRangeId2\xd9\x03\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
 	"ListRanges\x12\x1c.zephyr.v1.ListRangesRequest\x1a\x1d.zephyr.v1.ListRangesResponse\x12:\n" +
 	"\x05Split\x12\x17.zephyr.v1.SplitRequest\x1a\x18.zephyr.v1.SplitResponse\x12:\n" +
 	"\x05Drain\x12\x17.zephyr.v1.DrainRequest\x1a\x18.zephyr.v1.DrainResponse\x12=\n" +
+	"\x06Remove\x12\x18.zephyr.v1.RemoveRequest\x1a\x19.zephyr.v1.RemoveResponse\x12=\n" +
 	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12@\n" +
 	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
@@ -1307,49 +1715,57 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),   // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),  // 1: zephyr.v1.GetStatusResponse
 	(*CellStatus)(nil),         // 2: zephyr.v1.CellStatus
-	(*NodeStatus)(nil),         // 3: zephyr.v1.NodeStatus
-	(*CellEvent)(nil),          // 4: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),  // 5: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil), // 6: zephyr.v1.ListRangesResponse
-	(*RangeStatus)(nil),        // 7: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),       // 8: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),      // 9: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),       // 10: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),      // 11: zephyr.v1.DrainResponse
-	(*VerifyRequest)(nil),      // 12: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),     // 13: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),    // 14: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),     // 15: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),    // 16: zephyr.v1.RecoverResponse
+	(*AwaitedStore)(nil),       // 3: zephyr.v1.AwaitedStore
+	(*NodeStatus)(nil),         // 4: zephyr.v1.NodeStatus
+	(*CellEvent)(nil),          // 5: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),  // 6: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil), // 7: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),     // 8: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),        // 9: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),       // 10: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),      // 11: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),       // 12: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),      // 13: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),      // 14: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),     // 15: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),      // 16: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),     // 17: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),    // 18: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),     // 19: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),    // 20: zephyr.v1.RecoverResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
-	3,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
-	4,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
-	7,  // 3: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	14, // 4: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 5: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	5,  // 6: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	8,  // 7: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	10, // 8: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	12, // 9: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	15, // 10: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	1,  // 11: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	6,  // 12: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	9,  // 13: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	11, // 14: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	13, // 15: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	16, // 16: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	4,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
+	5,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
+	3,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
+	9,  // 4: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	8,  // 5: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	18, // 6: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 7: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	6,  // 8: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	10, // 9: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	12, // 10: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	14, // 11: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	16, // 12: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	19, // 13: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	1,  // 14: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	7,  // 15: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	11, // 16: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	13, // 17: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	15, // 18: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	17, // 19: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	20, // 20: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -1363,7 +1779,7 @@ func file_zephyr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

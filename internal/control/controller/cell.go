@@ -115,6 +115,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		handleSplit(c, r, body.Split)
 	case *wire.Control_Drain:
 		handleDrain(c, r, body.Drain)
+	case *wire.Control_RetireNode:
+		handleRetireNode(c, r, body.RetireNode.GetNodeId())
 	case *wire.Control_Verify:
 		c.verifier.handleVerify(r, body.Verify)
 	case *wire.Control_Recover:

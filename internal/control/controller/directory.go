@@ -87,7 +87,7 @@ func (d *directory) handleListCells(r request, query *wire.ListCells) {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "the cell has not reached the root controller yet")
 		return
 	}
-	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey())}
+	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey()), Records: d.Cells()}
 	for _, cell := range d.Cells() {
 		response.Cells = append(response.Cells, cell.Id)
 	}

@@ -61,6 +61,18 @@ func drainCache(c *cellController, r request, cache *cacheNode, isDraining bool)
 	replyToDrain(c, r, 0)
 }
 
+// handleRetireNode ends the ID of a node that an operator has declared lost.
+func handleRetireNode(c *cellController, r request, id uint32) {
+	if n := c.members.find(id); n != nil && !n.IsRevoking {
+		if n.conn != nil && c.uptime-n.lastSeenAt < c.config.SuspectTimeout {
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s sends heartbeats; use "zephyr drain" to take it out of service`, n.getName())
+			return
+		}
+		c.members.retire(n, "an operator has removed it")
+	}
+	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
+}
+
 func addDrainEvent(c *cellController, n *wire.Node, isDraining bool) {
 	if isDraining {
 		c.events.add("drain", 0, "%s is draining", getNodeName(n))

@@ -67,9 +67,16 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 		}
 		store.replicas[d.RangeId] = d
 		t.cell.cleaner.enqueue(d.RangeId)
+		t.reviewConfiguration(d.RangeId)
 	}
 	for _, rangeID := range report.RemovedRangeIds {
 		delete(store.replicas, rangeID)
+		t.reviewConfiguration(rangeID)
+	}
+	if report.IsFirst { // The store's earlier reports no longer count.
+		for _, summary := range t.summaries {
+			t.reviewConfiguration(summary.ID)
+		}
 	}
 	for _, load := range report.Loads {
 		if record := t.find(load.RangeId); record != nil && record.route.LeaderStoreId == store.Id {
@@ -184,6 +191,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)
 		summary.IsSystem, summary.IsBusy, summary.IsPinned = routing.IsSystem(d), !routing.IsSettled(d), t.cell.pins.contains(d.StartKey)
+		summary.IsConfigurationPending = isConfigurationPending(d, t.cell.members.find)
 	}
 	if operation := record.operation; operation != nil {
 		summary.IsBusy, summary.Target, summary.IsCopying = true, operation.target, operation.isCopying

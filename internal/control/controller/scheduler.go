@@ -74,9 +74,10 @@ func (s *scheduler) runAfterAssessment(callback func()) {
 	}
 }
 
-// isFullyReplicated reports whether every range is known to have all its voters on working stores.
+// isFullyReplicated reports whether every range is known to have all its voters on working stores,
+// each with the final configuration applied.
 func (s *scheduler) isFullyReplicated() bool {
-	return s.assessedMembershipVersion == s.cell.members.record.Version && s.assessment.IsFullyReplicated
+	return s.assessedMembershipVersion == s.cell.members.record.Version && s.assessment.UnderReplicatedCount == 0
 }
 
 // getTotalUsage returns the usage of the cluster, or else that of the cell, or else nil.

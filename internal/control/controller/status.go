@@ -14,29 +14,28 @@ import (
 const rangesPerPage = 1000
 
 func handleGetStatus(c *cellController, r request) {
-	assessment := c.scheduler.assessment
-	status := &zephyrv1.CellStatus{
-		Cell: c.term.Cell, Controller: c.members.getName(c.term.Host), Nodes: getNodeStatuses(c),
-		RangeCount:                uint32(assessment.RangeCount),
-		UnderReplicatedRangeCount: uint32(assessment.UnderReplicatedCount),
-		LeaderlessRangeCount:      uint32(assessment.LeaderlessCount),
-		UnderWitnessedRangeCount:  uint32(assessment.UnderWitnessedCount),
-		MovesInProgress:           uint32(assessment.MoveCount),
-		InconsistentRangeIds:      c.verifier.getInconsistentRangeIDs(),
-		Events:                    c.events.events,
-	}
+	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
+	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
+	status.InconsistentRangeIds, status.MayLackRanges = c.verifier.getInconsistentRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
 	}})
 }
 
+func newCellStatus(cell uint32, assessment *placement.Assessment) *zephyrv1.CellStatus {
+	return &zephyrv1.CellStatus{
+		Cell: cell, RangeCount: uint32(assessment.RangeCount), SystemRangeCount: uint32(assessment.SystemRangeCount),
+		UnavailableRangeCount:     uint32(assessment.UnavailableCount),
+		UnderReplicatedRangeCount: uint32(assessment.UnderReplicatedCount),
+		LeaderlessRangeCount:      uint32(assessment.LeaderlessCount),
+		UnderWitnessedRangeCount:  uint32(assessment.UnderWitnessedCount),
+		MovesInProgress:           uint32(assessment.MoveCount),
+	}
+}
+
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	for _, n := range c.members.nodes {
-		usage := c.scheduler.assessment.Nodes[n.Id]
-		status := newNodeStatus(n.Node, n.state, usage.RangeCount)
-		status.Id, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.LeaderCount), usage.SizeBytes
-		status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
-		statuses = append(statuses, status)
+		statuses = append(statuses, newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id]))
 	}
 	// Stores come before witnesses.
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
@@ -55,10 +54,17 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	return statuses
 }
 
+func newMemberStatus(n *node, usage placement.NodeUsage) *zephyrv1.NodeStatus {
+	status := newNodeStatus(n.Node, n.state, usage.RangeCount)
+	status.Id, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.LeaderCount), usage.SizeBytes
+	status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
+	return status
+}
+
 func newNodeStatus(n *wire.Node, state placement.State, rangeCount int) *zephyrv1.NodeStatus {
 	status := &zephyrv1.NodeStatus{
 		Name: getNodeName(n), Role: member.FormatRole(n.Role), Address: n.Address, HttpAddress: n.HttpAddress,
-		Zone: n.Zone, Machine: n.Machine, State: state.String(), RangeCount: uint32(rangeCount),
+		Zone: n.Zone, Machine: n.Machine, State: state.String(), RangeCount: uint32(rangeCount), IsUp: state >= placement.Draining,
 	}
 	if state == placement.Draining && rangeCount == 0 {
 		status.State = "drained"
@@ -67,37 +73,63 @@ func newNodeStatus(n *wire.Node, state placement.State, rangeCount int) *zephyrv
 }
 
 func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
-	response := &wire.ListRangesResponse{}
-	var routes []*wire.Route
-	routes, response.NextKey = c.ranges.routes.Export(query.GetStartKey(), rangesPerPage)
+	routes, nextKey := selectRoutes(c.ranges.routes, query)
+	response := &wire.ListRangesResponse{NextKey: nextKey}
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {
-			response.Ranges = append(response.Ranges, getRangeStatus(c, record))
+			status := newRangeStatus(route, c.ranges.getSummary(record), len(c.term.Bootstrap.Stores), c.members.find)
+			status.Cell = c.term.Cell
+			response.Ranges = append(response.Ranges, status)
 		}
 	}
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListRanges{ListRanges: response}})
 }
 
-func getRangeStatus(c *cellController, record *rangeRecord) *zephyrv1.RangeStatus {
-	d, load := record.route.Range, c.ranges.getSummary(record).Load
-	status := &zephyrv1.RangeStatus{
-		Id: d.RangeId, Cell: c.term.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: routing.IsSystem(d),
-		SizeBytes: load.SizeBytes, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes,
+func selectRoutes(table *routing.Table, query *wire.ListRanges) (routes []*wire.Route, nextKey []byte) {
+	if !query.GetIsLookup() {
+		return table.Export(query.GetStartKey(), rangesPerPage)
 	}
-	for _, replica := range d.Replicas {
-		name := c.members.getName(replica.Store)
-		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
-			status.Learners = append(status.Learners, name)
-		} else {
-			status.Voters = append(status.Voters, name)
+	if route := table.Find(query.StartKey); route != nil {
+		routes = append(routes, route)
+	}
+	return routes, nil
+}
+
+// newRangeStatus describes a range. findNode returns nil for a node that is retired or in another cell.
+func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFactor int, findNode func(id uint32) *node) *zephyrv1.RangeStatus {
+	d := route.Range
+	isWorking := func(id uint32) bool {
+		n := findNode(id)
+		return n != nil && n.isWorking()
+	}
+	health := placement.AssessRange(summary, replicationFactor, isWorking)
+	status := &zephyrv1.RangeStatus{
+		Id: d.RangeId, Cell: d.Cell, StartKey: d.StartKey, EndKey: d.EndKey, Generation: d.Generation, IsSystem: summary.IsSystem,
+		SizeBytes: summary.SizeBytes, ReadsPerSecond: summary.Reads, WritesPerSecond: summary.Writes, State: health.String(),
+	}
+	addName := func(names *[]string, listed *wire.Member) {
+		name := listed.GetAddress()
+		if n := findNode(listed.GetId()); n != nil {
+			name = n.getName()
 		}
-		if replica.Store.GetId() == record.route.LeaderStoreId {
+		*names = append(*names, name)
+		switch id := listed.GetId(); {
+		case routing.GetIssuingCell(id) == d.Cell && !isWorking(id):
+			status.DownNodes = append(status.DownNodes, name)
+		case id == summary.Leader && !health.IsUnavailable:
 			status.Leader = name
 		}
 	}
+	for _, replica := range d.Replicas {
+		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
+			addName(&status.Learners, replica.Store)
+		} else {
+			addName(&status.Voters, replica.Store)
+		}
+	}
 	for _, witness := range d.Witnesses {
-		status.Witnesses = append(status.Witnesses, c.members.getName(witness))
+		addName(&status.Witnesses, witness)
 	}
 	return status
 }

@@ -9,12 +9,11 @@ import (
 
 // Assessment is the health of a cell, by the placements that have been applied.
 type Assessment struct {
-	// The counts are of user ranges.
-	RangeCount, UnderReplicatedCount, UnavailableCount, LeaderlessCount, UnderWitnessedCount int
+	RangeCount, SystemRangeCount int
+	// These counts include the system ranges.
+	UnderReplicatedCount, UnavailableCount, LeaderlessCount, UnderWitnessedCount int
 	// MoveCount counts the ranges that are being copied within, into or out of the cell.
 	MoveCount int
-	// IsFullyReplicated means that every range, system ones too, has all its voters on working stores.
-	IsFullyReplicated bool
 	// Nodes counts, by node ID, the ranges that name the node or are moving to it.
 	Nodes map[uint32]NodeUsage
 	// Usage is the summary for the root controller. It is nil if the cell lacks the stores or
@@ -28,10 +27,49 @@ type NodeUsage struct {
 	Load
 }
 
+// Health lists the faults of one range.
+type Health struct {
+	IsUnavailable, IsLeaderless, IsUnderReplicated, IsUnderWitnessed bool
+}
+
+// String names the worst fault.
+func (h Health) String() string {
+	switch {
+	case h.IsUnavailable:
+		return "unavailable"
+	case h.IsLeaderless:
+		return "leaderless"
+	case h.IsUnderReplicated:
+		return "under-replicated"
+	case h.IsUnderWitnessed:
+		return "under-witnessed"
+	}
+	return "healthy"
+}
+
+// AssessRange returns the health of r. isWorking tells whether a node is draining or live.
+func AssessRange(r *Range, replicationFactor int, isWorking func(id uint32) bool) Health {
+	countWorking := func(ids []uint32) (count int) {
+		for _, id := range ids {
+			if isWorking(id) {
+				count++
+			}
+		}
+		return count
+	}
+	voterCount := countWorking(r.Stores)
+	return Health{
+		IsUnavailable:     voterCount <= len(r.Stores)/2,
+		IsLeaderless:      r.Target == nil && !isWorking(r.Leader),
+		IsUnderReplicated: voterCount < max(replicationFactor, len(r.Stores)) || r.IsConfigurationPending,
+		IsUnderWitnessed:  !r.IsSystem && countWorking(r.Witnesses) < routing.WitnessCount,
+	}
+}
+
 // Assess counts the ranges of a cell by their health and by their nodes.
 func Assess(summary *Summary) *Assessment {
 	p := newPlanner(summary)
-	a := &Assessment{IsFullyReplicated: true, Nodes: map[uint32]NodeUsage{}}
+	a := &Assessment{Nodes: map[uint32]NodeUsage{}}
 	if len(p.stores) >= p.ReplicationFactor && len(p.witnesses) >= routing.WitnessCount {
 		a.Usage = p.usage.encode(p.Cell)
 	}
@@ -40,21 +78,20 @@ func Assess(summary *Summary) *Assessment {
 			*count++
 		}
 	}
+	isWorking := func(id uint32) bool { return p.getNode(id).State >= Draining }
 	for _, r := range summary.Ranges {
 		p.addHoldings(r)
 		countIf(&a.MoveCount, r.IsCopying)
 		if len(r.Stores) == 0 {
 			continue // It is still in another cell.
 		}
-		isUnderReplicated := p.countNodes(r.Stores, Draining) < max(p.ReplicationFactor, len(r.Stores))
-		a.IsFullyReplicated = a.IsFullyReplicated && !isUnderReplicated
-		if !r.IsSystem {
-			a.RangeCount++
-			countIf(&a.UnderReplicatedCount, isUnderReplicated)
-			countIf(&a.UnavailableCount, !p.hasQuorum(r))
-			countIf(&a.LeaderlessCount, r.Target == nil && p.getNode(r.Leader).State < Draining)
-			countIf(&a.UnderWitnessedCount, p.countNodes(r.Witnesses, Draining) < routing.WitnessCount)
-		}
+		health := AssessRange(r, p.ReplicationFactor, isWorking)
+		countIf(&a.RangeCount, !r.IsSystem)
+		countIf(&a.SystemRangeCount, r.IsSystem)
+		countIf(&a.UnderReplicatedCount, health.IsUnderReplicated)
+		countIf(&a.UnavailableCount, health.IsUnavailable)
+		countIf(&a.LeaderlessCount, health.IsLeaderless)
+		countIf(&a.UnderWitnessedCount, health.IsUnderWitnessed)
 	}
 	for id, n := range p.nodes {
 		a.Nodes[id] = n.holdings

@@ -91,7 +91,7 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 		for kind, count := range c.actionCounts {
 			actionCounts[kind] += count
 		}
-		require.True(t, Assess(&c.Summary).IsFullyReplicated)
+		require.Zero(t, Assess(&c.Summary).UnderReplicatedCount)
 		c.requireDistinctZones(t)
 	}
 	t.Logf("actions %v", actionCounts)

@@ -217,7 +217,7 @@ func TestRepairRespectsStatesAndBudgets(t *testing.T) {
 	c.runUntilStable(t, 1000)
 	c.requireDistinctZones(t)
 	assessment := Assess(&c.Summary)
-	require.True(t, assessment.IsFullyReplicated)
+	require.Zero(t, assessment.UnderReplicatedCount)
 	require.Zero(t, assessment.Nodes[1].RangeCount+assessment.Nodes[2].RangeCount)
 	require.Empty(t, system.Witnesses)
 }

@@ -67,6 +67,9 @@ type Range struct {
 	Load
 	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.
 	IsSystem bool
+	// IsConfigurationPending means that the configuration is joint, or that a voter has not applied
+	// it. After a restart, such a range can still need the stores that it has replaced.
+	IsConfigurationPending bool
 
 	// IsBusy ranges are left alone.
 	IsBusy bool

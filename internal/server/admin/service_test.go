@@ -17,7 +17,7 @@ import (
 )
 
 // startService returns the service of a simulated cluster with two cells. The cluster runs on its
-// own goroutine until the test ends. prepare runs before that.
+// own goroutine until the test ends. prepare runs before the service's cache starts.
 //
 // t must be in a synctest bubble. The cluster takes a step only while the test is blocked, so the
 // virtual time between two calls does not depend on the scheduling of goroutines.
@@ -26,12 +26,11 @@ func startService(t *testing.T, prepare func(*simulation.Cluster)) zephyrv1conne
 	t.Cleanup(cluster.Close)
 	require.NoError(t, cluster.Bootstrap())
 	process := cluster.StartProcess("admin")
-	link := member.NewLink(process, member.LinkConfig{
-		Node:          &wire.Node{Role: simulation.RoleCache, Cell: 1, Name: "cache-2a", Address: process.Address()},
-		JoinAddresses: []string{"store-1a"}, Logger: slog.New(slog.DiscardHandler),
-	})
+	self, joinAddresses := &wire.Node{Role: simulation.RoleCache, Cell: 1, Name: "cache-2a", Address: process.Address()}, []string{"store-1a"}
 	cluster.RunFor(time.Second)
 	prepare(cluster)
+	link := member.NewLink(process, member.LinkConfig{Node: self, JoinAddresses: joinAddresses, Logger: slog.New(slog.DiscardHandler)})
+	cluster.RunFor(time.Second)
 	isStopped := make(chan struct{})
 	t.Cleanup(func() { <-isStopped })
 	go func() {
@@ -41,7 +40,7 @@ func startService(t *testing.T, prepare func(*simulation.Cluster)) zephyrv1conne
 			time.Sleep(time.Millisecond)
 		}
 	}()
-	return NewService(process, link)
+	return NewService(process, link, self, joinAddresses)
 }
 
 func TestServiceSplitsListsAndVerifiesAcrossCells(t *testing.T) {

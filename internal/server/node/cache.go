@@ -25,7 +25,7 @@ func openCacheService(env *environment) (service, error) {
 		return nil, err
 	}
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
-	adminService := admin.NewService(loops[0], started.Link())
+	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
 	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput()))
 	env.adminRoutes.Handle("GET "+statuspage.Path, statuspage.New(adminService))
 	return cacheService{started}, nil

@@ -41,6 +41,8 @@ const (
 	AdminServiceSplitProcedure = "/zephyr.v1.AdminService/Split"
 	// AdminServiceDrainProcedure is the fully-qualified name of the AdminService's Drain RPC.
 	AdminServiceDrainProcedure = "/zephyr.v1.AdminService/Drain"
+	// AdminServiceRemoveProcedure is the fully-qualified name of the AdminService's Remove RPC.
+	AdminServiceRemoveProcedure = "/zephyr.v1.AdminService/Remove"
 	// AdminServiceVerifyProcedure is the fully-qualified name of the AdminService's Verify RPC.
 	AdminServiceVerifyProcedure = "/zephyr.v1.AdminService/Verify"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
@@ -55,6 +57,9 @@ type AdminServiceClient interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
+	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
+	// refuses a node that is alive.
+	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
@@ -96,6 +101,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Drain")),
 			connect.WithClientOptions(opts...),
 		),
+		remove: connect.NewClient[v1.RemoveRequest, v1.RemoveResponse](
+			httpClient,
+			baseURL+AdminServiceRemoveProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Remove")),
+			connect.WithClientOptions(opts...),
+		),
 		verify: connect.NewClient[v1.VerifyRequest, v1.VerifyResponse](
 			httpClient,
 			baseURL+AdminServiceVerifyProcedure,
@@ -117,6 +128,7 @@ type adminServiceClient struct {
 	listRanges *connect.Client[v1.ListRangesRequest, v1.ListRangesResponse]
 	split      *connect.Client[v1.SplitRequest, v1.SplitResponse]
 	drain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
+	remove     *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
 	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
 	recover    *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
 }
@@ -141,6 +153,11 @@ func (c *adminServiceClient) Drain(ctx context.Context, req *connect.Request[v1.
 	return c.drain.CallUnary(ctx, req)
 }
 
+// Remove calls zephyr.v1.AdminService.Remove.
+func (c *adminServiceClient) Remove(ctx context.Context, req *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
+	return c.remove.CallUnary(ctx, req)
+}
+
 // Verify calls zephyr.v1.AdminService.Verify.
 func (c *adminServiceClient) Verify(ctx context.Context, req *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error) {
 	return c.verify.CallUnary(ctx, req)
@@ -159,6 +176,9 @@ type AdminServiceHandler interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
+	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
+	// refuses a node that is alive.
+	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
@@ -196,6 +216,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Drain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceRemoveHandler := connect.NewUnaryHandler(
+		AdminServiceRemoveProcedure,
+		svc.Remove,
+		connect.WithSchema(adminServiceMethods.ByName("Remove")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceVerifyHandler := connect.NewUnaryHandler(
 		AdminServiceVerifyProcedure,
 		svc.Verify,
@@ -218,6 +244,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceSplitHandler.ServeHTTP(w, r)
 		case AdminServiceDrainProcedure:
 			adminServiceDrainHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveProcedure:
+			adminServiceRemoveHandler.ServeHTTP(w, r)
 		case AdminServiceVerifyProcedure:
 			adminServiceVerifyHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
@@ -245,6 +273,10 @@ func (UnimplementedAdminServiceHandler) Split(context.Context, *connect.Request[
 
 func (UnimplementedAdminServiceHandler) Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Drain is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Remove is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error) {

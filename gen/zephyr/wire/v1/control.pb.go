@@ -93,6 +93,7 @@ type Control struct {
 	//	*Control_CellReport
 	//	*Control_ImportRange
 	//	*Control_LookupRange
+	//	*Control_RetireNode
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -241,6 +242,15 @@ func (x *Control) GetLookupRange() *LookupRange {
 	return nil
 }
 
+func (x *Control) GetRetireNode() *RetireNode {
+	if x != nil {
+		if x, ok := x.Body.(*Control_RetireNode); ok {
+			return x.RetireNode
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -290,6 +300,11 @@ type Control_LookupRange struct {
 	LookupRange *LookupRange `protobuf:"bytes,12,opt,name=lookup_range,json=lookupRange,proto3,oneof"`
 }
 
+type Control_RetireNode struct {
+	// Answered with a plain acknowledgement.
+	RetireNode *RetireNode `protobuf:"bytes,13,opt,name=retire_node,json=retireNode,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -311,6 +326,8 @@ func (*Control_CellReport) isControl_Body() {}
 func (*Control_ImportRange) isControl_Body() {}
 
 func (*Control_LookupRange) isControl_Body() {}
+
+func (*Control_RetireNode) isControl_Body() {}
 
 type ControlResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,9 +1421,11 @@ func (x *ListCells) GetKey() []byte {
 }
 
 type ListCellsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cells         []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
-	CellOfKey     uint32                 `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cells     []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	CellOfKey uint32                 `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
+	// The entry points of those cells.
+	Records       []*Cell `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,10 +1474,19 @@ func (x *ListCellsResponse) GetCellOfKey() uint32 {
 	return 0
 }
 
+func (x *ListCellsResponse) GetRecords() []*Cell {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 // ListRanges reads one page of a cell's ranges, system ranges first.
 type ListRanges struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Return only the range that contains start_key.
+	IsLookup      bool `protobuf:"varint,2,opt,name=is_lookup,json=isLookup,proto3" json:"is_lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1526,13 @@ func (x *ListRanges) GetStartKey() []byte {
 		return x.StartKey
 	}
 	return nil
+}
+
+func (x *ListRanges) GetIsLookup() bool {
+	if x != nil {
+		return x.IsLookup
+	}
+	return false
 }
 
 type ListRangesResponse struct {
@@ -1553,6 +1588,52 @@ func (x *ListRangesResponse) GetNextKey() []byte {
 	return nil
 }
 
+// RetireNode ends the ID of a store or witness without waiting for a timeout. It is idempotent, and
+// is refused with FAILED_PRECONDITION while the node sends heartbeats.
+type RetireNode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireNode) Reset() {
+	*x = RetireNode{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireNode) ProtoMessage() {}
+
+func (x *RetireNode) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
+func (*RetireNode) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RetireNode) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 // LookupRange asks another cell for its newest route of a key.
 type LookupRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1565,7 +1646,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1658,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1671,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -1628,7 +1709,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1721,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1734,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -1722,7 +1803,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1815,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1828,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -1811,7 +1892,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1904,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1917,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -1903,7 +1984,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1996,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2009,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportRange) GetLoad() *RangeLoad {
@@ -1975,7 +2056,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2068,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2081,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2059,7 +2140,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2152,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2165,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2129,7 +2210,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2222,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2235,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2203,7 +2284,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2296,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2309,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2249,7 +2330,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa9\x05\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/store.proto\"\xe8\x05\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -2267,7 +2348,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	" \x01(\v2\x1a.zephyr.wire.v1.CellReportH\x00R\n" +
 	"cellReport\x12@\n" +
 	"\fimport_range\x18\v \x01(\v2\x1b.zephyr.wire.v1.ImportRangeH\x00R\vimportRange\x12@\n" +
-	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRangeB\x06\n" +
+	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRange\x12=\n" +
+	"\vretire_node\x18\r \x01(\v2\x1a.zephyr.wire.v1.RetireNodeH\x00R\n" +
+	"retireNodeB\x06\n" +
 	"\x04body\"\x81\x06\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
@@ -2363,16 +2446,21 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\bhit_rate\x18\x04 \x01(\x01R\ahitRate\x12&\n" +
 	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond\"\x1d\n" +
 	"\tListCells\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"I\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"y\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
 	"\x05cells\x18\x01 \x03(\rR\x05cells\x12\x1e\n" +
-	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\")\n" +
+	"\vcell_of_key\x18\x02 \x01(\rR\tcellOfKey\x12.\n" +
+	"\arecords\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\arecords\"F\n" +
 	"\n" +
 	"ListRanges\x12\x1b\n" +
-	"\tstart_key\x18\x01 \x01(\fR\bstartKey\"_\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1b\n" +
+	"\tis_lookup\x18\x02 \x01(\bR\bisLookup\"_\n" +
 	"\x12ListRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"<\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\"%\n" +
+	"\n" +
+	"RetireNode\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"<\n" +
 	"\vLookupRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_before\x18\x02 \x01(\bR\bisBefore\"\xaf\x02\n" +
@@ -2455,7 +2543,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -2473,87 +2561,90 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*ListCellsResponse)(nil),    // 13: zephyr.wire.v1.ListCellsResponse
 	(*ListRanges)(nil),           // 14: zephyr.wire.v1.ListRanges
 	(*ListRangesResponse)(nil),   // 15: zephyr.wire.v1.ListRangesResponse
-	(*LookupRange)(nil),          // 16: zephyr.wire.v1.LookupRange
-	(*CellReport)(nil),           // 17: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),   // 18: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),            // 19: zephyr.wire.v1.CellUsage
-	(*ImportRange)(nil),          // 20: zephyr.wire.v1.ImportRange
-	(*MembershipRecord)(nil),     // 21: zephyr.wire.v1.MembershipRecord
-	(*RegistrationRecord)(nil),   // 22: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 23: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 24: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 25: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 26: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 27: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 28: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 29: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 30: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 31: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 32: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 33: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 34: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 35: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 36: zephyr.wire.v1.Route
-	(*Bootstrap)(nil),            // 37: zephyr.wire.v1.Bootstrap
-	(*Roster)(nil),               // 38: zephyr.wire.v1.Roster
-	(*v1.RangeStatus)(nil),       // 39: zephyr.v1.RangeStatus
+	(*RetireNode)(nil),           // 16: zephyr.wire.v1.RetireNode
+	(*LookupRange)(nil),          // 17: zephyr.wire.v1.LookupRange
+	(*CellReport)(nil),           // 18: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),   // 19: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),            // 20: zephyr.wire.v1.CellUsage
+	(*ImportRange)(nil),          // 21: zephyr.wire.v1.ImportRange
+	(*MembershipRecord)(nil),     // 22: zephyr.wire.v1.MembershipRecord
+	(*RegistrationRecord)(nil),   // 23: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 24: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 25: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 26: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 27: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 28: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 29: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 30: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 31: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 32: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 33: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 34: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 35: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 36: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 37: zephyr.wire.v1.Route
+	(*Bootstrap)(nil),            // 38: zephyr.wire.v1.Bootstrap
+	(*Roster)(nil),               // 39: zephyr.wire.v1.Roster
 	(*Cell)(nil),                 // 40: zephyr.wire.v1.Cell
-	(*Span)(nil),                 // 41: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 42: zephyr.wire.v1.RoutingUpdate
+	(*v1.RangeStatus)(nil),       // 41: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 42: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 43: zephyr.wire.v1.RoutingUpdate
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	5,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	25, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	26, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	12, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	14, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	26, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	27, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	28, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	29, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	17, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	20, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
-	16, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	7,  // 11: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	30, // 12: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	13, // 13: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	15, // 14: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	31, // 15: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	32, // 16: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	33, // 17: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	34, // 18: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	18, // 19: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	35, // 20: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
-	36, // 21: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	6,  // 22: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	0,  // 23: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 24: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	37, // 25: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	3,  // 26: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	9,  // 27: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	11, // 28: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	38, // 29: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	19, // 30: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	8,  // 31: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	36, // 32: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	10, // 33: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	39, // 34: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	40, // 35: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	19, // 36: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	41, // 37: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	42, // 38: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	19, // 39: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	19, // 40: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	10, // 41: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	19, // 42: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	19, // 43: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	23, // 44: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	22, // 45: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	3,  // 46: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	27, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	28, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	29, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	30, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	18, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	21, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	17, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	16, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	7,  // 12: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	31, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	13, // 14: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	15, // 15: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	32, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	33, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	34, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	35, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	19, // 20: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	36, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	37, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	6,  // 23: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	0,  // 24: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 25: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	38, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	3,  // 27: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	9,  // 28: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	11, // 29: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	39, // 30: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	20, // 31: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	8,  // 32: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	37, // 33: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	10, // 34: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	40, // 35: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	41, // 36: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	40, // 37: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	20, // 38: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	42, // 39: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	43, // 40: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	20, // 41: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	20, // 42: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	10, // 43: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	20, // 44: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	20, // 45: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	24, // 46: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	23, // 47: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	3,  // 48: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -2575,6 +2666,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_CellReport)(nil),
 		(*Control_ImportRange)(nil),
 		(*Control_LookupRange)(nil),
+		(*Control_RetireNode)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -2596,7 +2688,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -574,6 +574,7 @@ type StoreRequest struct {
 	//	*StoreRequest_Bootstrap
 	//	*StoreRequest_DeclareLost
 	//	*StoreRequest_GetRecoveryStatus
+	//	*StoreRequest_Describe
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -767,6 +768,15 @@ func (x *StoreRequest) GetGetRecoveryStatus() *GetRecoveryStatus {
 	return nil
 }
 
+func (x *StoreRequest) GetDescribe() *Describe {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
 type isStoreRequest_Operation interface {
 	isStoreRequest_Operation()
 }
@@ -835,6 +845,10 @@ type StoreRequest_GetRecoveryStatus struct {
 	GetRecoveryStatus *GetRecoveryStatus `protobuf:"bytes,17,opt,name=get_recovery_status,json=getRecoveryStatus,proto3,oneof"`
 }
 
+type StoreRequest_Describe struct {
+	Describe *Describe `protobuf:"bytes,18,opt,name=describe,proto3,oneof"`
+}
+
 func (*StoreRequest_Reconfigure) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Split) isStoreRequest_Operation() {}
@@ -866,6 +880,8 @@ func (*StoreRequest_Bootstrap) isStoreRequest_Operation() {}
 func (*StoreRequest_DeclareLost) isStoreRequest_Operation() {}
 
 func (*StoreRequest_GetRecoveryStatus) isStoreRequest_Operation() {}
+
+func (*StoreRequest_Describe) isStoreRequest_Operation() {}
 
 // Reconfigure moves a range to a placement: it adds learners, sends snapshots, enters and leaves
 // a joint configuration and transfers leadership, as far as each is needed. If the leader itself
@@ -1633,7 +1649,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"A\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"A\n" +
 	"\x04Mark\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
@@ -1691,7 +1707,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x9f\b\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xd7\b\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -1710,7 +1726,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x05probe\x18\x0e \x01(\v2\x15.zephyr.wire.v1.ProbeH\x00R\x05probe\x129\n" +
 	"\tbootstrap\x18\x0f \x01(\v2\x19.zephyr.wire.v1.BootstrapH\x00R\tbootstrap\x12@\n" +
 	"\fdeclare_lost\x18\x10 \x01(\v2\x1b.zephyr.wire.v1.DeclareLostH\x00R\vdeclareLost\x12S\n" +
-	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatusB\v\n" +
+	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatus\x126\n" +
+	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribeB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
 	"\n" +
@@ -1803,7 +1820,8 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),     // 23: zephyr.wire.v1.SnapshotChunk
 	(*DeclareLost)(nil),       // 24: zephyr.wire.v1.DeclareLost
 	(*GetRecoveryStatus)(nil), // 25: zephyr.wire.v1.GetRecoveryStatus
-	(*RangeState)(nil),        // 26: zephyr.wire.v1.RangeState
+	(*Describe)(nil),          // 26: zephyr.wire.v1.Describe
+	(*RangeState)(nil),        // 27: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	20, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -1830,22 +1848,23 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	19, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	24, // 22: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
 	25, // 23: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	20, // 24: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	20, // 25: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 26: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 27: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 28: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 29: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	20, // 30: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	20, // 31: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	26, // 32: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	19, // 33: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	20, // 34: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 24: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	20, // 25: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	20, // 26: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	22, // 27: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	22, // 28: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	22, // 29: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 30: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	20, // 31: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	20, // 32: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	27, // 33: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	19, // 34: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	20, // 35: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1853,6 +1872,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	if File_zephyr_wire_v1_store_proto != nil {
 		return
 	}
+	file_zephyr_wire_v1_describe_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
@@ -1873,6 +1893,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_Bootstrap)(nil),
 		(*StoreRequest_DeclareLost)(nil),
 		(*StoreRequest_GetRecoveryStatus)(nil),
+		(*StoreRequest_Describe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -332,6 +332,15 @@ func (m *StoreRequest_GetRecoveryStatus) CloneVT() isStoreRequest_Operation {
 	return r
 }
 
+func (m *StoreRequest_Describe) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_Describe)(nil)
+	}
+	r := new(StoreRequest_Describe)
+	r.Describe = m.Describe.CloneVT()
+	return r
+}
+
 func (m *Reconfigure) CloneVT() *Reconfigure {
 	if m == nil {
 		return (*Reconfigure)(nil)
@@ -1290,6 +1299,31 @@ func (this *StoreRequest_GetRecoveryStatus) EqualVT(thatIface isStoreRequest_Ope
 		}
 		if q == nil {
 			q = &GetRecoveryStatus{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *StoreRequest_Describe) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_Describe)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Describe, that.Describe; p != q {
+		if p == nil {
+			p = &Describe{}
+		}
+		if q == nil {
+			q = &Describe{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2536,6 +2570,27 @@ func (m *StoreRequest_GetRecoveryStatus) MarshalToSizedBufferVT(dAtA []byte) (in
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StoreRequest_Describe) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_Describe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Describe != nil {
+		size, err := m.Describe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reconfigure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3621,6 +3676,18 @@ func (m *StoreRequest_GetRecoveryStatus) SizeVT() (n int) {
 	_ = l
 	if m.GetRecoveryStatus != nil {
 		l = m.GetRecoveryStatus.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_Describe) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Describe != nil {
+		l = m.Describe.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5816,6 +5883,47 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_GetRecoveryStatus{GetRecoveryStatus: v}
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Describe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_Describe); ok {
+				if err := oneof.Describe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Describe{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_Describe{Describe: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9233,6 +9341,47 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_GetRecoveryStatus{GetRecoveryStatus: v}
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Describe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_Describe); ok {
+				if err := oneof.Describe.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Describe{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_Describe{Describe: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// listCells reads the directory from the cache's own controller. If that does not answer within
+// half of probeTimeout, the root is asked too.
+func (s *service) listCells(ctx context.Context, key []byte, timeout time.Duration) (*wire.ListCellsResponse, error) {
+	type result struct {
+		response *wire.ControlResponse
+		err      error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, 2)
+	askAfter := func(delay time.Duration, cell uint32) {
+		select {
+		case <-ctx.Done():
+			results <- result{err: connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())}
+		case <-time.After(delay):
+			control := &wire.Control{Cell: cell, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{Key: key}}}
+			response, err := s.callController(ctx, control, timeout-delay)
+			results <- result{response, err}
+		}
+	}
+	go askAfter(0, s.self.Cell)
+	go askAfter(min(probeTimeout, timeout)/2, 0)
+	first := <-results
+	if first.err != nil {
+		if second := <-results; second.err == nil {
+			first = second
+		}
+	}
+	if first.err != nil {
+		return nil, first.err
+	}
+	s.topology.setCells(first.response.GetListCells().GetRecords())
+	return first.response.GetListCells(), nil
+}
+
+// discoverCells is listCells for any outage. Without a controller it lists the cells that the
+// stores know, and no cell for key.
+func (s *service) discoverCells(ctx context.Context, key []byte) *wire.ListCellsResponse {
+	if directory, err := s.listCells(ctx, key, getProbeTimeout(ctx)); err == nil {
+		return directory
+	}
+	directory := &wire.ListCellsResponse{Cells: []uint32{s.self.Cell}, Records: s.surveyCell(ctx, s.self.Cell).ListCells()}
+	s.topology.setCells(directory.Records)
+	for _, record := range directory.Records {
+		directory.Cells = append(directory.Cells, record.Id)
+	}
+	directory.Cells = slices.Compact(slices.Sorted(slices.Values(directory.Cells)))
+	return directory
+}
+
+func newUnknownCellError(cell uint32) error {
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("the cluster has no cell %d", cell))
+}

@@ -1,0 +1,149 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+func (s *service) Drain(
+	ctx context.Context, request *connect.Request[zephyrv1.DrainRequest],
+) (*connect.Response[zephyrv1.DrainResponse], error) {
+	target, err := findNode(s.getCellStatuses(ctx), request.Msg.Node, (*zephyrv1.NodeStatus).GetIsUp)
+	if err != nil {
+		return nil, err
+	}
+	drain := &zephyrv1.DrainRequest{Node: target.Address, Cancel: request.Msg.Cancel}
+	response, err := s.callController(ctx, &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_Drain{Drain: drain}}, operationTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response.GetDrain()), nil
+}
+
+// Remove tells the stores first. That can end the wait that keeps the cell without a controller,
+// and a node that is not retired yet can still be named when the command is repeated.
+func (s *service) Remove(
+	ctx context.Context, request *connect.Request[zephyrv1.RemoveRequest],
+) (*connect.Response[zephyrv1.RemoveResponse], error) {
+	statuses := s.getCellStatuses(ctx)
+	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
+	if err == nil {
+		err = s.checkRemovable(ctx, target)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &zephyrv1.RemoveResponse{}
+	if target.Role == "store" {
+		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, target.Id)
+	}
+	control := &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: target.Id}}}
+	if _, err := s.callController(ctx, control, probeTimeout+electionTimeout); err != nil {
+		if len(response.InformedStores) == 0 {
+			return nil, err
+		}
+		response.RetirementError = getMessage(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *service) checkRemovable(ctx context.Context, target cellNode) error {
+	switch {
+	case target.IsUp || target.Role == "store" && s.isStoreRunning(ctx, target.NodeStatus):
+		return connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf(`%s is alive; use "zephyr drain" to take it out of service`, target.Name))
+	case target.Role == "cache":
+		return connect.NewError(connect.CodeInvalidArgument,
+			fmt.Errorf("%s is a cache, which holds no data and leaves the cell by itself", target.Name))
+	case target.Id == 0:
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("no reachable store knows the ID of %s: %s", target.Name, target.cell.Error))
+	}
+	return nil
+}
+
+// isStoreRunning asks the store itself, which the controller suspects also while it catches up.
+// Another ID at its address is a replacement.
+func (s *service) isStoreRunning(ctx context.Context, store *zephyrv1.NodeStatus) bool {
+	pages := s.describeStore(ctx, store.Address)
+	return len(pages) > 0 && pages[0].Store.GetId() == store.Id
+}
+
+// declareLost tells the running stores of all cells, because a range that is moving spans two.
+func (s *service) declareLost(ctx context.Context, statuses []*zephyrv1.CellStatus, storeID uint32) (informed, uninformed []string) {
+	var stores []*zephyrv1.NodeStatus
+	for _, status := range statuses {
+		stores = append(stores, listRunningStores(status.Nodes)...)
+	}
+	stores = slices.DeleteFunc(stores, func(store *zephyrv1.NodeStatus) bool { return store.Id == storeID || store.Id == 0 })
+	for index, err := range mapConcurrently(stores, func(store *zephyrv1.NodeStatus) error {
+		request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: &wire.DeclareLost{StoreId: storeID}}}
+		_, err := s.callStore(ctx, store.Address, request, limitTimeout(ctx, electionTimeout, probeFraction))
+		return err
+	}) {
+		if err == nil {
+			informed = append(informed, stores[index].Name)
+		} else {
+			uninformed = append(uninformed, stores[index].Name)
+		}
+	}
+	return informed, uninformed
+}
+
+// cellNode is a node together with its cell.
+type cellNode struct {
+	*zephyrv1.NodeStatus
+	cell *zephyrv1.CellStatus
+}
+
+// findNode returns the node with the given name or address. A replaced node and its replacement
+// can share both, so of several matches in one cell, those for which isPreferred holds count.
+func findNode(statuses []*zephyrv1.CellStatus, name string, isPreferred func(*zephyrv1.NodeStatus) bool) (cellNode, error) {
+	var matches []cellNode
+	notFound := connect.NewError(connect.CodeNotFound, fmt.Errorf("no node has the name or address %q", name))
+	for _, status := range statuses {
+		if status.Error != "" {
+			notFound = connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %q may be in cell %d: %s", name, status.Cell, status.Error))
+		}
+		for _, n := range listNodes(status) {
+			if n.Name == name || n.Address == name {
+				matches = append(matches, cellNode{n, status})
+			}
+		}
+	}
+	preferred := slices.DeleteFunc(slices.Clone(matches), func(n cellNode) bool { return !isPreferred(n.NodeStatus) })
+	if len(preferred) > 0 && matches[0].cell == matches[len(matches)-1].cell {
+		matches = preferred
+	}
+	var addresses []string
+	for _, n := range matches {
+		if !slices.Contains(addresses, n.Address) {
+			addresses = append(addresses, n.Address)
+		}
+	}
+	switch len(addresses) {
+	case 0:
+		return cellNode{}, notFound
+	case 1:
+		return matches[0], nil
+	}
+	return cellNode{}, connect.NewError(connect.CodeInvalidArgument,
+		fmt.Errorf("several nodes have the name %q; use one of the addresses %v", name, addresses))
+}
+
+// listNodes returns the nodes of a cell, and the stores that are awaited although they are retired.
+func listNodes(status *zephyrv1.CellStatus) []*zephyrv1.NodeStatus {
+	nodes := slices.Clone(status.Nodes)
+	for _, awaited := range status.AwaitedStores {
+		if !slices.ContainsFunc(nodes, func(n *zephyrv1.NodeStatus) bool { return n.Id == awaited.Id }) {
+			nodes = append(nodes, &zephyrv1.NodeStatus{Id: awaited.Id, Name: awaited.Name, Address: awaited.Address, Role: "store", State: "dead"})
+		}
+	}
+	return nodes
+}

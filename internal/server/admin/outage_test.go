@@ -1,0 +1,165 @@
+package admin
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+func runInBubble(t *testing.T, test func(t *testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
+}
+
+func getStatuses(t *testing.T, service zephyrv1connect.AdminServiceHandler) []*zephyrv1.CellStatus {
+	response, err := service.GetStatus(t.Context(), connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+	require.NoError(t, err)
+	return response.Msg.Cells
+}
+
+func listDownNames(status *zephyrv1.CellStatus) (names []string) {
+	for _, n := range status.Nodes {
+		if !n.IsUp {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func killNodes(cluster *simulation.Cluster, names ...string) {
+	for _, name := range names {
+		for _, node := range cluster.Nodes {
+			if node.Name == name {
+				node.Kill()
+			}
+		}
+	}
+}
+
+func removeNode(t *testing.T, service zephyrv1connect.AdminServiceHandler, name string) (*zephyrv1.RemoveResponse, error) {
+	response, err := service.Remove(t.Context(), connect.NewRequest(&zephyrv1.RemoveRequest{Node: name}))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+func TestRestartedCacheReportsACellWithoutAController(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			killNodes(cluster, "store-1b", "witness-1d")
+			cluster.GetNodes(1, simulation.RoleStore)[2].Process.Pause()
+		})
+		statuses := getStatuses(t, service)
+		require.Len(t, statuses, 2)
+		require.Contains(t, statuses[0].Error, "no majority")
+		require.Equal(t, []string{"store-1b", "store-1c", "witness-1d"}, listDownNames(statuses[0]))
+		require.EqualValues(t, 3, statuses[0].UnavailableRangeCount)
+		require.Empty(t, statuses[1].Error)
+		require.Empty(t, listDownNames(statuses[1]))
+
+		for _, request := range []*zephyrv1.ListRangesRequest{{AllowPartial: true}, {AllowPartial: true, Bucket: "clips", Key: "a"}} {
+			response, err := service.ListRanges(t.Context(), connect.NewRequest(request))
+			require.NoError(t, err)
+			require.Len(t, response.Msg.IncompleteCells, 1)
+			require.Len(t, response.Msg.Ranges, 1)
+			r := response.Msg.Ranges[0]
+			require.Equal(t, "unavailable", r.State)
+			require.Subset(t, r.DownNodes, []string{"store-1b", "store-1c"})
+			require.Empty(t, r.Leader)
+			require.True(t, r.IsLoadUnknown)
+		}
+	})
+}
+
+func TestStatusNamesTheJoinAddressesIfNoStoreAnswers(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, "store-1a", "store-1b", "store-1c") })
+		statuses := getStatuses(t, service)
+		require.Len(t, statuses, 1)
+		require.NotEmpty(t, statuses[0].Error)
+		require.Contains(t, listDownNames(statuses[0]), "store-1a")
+	})
+}
+
+func TestRangesOfHealthyCellsAreListedWhileACellIsDown(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, "store-2a", "store-2b", "store-2c") })
+		require.ElementsMatch(t, []string{"store-2a", "store-2b", "store-2c"}, listDownNames(getStatuses(t, service)[1]))
+		response, err := service.ListRanges(t.Context(), connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true}))
+		require.NoError(t, err)
+		require.Len(t, response.Msg.Ranges, 1)
+		require.Equal(t, "healthy", response.Msg.Ranges[0].State)
+		require.EqualValues(t, 2, response.Msg.IncompleteCells[0].Cell)
+
+		response, err = service.ListRanges(t.Context(), connect.NewRequest(&zephyrv1.ListRangesRequest{Bucket: "clips"}))
+		require.NoError(t, err)
+		require.Len(t, response.Msg.Ranges, 1)
+	})
+}
+
+func TestRemoveRetiresOnlyNodesThatAreDown(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			killNodes(cluster, "store-2c", "witness-2a")
+			cluster.RunFor(4 * time.Second)
+		})
+		for _, name := range []string{"store-2a", "witness-2b"} {
+			_, err := removeNode(t, service, name)
+			require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+			require.ErrorContains(t, err, "zephyr drain")
+		}
+		for _, name := range []string{"store-2c", "witness-2a"} {
+			response, err := removeNode(t, service, name)
+			require.NoError(t, err)
+			require.Empty(t, response.RetirementError)
+		}
+		status := getStatuses(t, service)[1]
+		require.NotContains(t, listDownNames(status), "store-2c")
+		require.Contains(t, status.String(), "gets no further lease: an operator has removed it")
+	})
+}
+
+// The filter stands in for a store that waits, so that the test controls the reason.
+func TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			stores := cluster.GetNodes(2, simulation.RoleStore)
+			wait := &wire.RecoveryWait{Store: stores[1].GetMember(), RangeCount: 7, Veto: "a mark shows a rollback"}
+			killNodes(cluster, "store-2b", "store-2c")
+			var request *wire.StoreRequest
+			cluster.Filter = func(packet *simloop.Packet) bool {
+				switch {
+				case packet.From == "admin" && packet.To == "store-2a":
+					request = packet.Message.GetStoreRequest().CloneVT()
+				case packet.From != "store-2a" || packet.To != "admin":
+				case request.GetDeclareLost().GetStoreId() == wait.GetStore().GetId() && request.GetDeclareLost() != nil:
+					packet.Message.Body, wait = nil, nil
+				case request.GetGetRecoveryStatus() != nil && wait != nil:
+					packet.Message.Body = &wire.Message_RecoveryStatus{RecoveryStatus: &wire.RecoveryStatus{Waits: []*wire.RecoveryWait{wait}}}
+				}
+				return true
+			}
+		})
+		awaited := getStatuses(t, service)[1].AwaitedStores
+		require.Len(t, awaited, 1)
+		require.Equal(t, "After a restart, 7 ranges on store-2a wait for store-2b, which may have writes that they lack. "+
+			"It is never skipped without an operator: a mark shows a rollback. "+
+			"Start store-2b, or run `zephyr remove store-2b` and accept losing what only it had.", awaited[0].Advice)
+
+		response, err := removeNode(t, service, "store-2b")
+		require.NoError(t, err)
+		require.Contains(t, response.InformedStores, "store-2a")
+		require.NotEmpty(t, response.RetirementError)
+		require.Empty(t, getStatuses(t, service)[1].AwaitedStores)
+	})
+}

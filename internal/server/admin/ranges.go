@@ -1,0 +1,101 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+func (s *service) ListRanges(
+	ctx context.Context, request *connect.Request[zephyrv1.ListRangesRequest],
+) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	var response *zephyrv1.ListRangesResponse
+	switch query := request.Msg; {
+	case query.Bucket != "" || query.Key != "":
+		key, err := encodeBoundary(query.Bucket, query.Key)
+		if err != nil {
+			return nil, err
+		}
+		response = s.lookUpRange(ctx, key)
+	case query.IncludeSystem:
+		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, &wire.ListRanges{})
+	default:
+		response = s.listRanges(ctx, s.discoverCells(ctx, nil).Cells, &wire.ListRanges{StartKey: []byte(keys.UserStart)})
+	}
+	if len(response.IncompleteCells) > 0 && !request.Msg.AllowPartial {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New(response.IncompleteCells[0].Error))
+	}
+	return connect.NewResponse(response), nil
+}
+
+// encodeBoundary validates and encodes a position in the key space. An empty key is the start of
+// the bucket.
+func encodeBoundary(bucket, key string) ([]byte, error) {
+	err := keys.ValidateBucket(bucket)
+	if err == nil && key != "" {
+		err = keys.ValidateKey(key)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return keys.Encode(bucket, key), nil
+}
+
+// lookUpRange asks the cell of key, or all cells if the directory is unavailable or out of date.
+func (s *service) lookUpRange(ctx context.Context, key []byte) *zephyrv1.ListRangesResponse {
+	directory, query := s.discoverCells(ctx, key), &wire.ListRanges{StartKey: key, IsLookup: true}
+	if directory.CellOfKey != 0 {
+		if response := s.listRanges(ctx, []uint32{directory.CellOfKey}, query); len(response.Ranges)+len(response.IncompleteCells) > 0 {
+			return response
+		}
+	}
+	response := s.listRanges(ctx, directory.Cells, query)
+	if len(response.Ranges) > 1 {
+		response.Ranges = []*zephyrv1.RangeStatus{slices.MaxFunc(response.Ranges, func(a, b *zephyrv1.RangeStatus) int {
+			return cmp.Compare(a.Generation, b.Generation)
+		})}
+	}
+	return response
+}
+
+func (s *service) listRanges(ctx context.Context, cells []uint32, query *wire.ListRanges) *zephyrv1.ListRangesResponse {
+	response := &zephyrv1.ListRangesResponse{}
+	for _, list := range mapConcurrently(cells, func(cell uint32) *zephyrv1.ListRangesResponse { return s.listCellRanges(ctx, cell, query) }) {
+		response.Ranges = append(response.Ranges, list.Ranges...)
+		response.IncompleteCells = append(response.IncompleteCells, list.IncompleteCells...)
+	}
+	// A range that has just moved can be in the lists of two cells.
+	slices.SortFunc(response.Ranges, func(a, b *zephyrv1.RangeStatus) int {
+		return cmp.Or(bytes.Compare(a.StartKey, b.StartKey), cmp.Compare(b.Generation, a.Generation))
+	})
+	response.Ranges = slices.CompactFunc(response.Ranges, func(a, b *zephyrv1.RangeStatus) bool { return bytes.Equal(a.StartKey, b.StartKey) })
+	return response
+}
+
+// listCellRanges reads the pages from the controller, and from a survey once that has failed.
+func (s *service) listCellRanges(ctx context.Context, cell uint32, query *wire.ListRanges) *zephyrv1.ListRangesResponse {
+	list := &zephyrv1.ListRangesResponse{}
+	var failure *outage
+	for {
+		var response *wire.ControlResponse
+		if failure == nil {
+			response, failure = s.queryCell(ctx, &wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}})
+		}
+		page := response.GetListRanges()
+		if failure != nil {
+			page, list.IncompleteCells = failure.survey.ListRanges(query), []*zephyrv1.IncompleteCell{{Cell: cell, Error: failure.status.Error}}
+		}
+		if list.Ranges = append(list.Ranges, page.GetRanges()...); len(page.GetNextKey()) == 0 {
+			return list
+		}
+		query = &wire.ListRanges{StartKey: page.NextKey}
+	}
+}
