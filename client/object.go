@@ -57,6 +57,7 @@ type PutRequest struct {
 	// RequestID, of up to 64 bytes, identifies the write: sending it again within 30 s of
 	// FirstSentAt returns the first result, and a later attempt is never applied. The client
 	// chooses both for its own retries. Set both to be able to repeat a call of unknown outcome.
+	// RequestID without FirstSentAt is an invalid argument.
 	RequestID   string
 	FirstSentAt time.Time
 }

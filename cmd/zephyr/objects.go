@@ -22,7 +22,6 @@ const (
 	accountHelp        = "unit of fair queueing (default: the bucket)"
 	ifVersionHelp      = "write only if the object has this `VERSION`"
 	returnPreviousHelp = "also print the object as it was before"
-	requestIDHelp      = "`ID` under which a repetition within 30 s returns the first result"
 )
 
 func newGetCommand() *cobra.Command {
@@ -61,7 +60,7 @@ func newPutCommand() *cobra.Command {
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
 	flags.BoolVar(&request.IfAbsent, "if-absent", false, "write only if the object does not exist")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
-	flags.StringVar(&request.RequestId, "request-id", "", requestIDHelp)
+	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -79,6 +78,7 @@ func newPutCommand() *cobra.Command {
 		if flags.Changed("if-version") {
 			request.IfVersion = ifVersion
 		}
+		request.RequestId, request.FirstSentAt = identity.getIdentity(time.Now())
 		if err := keys.ValidatePut(request); err != nil {
 			return usageError{err}
 		}
@@ -98,7 +98,7 @@ func newDeleteCommand() *cobra.Command {
 	flags := command.Flags()
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
-	flags.StringVar(&request.RequestId, "request-id", "", requestIDHelp)
+	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -108,6 +108,7 @@ func newDeleteCommand() *cobra.Command {
 		if flags.Changed("if-version") {
 			request.IfVersion = ifVersion
 		}
+		request.RequestId, request.FirstSentAt = identity.getIdentity(time.Now())
 		if err := keys.ValidateDelete(request); err != nil {
 			return usageError{err}
 		}

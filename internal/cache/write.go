@@ -71,6 +71,7 @@ func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyByte
 }
 
 // identify sets the fields that identify the write, from defaults if the client left them out.
+// Validation has ensured that a client's requestID comes with firstSentAt.
 func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 	loop := w.worker.loop
 	if requestID == "" {
@@ -158,7 +159,7 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	case wire.Code_CODE_INVALID_ARGUMENT:
 		w.fail(result.Code, "request_id was already used on this key with another payload")
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
-		w.fail(result.Code, "first_sent_at is outside the deduplication window; this attempt was not applied")
+		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong; this attempt was not applied")
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
 		w.handleShed()
 	default:

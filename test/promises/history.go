@@ -75,7 +75,7 @@ type writeRequest struct {
 	requestID                           string
 	firstSentAt                         time.Time // zero to omit the field
 	// requiredCode, if set, is the only answer besides a retryable error, and the write must never
-	// apply: it is older than the retry window, or reuses a request ID.
+	// apply: it is older than the retry window, lacks first_sent_at, or reuses a request ID.
 	requiredCode code
 }
 

@@ -15,12 +15,9 @@ const (
 	// retryWindow is the API's.
 	retryWindow = 30 * time.Second
 	// maxRetryAge is when a session leaves a write unresolved.
-	maxRetryAge = 25 * time.Second
-	// maxUndatedRetryAge applies without first_sent_at. An attempt that a paused cache holds must
-	// still arrive within retryWindow, because it would otherwise be a new write.
-	maxUndatedRetryAge = 5 * time.Second
-	racerCount         = 3
-	maxPageCount       = 40
+	maxRetryAge  = 25 * time.Second
+	racerCount   = 3
+	maxPageCount = 40
 )
 
 // session is one sequential client of a lane, for one round.
@@ -63,9 +60,13 @@ func (s *session) runMixedOperation() {
 		request := s.buildWrite(keyIndex)
 		request.firstSentAt, request.requiredCode = time.Now().Add(-retryWindow-time.Second), codeDeadlineExceeded
 		s.runWrite(request)
+	case choice < 37:
+		request := s.buildWrite(keyIndex)
+		request.firstSentAt, request.requiredCode = time.Time{}, codeInvalidArgument
+		s.runWrite(request)
 	default:
 		w := s.runWrite(s.buildWrite(keyIndex))
-		if w.findAnswer() != nil && !w.firstSentAt.IsZero() && choice < 38 {
+		if w.findAnswer() != nil && choice < 39 {
 			reuse := s.buildWrite(keyIndex)
 			reuse.isDelete, reuse.requestID, reuse.firstSentAt, reuse.requiredCode = false, w.requestID, w.firstSentAt, codeInvalidArgument
 			s.runWrite(reuse)
@@ -118,9 +119,6 @@ func (s *session) buildWrite(keyIndex int) writeRequest {
 	if s.random.IntN(3) == 0 {
 		request.setCondition(s.round.seenVersions[keyIndex].Load())
 	}
-	if s.random.IntN(10) == 0 {
-		request.firstSentAt = time.Time{}
-	}
 	return request
 }
 
@@ -147,9 +145,6 @@ func (s *session) runRace(keyIndex int) {
 func (s *session) runWrite(request writeRequest) *write {
 	w := &write{writeRequest: request}
 	deadline := readClock() + maxRetryAge
-	if request.firstSentAt.IsZero() {
-		deadline = readClock() + maxUndatedRetryAge
-	}
 	w.attempts = s.sendFirstAttempts(&request)
 	for w.findAnswer() == nil && w.requiredCode == "" && readClock() < deadline {
 		// A shed write must stay invisible, which only shows if it is not sent again.

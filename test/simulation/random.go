@@ -50,7 +50,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if err := c.Bootstrap(); err != nil {
 		return result, err
 	}
-	err = runFaultsAndRecover(c)
+	if err = runFaultsAndRecover(c); err == nil && seed%clockErrorSeedInterval == 0 {
+		err = runClockError(c)
+	}
 	return result, errors.Join(c.History.Check(), err)
 }
 

@@ -240,6 +240,7 @@ type PutRequest struct {
 	IfAbsent       bool `protobuf:"varint,9,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	ReturnPrevious bool `protobuf:"varint,10,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Up to 64 bytes. The same write with the same ID within 30 s returns the first result.
+	// Requires first_sent_at.
 	RequestId string `protobuf:"bytes,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When the first attempt was sent. An attempt more than 30 s later is never applied.
 	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`

@@ -115,6 +115,9 @@ func validateWriteOptions(ifVersion *uint64, requestID string, firstSentAt *time
 	if firstSentAt != nil && !firstSentAt.IsValid() {
 		return errors.New("first_sent_at is not a valid timestamp in the years 1 to 9999")
 	}
+	if requestID != "" && firstSentAt == nil {
+		return errors.New("request_id is set without first_sent_at; send the time of the first attempt with every attempt, so that a delayed one cannot apply twice")
+	}
 	return validateLength("request_id", len(requestID), MaxRequestIDBytes)
 }
 

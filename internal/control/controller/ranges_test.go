@@ -56,9 +56,18 @@ func TestRatesOfAnIdleRangeDoNotOutliveItsLeader(t *testing.T) {
 }
 
 func TestColdRangesMergeExceptAtManualSplits(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 5})
+	options := simulation.Options{StoreCount: 5}
+	options.Controller.SplitPinDuration = 4 * time.Minute
+	f := newFixture(t, options)
+	jumpClocks := func(offset time.Duration) {
+		for _, store := range f.GetNodes(1, simulation.RoleStore) {
+			store.Process.JumpWallClock(offset)
+		}
+	}
 	f.splitAtLeader(15)
+	jumpClocks(8 * time.Hour) // must not prolong the pins
 	f.split(1, 2)
+	jumpClocks(-8 * time.Hour)
 	f.requireService("007")
 	f.RunFor(20 * time.Second)
 	require.Len(t, f.listUserRanges(), 18)
@@ -71,9 +80,11 @@ func TestColdRangesMergeExceptAtManualSplits(t *testing.T) {
 	require.Equal(t, keys.Encode(simulation.Bucket, "001"), routes[2].Range.StartKey)
 	f.requireService("007")
 
-	for _, store := range f.GetNodes(1, simulation.RoleStore) {
-		store.Process.JumpWallClock(2 * time.Hour)
-	}
+	jumpClocks(24 * time.Hour) // must not end them
+	f.RunFor(10 * time.Second)
+	jumpClocks(-24 * time.Hour)
+	require.Len(t, f.listUserRanges(), 3)
+	f.RunFor(2 * time.Minute)
 	f.waitUntil("the expiry of the manual splits", func() bool { return len(f.listUserRanges()) == 1 })
 	require.NoError(t, f.WaitUntilConsistent())
 }

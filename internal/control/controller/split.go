@@ -2,6 +2,7 @@ package controller
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,9 +19,12 @@ const (
 )
 
 // pinSet holds the boundaries that an operator has asked for, by key. It is persistent.
+// A pin's age is measured on the controller's uptime, which no wrong clock affects, so a new
+// controller starts the SplitPinDuration of each pin again.
 type pinSet struct {
-	cell     *cellController
-	expiries map[string]time.Time
+	cell *cellController
+	// expiries has the uptime at which each pin ends, and 0 for a pin of an earlier controller.
+	expiries map[string]time.Duration
 }
 
 func (p *pinSet) contains(key []byte) bool {
@@ -29,9 +33,8 @@ func (p *pinSet) contains(key []byte) bool {
 }
 
 func (p *pinSet) add(key []byte) {
-	expiry := p.cell.loop.WallTime().Add(p.cell.config.SplitPinDuration)
-	p.expiries[string(key)] = expiry
-	p.cell.storage.commit(systemrange.Record{Key: pinPrefix + string(key), Value: encodeNumber(uint64(expiry.Unix()))})
+	p.expiries[string(key)] = p.cell.uptime + p.cell.config.SplitPinDuration
+	p.cell.storage.commit(systemrange.Record{Key: pinPrefix + string(key), Value: encodeNumber(uint64(p.cell.loop.WallTime().Unix()))})
 	p.refreshRange(key)
 }
 
@@ -41,7 +44,7 @@ func (p *pinSet) tick() {
 	}
 	var expired []string
 	for key, expiry := range p.expiries {
-		if expiry.Before(p.cell.loop.WallTime()) {
+		if p.cell.uptime >= cmp.Or(expiry, p.cell.config.SplitPinDuration) {
 			expired = append(expired, key)
 		}
 	}

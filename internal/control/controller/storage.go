@@ -20,7 +20,7 @@ const (
 
 	// A cell.
 	membershipKey      = "membership"    // wire.MembershipRecord
-	pinPrefix          = "pin/"          // + key of a manual split: its expiry in Unix seconds
+	pinPrefix          = "pin/"          // + key of a manual split: a Unix time in seconds, which is never read
 	inconsistentPrefix = "inconsistent/" // + range ID: when it was found, in Unix seconds
 
 	// The root.
@@ -81,7 +81,7 @@ type persistentState struct {
 
 	// membership is nil for a cell's first controller.
 	membership           *wire.MembershipRecord
-	pins                 map[string]time.Time
+	pins                 map[string]time.Duration
 	inconsistentRangeIDs []uint64 // ascending
 
 	founders map[uint32]uint64
@@ -89,7 +89,7 @@ type persistentState struct {
 }
 
 func decodeRecords(records []systemrange.Record) (*persistentState, error) {
-	state := &persistentState{directory: newDirectory(), pins: map[string]time.Time{}, founders: map[uint32]uint64{}}
+	state := &persistentState{directory: newDirectory(), pins: map[string]time.Duration{}, founders: map[uint32]uint64{}}
 	for _, record := range records {
 		if err := state.addRecord(record); err != nil {
 			return nil, fmt.Errorf("system record %q: %w", record.Key, err)
@@ -125,7 +125,7 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		s.membership = &wire.MembershipRecord{}
 		err = s.membership.UnmarshalVT(record.Value)
 	case pinPrefix:
-		s.pins[suffix] = time.Unix(int64(decodeNumber(record.Value)), 0)
+		s.pins[suffix] = 0
 	case inconsistentPrefix:
 		s.inconsistentRangeIDs = append(s.inconsistentRangeIDs, decodeNumber([]byte(suffix)))
 	case founderPrefix:

@@ -1,6 +1,8 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
@@ -15,8 +17,8 @@ import (
 const maxRequestBytes = 256 << 10
 
 // WithStrictInput limits the size of a handler's requests, and makes it answer invalid_argument to
-// an unknown JSON field. Connect's own codec discards unknown fields, which would turn a write with
-// a misspelled condition into an unconditional one.
+// JSON that would lose a field. Connect's own codec discards unknown fields and nulls, which would
+// turn a write with a misspelled or NaN condition into an unconditional one.
 func WithStrictInput() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCodec(strictJSONCodec{"json"}),
@@ -63,5 +65,32 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	if !ok {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
-	return protojson.Unmarshal(data, message)
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return err
+	}
+	switch message.(type) {
+	case *zephyrv1.GetRequest, *zephyrv1.ListRequest: // no field of a read protects data
+		return nil
+	default:
+		return rejectIgnoredValues(data)
+	}
+}
+
+// rejectIgnoredValues returns an error if the JSON object in data has a field that the protobuf
+// mapping reads as unset: a null, or an empty request_id.
+func rejectIgnoredValues(data []byte) error {
+	const null, emptyString = `null`, `""`
+	if !bytes.Contains(data, []byte(null)) && !bytes.Contains(data, []byte(emptyString)) {
+		return nil
+	}
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	for name, value := range fields {
+		if string(value) == null || string(value) == emptyString && (name == "request_id" || name == "requestId") {
+			return fmt.Errorf("%s is %s; give it a value, or omit the field", name, value)
+		}
+	}
+	return nil
 }

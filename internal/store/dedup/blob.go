@@ -22,14 +22,19 @@ const (
 	// bounds keep small sections small, and only make a snapshot select more of them.
 	boundBytesPerRecord = 8
 	hashBytes           = 24
+	// maxSectionSpread bounds, in milliseconds, how much the first-sent times in a section differ. The
+	// highest one is the section's time.
+	maxSectionSpread = 2 * windowMilliseconds
 )
 
-// SectionBuilder collects the records of one section. The zero value is empty.
+// SectionBuilder collects the records of one range. The zero value is empty.
 type SectionBuilder struct {
-	minKey, maxKey []byte
-	maxFirstSent   int64
-	records        []byte
-	recordCount    int
+	// finished holds the sections that a jump of the first-sent time has ended.
+	finished                   []byte
+	minKey, maxKey             []byte
+	minFirstSent, maxFirstSent int64
+	records                    []byte
+	recordCount                int
 	// lastModified is the base of the delta encoding of timestamps.
 	lastModified int64
 }
@@ -39,13 +44,20 @@ func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
 	if !hasRequestHash(write) {
 		return
 	}
+	firstSent := write.FirstSentUnixMilliseconds
+	if b.recordCount > 0 && max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread {
+		b.finished = b.Finish(nil)
+	}
+	if b.recordCount == 0 {
+		b.minFirstSent, b.maxFirstSent = firstSent, firstSent
+	}
 	if b.recordCount == 0 || bytes.Compare(write.Key, b.minKey) < 0 {
 		b.minKey = append(b.minKey[:0], write.Key...)
 	}
 	if bytes.Compare(write.Key, b.maxKey) > 0 {
 		b.maxKey = append(b.maxKey[:0], write.Key...)
 	}
-	b.maxFirstSent = max(b.maxFirstSent, write.FirstSentUnixMilliseconds)
+	b.minFirstSent, b.maxFirstSent = min(b.minFirstSent, firstSent), max(b.maxFirstSent, firstSent)
 	b.addRecord(record{
 		hash: getRequestHash(write), payloadHash: write.PayloadHash,
 		code: result.Code, version: result.Version, modifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
@@ -66,12 +78,13 @@ func (b *SectionBuilder) addRecord(r record, previous []byte) {
 	b.records = protowire.AppendBytes(b.records, previous)
 }
 
-// Finish appends the section to blob, unless it is empty, and resets the builder.
+// Finish appends the collected sections to blob, and resets the builder.
 func (b *SectionBuilder) Finish(blob []byte) []byte {
 	if b.recordCount == 0 {
 		return blob
 	}
 	maxBoundBytes := boundBytesPerRecord * (b.recordCount + 1)
+	blob = append(blob, b.finished...)
 	blob = protowire.AppendBytes(blob, truncateKey(b.minKey, maxBoundBytes))
 	blob = protowire.AppendBytes(blob, truncateKey(b.maxKey, maxBoundBytes))
 	blob = protowire.AppendVarint(blob, uint64(b.maxFirstSent))
@@ -157,6 +170,12 @@ type decoder struct {
 
 func (d *decoder) readVarint() uint64 {
 	value, length := protowire.ConsumeVarint(d.remaining)
+	d.advanceBy(length)
+	return value
+}
+
+func (d *decoder) readFixed64() uint64 {
+	value, length := protowire.ConsumeFixed64(d.remaining)
 	d.advanceBy(length)
 	return value
 }

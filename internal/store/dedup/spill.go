@@ -43,7 +43,7 @@ func (s digestSet) findSlot(digest uint64) *uint64 {
 // spillIndex finds the spilled bucket of a request, and collects the lookups that need its record.
 type spillIndex struct {
 	// buckets points to an immutable prefix of the table's closed buckets, or is nil. A bucket is
-	// added before its records leave the shards, and removed after the horizon covers it.
+	// added before its records leave the shards, and removed after the history covers it.
 	buckets   atomic.Pointer[[]*bucket]
 	byteCount atomic.Int64
 

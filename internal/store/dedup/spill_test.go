@@ -22,17 +22,20 @@ func measureHeapBytes() int64 {
 func TestLoadedRecordsStayWithinMaxBytes(t *testing.T) {
 	const bucketCount, recordsPerBucket, maxBytes = 30, 20_000, 10 << 20
 	initialBytes := measureHeapBytes()
-	table := &Table{MaxBytes: maxBytes}
+	table := &testTable{Table: Table{MaxBytes: maxBytes}}
 	for number := range uint64(bucketCount) {
 		require.NoError(t, table.Insert(newBlob(number*recordsPerBucket, recordsPerBucket, startTime)))
 		table.StartBucket(number + 1)
 		liveBytes, _ := table.GetMemoryUse()
 		require.LessOrEqual(t, liveBytes, int64(maxBytes))
 	}
+	for _, blob := range table.blobs {
+		initialBytes += int64(cap(blob))
+	}
 	require.Less(t, measureHeapBytes()-initialBytes, int64(maxBytes*3/2))
 
 	const recordCount = bucketCount * recordsPerBucket
-	// A retry may carry a later first-sent time, which no horizon would refuse.
+	// A retry may carry a later first-sent time, which no span would refuse.
 	retryTime := startTime.Add(time.Second)
 	for number := range uint64(recordCount) {
 		if table.Lookup(newWrite(number, retryTime), retryTime) == nil || table.Lookup(newWrite(recordCount+number, retryTime), retryTime) != nil {
@@ -42,19 +45,19 @@ func TestLoadedRecordsStayWithinMaxBytes(t *testing.T) {
 	require.Equal(t, newResult(recordCount-1), table.Lookup(newWrite(recordCount-1, startTime), startTime))
 	require.Len(t, table.TakeMisses().hashes, maxMissCount)
 
-	table.Expire(time.Hour, startTime)
+	table.expire(t, time.Hour, startTime)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Lookup(newWrite(0, startTime), startTime).GetCode())
-	table.Expire(time.Hour+MinRetention, startTime.Add(MinRetention))
+	table.expire(t, time.Hour+MinRetention, startTime.Add(MinRetention))
 	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(newWrite(0, startTime), startTime).GetCode())
 	liveBytes, _ := table.GetMemoryUse()
 	require.Zero(t, liveBytes)
 }
 
 func TestMissesSelectOnlyRetriedRecords(t *testing.T) {
-	table, blob := &Table{MaxBytes: 1}, newBlob(0, 100, startTime)
+	table, blob := &testTable{Table: Table{MaxBytes: 1}}, newBlob(0, 100, startTime)
 	table.StartBucket(7)
 	require.NoError(t, table.Insert(blob))
-	table.Expire(0, startTime)
+	table.expire(t, 0, startTime)
 	retried := []uint64{4, 5, 10, 15}
 	for _, number := range retried {
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Lookup(newWrite(number, startTime), startTime).GetCode())
@@ -76,7 +79,7 @@ func TestMissesSelectOnlyRetriedRecords(t *testing.T) {
 
 func TestRetryIsNeverAdmittedWhileItsBucketIsSpilledOrEvicted(t *testing.T) {
 	const secondCount, recordsPerSecond = 200, 500
-	table := &Table{MaxBytes: 8 * recordsPerSecond * RecordBytes}
+	table := &testTable{Table: Table{MaxBytes: 8 * recordsPerSecond * RecordBytes}}
 	getTime := func(second uint64) time.Time { return startTime.Add(time.Duration(second) * time.Second) }
 	var insertedCount atomic.Uint64
 	var readers sync.WaitGroup
@@ -93,7 +96,7 @@ func TestRetryIsNeverAdmittedWhileItsBucketIsSpilledOrEvicted(t *testing.T) {
 	for second := range uint64(secondCount) {
 		require.NoError(t, table.Insert(newBlob(second*recordsPerSecond, recordsPerSecond, getTime(second))))
 		insertedCount.Add(recordsPerSecond)
-		table.Expire(getTime(second).Sub(startTime), getTime(second))
+		table.expire(t, getTime(second).Sub(startTime), getTime(second))
 	}
 	readers.Wait()
 }

@@ -2,13 +2,13 @@
 //
 // Every replica records results when it applies them, and the leader looks a write up before it
 // proposes it. The invariant is: for each write applied to a range that the store hosts, either
-// the table has its record or its digest, or its first-sent time is at or below the horizon. Writes at
-// or below the horizon are refused. Clocks only decide when records are evicted and the horizon rises, so
-// a wrong clock costs availability and never causes a second application.
+// the table has its record or its digest, or its [History] contains the write, which is then refused.
+// No clock takes part in that invariant, so a wrong clock never causes a second application.
 package dedup
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +20,12 @@ const (
 	// Window is how far a write's first-sent time may be from the leader's wall clock.
 	Window = 30 * time.Second
 	// MinRetention is the least monotonic time for which a record is kept. After it, a record is
-	// evicted once its first-sent time has left the window.
+	// evicted unless its first-sent time is inside the window.
 	MinRetention = 35 * time.Second
-	// MaxRetention bounds the table when the wall clock is too far behind for that to happen.
-	MaxRetention = 2 * time.Minute
+	// MaxRetention is enough for a first-sent time at the far end of the window to leave it.
+	MaxRetention = MinRetention + Window
+
+	windowMilliseconds = int64(Window / time.Millisecond)
 
 	// RecordBytes is about the memory of one record without a previous value, with its index slots.
 	RecordBytes = 72
@@ -38,9 +40,10 @@ const (
 type bucket struct {
 	number uint64
 	// closedAt is valid if hasClosedAt is set, which the first Expire after the bucket's end does.
-	closedAt     time.Duration
-	hasClosedAt  bool
-	maxFirstSent int64
+	closedAt    time.Duration
+	hasClosedAt bool
+	// times bounds the times of the bucket's sections.
+	times timeSpan
 	// insertedBytes is that of the table after the bucket's last record.
 	insertedBytes int64
 	// endSequences has, for each shard, the sequence number after the bucket's last record.
@@ -50,17 +53,19 @@ type bucket struct {
 }
 
 // Table holds the records of one store. The zero value is an empty table. It is safe for
-// concurrent use, except that Expire and StartBucket must not overlap with Insert or each other.
+// concurrent use, except that Expire, StartBucket and MergeHistory must not overlap with Insert or
+// each other.
 type Table struct {
 	// MaxBytes is the memory above which closed buckets are spilled, or 0 for no limit. It is set
 	// before the first use.
 	MaxBytes int64
 
 	shards [shardCount]shard
-	// horizon is in Unix milliseconds. It rises before the records that it covers are evicted.
-	horizon atomic.Int64
-	// openMaxFirstSent is the maxFirstSent of the open bucket, and 0 while that bucket is empty.
-	openMaxFirstSent            atomic.Int64
+	// history is replaced before the records that it gains are evicted. It is nil while empty.
+	history atomic.Pointer[History]
+	// openMutex guards openTimes, the times of the open bucket, which are nil while it is empty.
+	openMutex                   sync.Mutex
+	openTimes                   *timeSpan
 	insertedBytes, evictedBytes atomic.Int64
 	// closedBuckets is in insertion order, and its numbers ascend to below openBucket.
 	closedBuckets []*bucket
@@ -72,7 +77,7 @@ func (t *Table) getShard(hash requestHash) *shard { return &t.shards[hash.high%s
 
 // Lookup returns nil if write is new and may be proposed. Otherwise it returns the first result,
 // INVALID_ARGUMENT if the request ID was used with another payload, UNAVAILABLE if its record is
-// spilled, or DEADLINE_EXCEEDED if its first-sent time is outside the window or not above the horizon.
+// spilled, or DEADLINE_EXCEEDED if its first-sent time is outside the window or its record has expired.
 func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult {
 	if !hasRequestHash(write) {
 		return nil
@@ -86,16 +91,21 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult 
 			Code: r.code, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: previous,
 		}
 	}
-	// The digests and then the horizon are read after the shard, so they cover a record that was
+	// The digests and then the history are read after the shard, so they cover a record that was
 	// spilled or evicted concurrently.
 	if t.spilled.requestRecord(hash) {
 		return &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 	}
-	firstSent, now := write.FirstSentUnixMilliseconds, wallTime.UnixMilli()
-	if firstSent <= t.horizon.Load() || firstSent < now-Window.Milliseconds() || firstSent > now+Window.Milliseconds() {
+	firstSent := write.FirstSentUnixMilliseconds
+	if !isInWindow(firstSent, wallTime) || t.GetHistory().mayContain(hash.getDigest(), firstSent) {
 		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
 	return nil
+}
+
+func isInWindow(firstSent int64, wallTime time.Time) bool {
+	now := wallTime.UnixMilli()
+	return now-windowMilliseconds <= firstSent && firstSent <= now+windowMilliseconds
 }
 
 // PrefetchLookups starts loading the memory that Lookup will read for each of writes.
@@ -119,7 +129,7 @@ func (t *Table) Insert(blob []byte) error {
 	var group [insertionGroupSize]insertion
 	count := 0
 	err := visitSections(blob, func(s section) error {
-		raiseTo(&t.openMaxFirstSent, max(s.maxFirstSent, 1))
+		t.extendOpenTimes(s.maxFirstSent)
 		return s.visitRecords(func(r record, previous []byte) {
 			prefetch.ForWrite(t.getShard(r.hash))
 			group[count] = insertion{r, previous}
@@ -131,6 +141,15 @@ func (t *Table) Insert(blob []byte) error {
 	})
 	t.insertGroup(group[:count])
 	return err
+}
+
+func (t *Table) extendOpenTimes(sectionTime int64) {
+	t.openMutex.Lock()
+	defer t.openMutex.Unlock()
+	if t.openTimes == nil {
+		t.openTimes = &timeSpan{sectionTime, sectionTime}
+	}
+	*t.openTimes = timeSpan{min(t.openTimes.first, sectionTime), max(t.openTimes.last, sectionTime)}
 }
 
 func (t *Table) insertGroup(group []insertion) {
@@ -173,11 +192,18 @@ func (t *Table) GetMemoryUse() (liveBytes, insertedBytes int64) {
 	return insertedBytes - evictedBytes + t.spilled.byteCount.Load(), insertedBytes
 }
 
-// GetHorizon returns the highest first-sent time, in Unix milliseconds, whose record may be missing.
-func (t *Table) GetHorizon() int64 { return t.horizon.Load() }
+// GetHistory returns the writes whose records have expired.
+func (t *Table) GetHistory() History {
+	if history := t.history.Load(); history != nil {
+		return *history
+	}
+	return History{}
+}
 
-// RaiseHorizon raises the horizon to at least unixMilliseconds.
-func (t *Table) RaiseHorizon(unixMilliseconds int64) { raiseTo(&t.horizon, unixMilliseconds) }
+// MergeHistory adds others to the table's history.
+func (t *Table) MergeHistory(others ...History) {
+	t.history.Store(new(t.GetHistory().Merge(others...)))
+}
 
 // GetBuckets returns the numbers of the oldest retained bucket and of the open one. Numbers start
 // at 0. It must not overlap with Expire.
@@ -198,8 +224,9 @@ func (t *Table) StartBucket(number uint64) {
 
 // closeBucket has no effect on an empty bucket.
 func (t *Table) closeBucket() {
-	if maxFirstSent := t.openMaxFirstSent.Swap(0); maxFirstSent != 0 {
-		closed := &bucket{number: t.openBucket, maxFirstSent: maxFirstSent, insertedBytes: t.insertedBytes.Load()}
+	if t.openTimes != nil {
+		closed := &bucket{number: t.openBucket, times: *t.openTimes, insertedBytes: t.insertedBytes.Load()}
+		t.openTimes = nil
 		for index := range t.shards {
 			closed.endSequences[index] = t.shards[index].getNextSequence()
 		}
@@ -208,22 +235,30 @@ func (t *Table) closeBucket() {
 	}
 }
 
+// BucketReader calls visit with each blob that was inserted into the bucket with the given number.
+type BucketReader func(number uint64, visit func(blob []byte) error) error
+
 // Expire closes the open bucket, unless it is empty, evicts the buckets whose retention has ended,
 // and spills those that exceed MaxBytes. now is monotonic.
-func (t *Table) Expire(now time.Duration, wallTime time.Time) {
+func (t *Table) Expire(now time.Duration, wallTime time.Time, readBucket BucketReader) error {
 	t.closeBucket()
 	for _, b := range t.closedBuckets {
 		if !b.hasClosedAt {
 			b.closedAt, b.hasClosedAt = now, true
 		}
 	}
+	defer t.spillBuckets()
 	windowStart := wallTime.Add(-Window).UnixMilli()
 	for len(t.closedBuckets) > 0 {
 		oldest := t.closedBuckets[0]
-		if age := now - oldest.closedAt; age < MinRetention || (age < MaxRetention && oldest.maxFirstSent >= windowStart) {
+		if age := now - oldest.closedAt; age < MinRetention || (age < MaxRetention && isInWindow(oldest.times.last, wallTime)) {
 			break
 		}
-		t.RaiseHorizon(oldest.maxFirstSent)
+		history, err := t.GetHistory().addBucket(oldest, windowStart, readBucket)
+		if err != nil {
+			return err
+		}
+		t.history.Store(&history)
 		if oldest.digests != nil {
 			t.spilled.removeOldestBucket()
 		} else {
@@ -231,7 +266,8 @@ func (t *Table) Expire(now time.Duration, wallTime time.Time) {
 		}
 		t.closedBuckets = slices.Delete(t.closedBuckets, 0, 1)
 	}
-	t.spillBuckets()
+	t.history.Store(new(t.GetHistory().limitWrites(windowStart)))
+	return nil
 }
 
 // evictRecords requires that b is the oldest bucket with records in the shards.
@@ -240,10 +276,4 @@ func (t *Table) evictRecords(b *bucket) {
 		t.shards[index].evictBefore(endSequence)
 	}
 	t.evictedBytes.Store(b.insertedBytes)
-}
-
-func raiseTo(value *atomic.Int64, minimum int64) {
-	for current := value.Load(); current < minimum && !value.CompareAndSwap(current, minimum); {
-		current = value.Load()
-	}
 }

@@ -2,6 +2,7 @@ package dedup
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -42,8 +43,31 @@ func newBlob(firstNumber, count uint64, firstSent time.Time) []byte {
 	return builder.Finish(nil)
 }
 
+// testTable keeps the blobs of its buckets, as a store's disk does.
+type testTable struct {
+	Table
+	mutex sync.Mutex
+	blobs map[uint64][]byte
+}
+
+func (t *testTable) Insert(blob []byte) error {
+	t.mutex.Lock()
+	if t.blobs == nil {
+		t.blobs = map[uint64][]byte{}
+	}
+	t.blobs[t.openBucket] = append(t.blobs[t.openBucket], blob...)
+	t.mutex.Unlock()
+	return t.Table.Insert(blob)
+}
+
+func (t *testTable) expire(test require.TestingT, now time.Duration, wallTime time.Time) {
+	require.NoError(test, t.Expire(now, wallTime, func(number uint64, visit func([]byte) error) error { return visit(t.blobs[number]) }))
+	firstBucket, _ := t.GetBuckets()
+	maps.DeleteFunc(t.blobs, func(number uint64, _ []byte) bool { return number < firstBucket })
+}
+
 func TestLookupOutcomes(t *testing.T) {
-	var table Table
+	var table testTable
 	require.NoError(t, table.Insert(newBlob(0, 4, startTime)))
 	for number := range uint64(4) {
 		require.Equal(t, newResult(number), table.Lookup(newWrite(number, startTime), startTime))
@@ -72,15 +96,16 @@ func TestWriteWithoutRequestHashIsNotRecorded(t *testing.T) {
 
 func TestRetentionUnderClockJumps(t *testing.T) {
 	for _, testCase := range []struct{ wallClockJump, expectedRetention time.Duration }{
-		{0, MinRetention}, {time.Hour, MinRetention}, {-20 * time.Second, 51 * time.Second}, {-time.Hour, MaxRetention},
+		{0, MinRetention}, {time.Hour, MinRetention}, {-20 * time.Second, 51 * time.Second}, {-30 * time.Second, 61 * time.Second},
+		{-40 * time.Second, MaxRetention}, {-time.Hour, MinRetention},
 	} {
-		var table Table
+		var table testTable
 		require.NoError(t, table.Insert(newBlob(2, 1, startTime)))
 		for now := time.Duration(0); now <= testCase.expectedRetention; now += time.Second {
 			require.Equal(t, newResult(2), table.Lookup(newWrite(2, startTime), startTime))
-			table.Expire(now, startTime.Add(now+testCase.wallClockJump))
+			table.expire(t, now, startTime.Add(now+testCase.wallClockJump))
 		}
-		// By this wall time the retry is inside the window, so only the horizon refuses it.
+		// By this wall time the retry is inside the window, so only the history refuses it.
 		require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(newWrite(2, startTime), startTime).Code)
 		require.Nil(t, table.Lookup(newWrite(3, startTime.Add(time.Millisecond)), startTime))
 	}
@@ -88,7 +113,7 @@ func TestRetentionUnderClockJumps(t *testing.T) {
 
 func TestSteadyStateAcrossSequenceWraparound(t *testing.T) {
 	const recordsPerSecond, retainedSeconds = 1500, 35
-	var table Table
+	var table testTable
 	for index := range table.shards {
 		table.shards[index].firstSequence = math.MaxUint32 - 4*recordsPerChunk + 1
 		table.shards[index].nextSequence = table.shards[index].firstSequence
@@ -96,7 +121,7 @@ func TestSteadyStateAcrossSequenceWraparound(t *testing.T) {
 	getTime := func(second uint64) time.Time { return startTime.Add(time.Duration(second) * time.Second) }
 	for second := range uint64(150) {
 		require.NoError(t, table.Insert(newBlob(second*recordsPerSecond, recordsPerSecond, getTime(second))))
-		table.Expire(getTime(second).Sub(startTime), getTime(second))
+		table.expire(t, getTime(second).Sub(startTime), getTime(second))
 		for number := second % 997; number < (second+1)*recordsPerSecond; number += 997 {
 			expected := newResult(number)
 			if number/recordsPerSecond+retainedSeconds <= second {
@@ -112,20 +137,20 @@ func TestSteadyStateAcrossSequenceWraparound(t *testing.T) {
 }
 
 func TestNewerRecordOutlivesOlderRecordOfSameRequest(t *testing.T) {
-	var table Table
+	var table testTable
 	require.NoError(t, table.Insert(newBlob(2, 1, startTime)))
-	table.Expire(0, startTime)
+	table.expire(t, 0, startTime)
 	laterTime := startTime.Add(MinRetention)
 	var builder SectionBuilder
 	builder.Add(newWrite(2, laterTime), newResult(3))
 	require.NoError(t, table.Insert(builder.Finish(nil)))
-	table.Expire(MinRetention, laterTime)
+	table.expire(t, MinRetention, laterTime)
 	require.Equal(t, newResult(3), table.Lookup(newWrite(2, laterTime), laterTime))
 }
 
 func TestConcurrentInsertsAndLookups(t *testing.T) {
 	const workerCount, recordCount = 4, 5000
-	var table Table
+	var table testTable
 	var workers sync.WaitGroup
 	for worker := range uint64(workerCount) {
 		workers.Go(func() {
@@ -168,7 +193,7 @@ func TestAppendOverlappingSelectsSuperset(t *testing.T) {
 }
 
 func TestSelectUnknownDropsKnownSections(t *testing.T) {
-	var table Table
+	var table testTable
 	known, partlyKnown := newBlob(0, 8, startTime), newBlob(6, 4, startTime)
 	require.NoError(t, table.Insert(known))
 	selected, err := table.SelectUnknown(append(known, partlyKnown...))
@@ -182,7 +207,7 @@ func TestSelectUnknownDropsKnownSections(t *testing.T) {
 func FuzzBlob(f *testing.F) {
 	f.Add(newBlob(0, 4, startTime))
 	f.Fuzz(func(t *testing.T, blob []byte) {
-		var table Table
+		var table testTable
 		if selected, err := table.SelectUnknown(blob); err == nil {
 			require.NoError(t, table.Insert(selected))
 		}
@@ -192,7 +217,7 @@ func FuzzBlob(f *testing.F) {
 // BenchmarkTable measures a table in the steady state of 100,000 writes per second.
 func BenchmarkTable(b *testing.B) {
 	const recordsPerBlob, blobsPerSecond = 100, 1000
-	var table Table
+	var table testTable
 	var blobCount uint64
 	var insertDuration time.Duration
 	insertBlob := func() {
@@ -201,7 +226,7 @@ func BenchmarkTable(b *testing.B) {
 		start := time.Now()
 		require.NoError(b, table.Insert(blob))
 		if blobCount++; blobCount%blobsPerSecond == 0 {
-			table.Expire(now, startTime.Add(now))
+			table.expire(b, now, startTime.Add(now))
 		}
 		insertDuration += time.Since(start)
 	}
@@ -227,15 +252,15 @@ func BenchmarkTable(b *testing.B) {
 
 func TestMemoryUseIncludesPreviousValuesUntilEviction(t *testing.T) {
 	const previousBytes = 2000
-	var table Table
+	var table testTable
 	var section SectionBuilder
 	section.Add(newWrite(1, startTime), &wire.WriteResult{Previous: make([]byte, previousBytes)})
 	require.NoError(t, table.Insert(section.Finish(nil)))
-	table.Expire(0, startTime)
+	table.expire(t, 0, startTime)
 	liveBytes, _ := table.GetMemoryUse()
 	require.EqualValues(t, RecordBytes+previousBytes, liveBytes)
 
-	table.Expire(MaxRetention, startTime)
+	table.expire(t, MaxRetention, startTime)
 	liveBytes, insertedBytes := table.GetMemoryUse()
 	require.Zero(t, liveBytes)
 	require.EqualValues(t, RecordBytes+previousBytes, insertedBytes)

@@ -150,13 +150,14 @@ func (l *Log) ReleaseOldSegments() error {
 	return nil
 }
 
-// BeginEpoch durably starts the boot epoch of this process. The number is at least wallTime in
-// Unix milliseconds, so that a store on a restored disk does not repeat a number that it lost.
+// BeginEpoch durably starts the boot epoch of this process. The number rises by a step that is
+// taken from the nanoseconds of wallTime, so that a store on a restored disk does not repeat a number
+// that it lost. wallTime serves only as a random number, and need not be right.
 func (l *Log) BeginEpoch(wallTime time.Time) (*wire.Mark, error) {
 	mark := l.state.getMark()
 	var batch Batch
 	batch.addBootEpoch(bootEpoch{
-		number:        max(mark.BootEpoch+1, uint64(max(wallTime.UnixMilli(), 0))),
+		number:        mark.BootEpoch + 1 + uint64(uint32(wallTime.UnixNano())),
 		firstSequence: mark.Sequence + 1,
 	})
 	return l.Write(&batch, false)

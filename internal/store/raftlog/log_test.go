@@ -134,7 +134,7 @@ func TestHasReachedDetectsOldDisk(t *testing.T) {
 	log, _ = openLog(t, fs)
 	lostEpochMark, err := log.BeginEpoch(wallTime.Add(-time.Hour))
 	require.NoError(t, err)
-	require.EqualValues(t, 1001, lostEpochMark.BootEpoch)
+	require.Greater(t, lostEpochMark.BootEpoch, oldMark.BootEpoch)
 	writeBatch(t, log, true, func(*Batch) {})
 	require.NoError(t, log.ReleaseOldSegments())
 	log, _ = openLog(t, fs)
@@ -142,7 +142,8 @@ func TestHasReachedDetectsOldDisk(t *testing.T) {
 	require.True(t, log.HasReached(lostEpochMark))
 
 	restored, _ := openLog(t, oldDisk)
-	_, err = restored.BeginEpoch(wallTime.Add(time.Second))
+	// Both later boots have a clock that is behind that of the first one.
+	_, err = restored.BeginEpoch(wallTime.Add(-time.Minute))
 	require.NoError(t, err)
 	for range 5 {
 		writeBatch(t, restored, false, func(*Batch) {})

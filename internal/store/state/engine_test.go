@@ -61,7 +61,7 @@ func TestCrashKeepsPositionEffectsAndRequestsTogether(t *testing.T) {
 	require.Nil(t, s.LookupRequest(lost, testTime))
 }
 
-func TestExpiryDeletesBlobsAndPersistsHorizon(t *testing.T) {
+func TestExpiryDeletesBlobsAndPersistsHistory(t *testing.T) {
 	s := newStore(t)
 	first, second := newRequest("b\x00first", testTime), newRequest("b\x00second", testTime.Add(time.Second))
 	s.applyWrites(1, first)

@@ -13,29 +13,28 @@ import (
 //   - The keys and records of the replicas that it replaces, which would hide its own.
 //   - The split or removal that vacated its span. A deleted span would hide its keys, and a crash
 //     would restore an overlapping replica.
-//   - Its deduplication records and horizon, without which a retry would apply again after a crash.
+//   - Its deduplication records and history, without which a retry would apply again after a crash.
 //   - The format version, without which the data would not open.
 type installDependencies struct {
 	// changeCount counts the committed batches that created, changed or destroyed a descriptor, and
 	// the write of the format version.
 	changeCount atomic.Int64
-	// flushedChangeCount and flushedHorizon are values of changeCount and of the deduplication
-	// horizon that are known to be durable.
-	flushedChangeCount, flushedHorizon atomic.Int64
+	// flushedChangeCount is a sum of changeCount and the commits of the deduplication history that is
+	// known to be durable.
+	flushedChangeCount atomic.Int64
 }
 
 // flushDependencies flushes the memtables if they may hold a dependency of the snapshot.
 func (w *SnapshotWriter) flushDependencies(replaced []*wire.Descriptor) error {
 	d := &w.engine.dependencies
-	changeCount, horizon := d.changeCount.Load(), w.engine.requests.getCommittedHorizon()
-	if len(replaced) == 0 && !w.hasRequestRecords && changeCount == d.flushedChangeCount.Load() && w.horizon <= d.flushedHorizon.Load() {
+	changeCount := d.changeCount.Load() + w.engine.requests.getHistoryCommitCount()
+	if len(replaced) == 0 && !w.hasRequestRecords && changeCount == d.flushedChangeCount.Load() {
 		return nil
 	}
 	if err := w.engine.Flush(); err != nil {
 		return err
 	}
-	// If a concurrent call has stored higher values, these only cause another flush.
+	// If a concurrent call has stored a higher value, this only causes another flush.
 	d.flushedChangeCount.Store(changeCount)
-	d.flushedHorizon.Store(horizon)
 	return nil
 }

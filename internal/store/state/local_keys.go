@@ -10,14 +10,15 @@ import (
 type localKind byte
 
 const (
-	kindApplied     localKind = 'a'
-	kindCheckpoint  localKind = 'c'
-	kindDescriptor  localKind = 'd'
-	kindFormat      localKind = 'f'
-	kindGeneration  localKind = 'g'
-	kindHorizon     localKind = 'h'
-	kindRequestBlob localKind = 'q'
-	kindTombstone   localKind = 't'
+	kindApplied        localKind = 'a'
+	kindCheckpoint     localKind = 'c'
+	kindDescriptor     localKind = 'd'
+	kindRequestHistory localKind = 'e'
+	kindFormat         localKind = 'f'
+	kindGeneration     localKind = 'g'
+	kindHorizon        localKind = 'h'
+	kindRequestBlob    localKind = 'q'
+	kindTombstone      localKind = 't'
 )
 
 const localPrefixBytes = 2

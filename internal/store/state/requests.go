@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -21,19 +20,20 @@ type requestStore struct {
 	lastBlob  atomic.Uint64
 
 	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
-	// and exclusively to change buckets or to write the horizon. Lookups do not take it.
+	// and exclusively to change buckets or to change the history. Lookups do not take it.
 	mutex sync.RWMutex
 	// firstStoredBucket is the number below which all blobs have been deleted.
 	firstStoredBucket uint64
+	history           *historyStore
 }
 
 func loadRequestStore(memTables *memTableQueue, reader *Reader, maxBytes int64) (*requestStore, error) {
 	s := &requestStore{memTables: memTables, table: dedup.Table{MaxBytes: maxBytes}}
-	horizon, err := reader.readHorizon()
-	if err != nil {
+	var err error
+	if s.history, err = loadHistoryStore(reader); err != nil {
 		return nil, err
 	}
-	s.table.RaiseHorizon(horizon)
+	s.table.MergeHistory(s.history.committed)
 	start, end := getLocalSpan(kindRequestBlob)
 	var nextBucket uint64
 	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
@@ -48,12 +48,6 @@ func loadRequestStore(memTables *memTableQueue, reader *Reader, maxBytes int64) 
 	s.table.StartBucket(nextBucket)
 	s.firstStoredBucket, _ = s.table.GetBuckets()
 	return s, errors.Join(scanErr, err)
-}
-
-func (r *Reader) readHorizon() (int64, error) {
-	value, err := r.Get(encodeLocalKey(kindHorizon))
-	horizon, _ := binary.Varint(value)
-	return horizon, err
 }
 
 // commitBatch commits batch together with blob, which may be empty.
@@ -71,9 +65,9 @@ func (s *requestStore) commitBatch(batch *memtable.Batch, blob []byte) error {
 	return s.table.Insert(blob)
 }
 
-// importRecords adds the horizon and the records of another store. The records describe committed
+// importRecords adds the history and the records of another store. The records describe committed
 // writes, so they are valid even if the snapshot that carried them is never installed.
-func (s *requestStore) importRecords(horizon int64, blob []byte) error {
+func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
 	unknown, err := s.table.SelectUnknown(blob)
 	if err != nil {
 		return err
@@ -83,38 +77,54 @@ func (s *requestStore) importRecords(horizon int64, blob []byte) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if horizon <= s.table.GetHorizon() {
-		return nil
-	}
-	s.table.RaiseHorizon(horizon)
-	return s.commitHorizon()
+	s.table.MergeHistory(history)
+	return s.commitExpiry()
 }
 
-// getCommittedHorizon returns the horizon in the memtables or below.
-func (s *requestStore) getCommittedHorizon() int64 {
+// getHistoryCommitCount returns how many changes of the history are in the memtables or below.
+func (s *requestStore) getHistoryCommitCount() int64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.table.GetHorizon()
+	return s.history.commitCount
 }
 
-// commitHorizon requires the exclusive lock, which keeps the stored horizon from decreasing.
-func (s *requestStore) commitHorizon(deletedSpans ...memtable.Span) error {
-	batch := newSingleWrite(encodeLocalKey(kindHorizon), binary.AppendVarint(nil, s.table.GetHorizon()))
-	batch.DeletedSpans = deletedSpans
-	return s.memTables.commitBatch(batch)
-}
-
-func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table.Expire(now, wallTime)
+// commitExpiry stores the table's history and deletes the blobs of its evicted buckets, atomically.
+// It requires the exclusive lock.
+func (s *requestStore) commitExpiry() error {
+	var batch memtable.Batch
 	firstBucket, _ := s.table.GetBuckets()
-	if firstBucket == s.firstStoredBucket {
-		return nil
+	if firstBucket != s.firstStoredBucket {
+		// The span includes the earlier ones, which it replaces in the memtable.
+		batch.DeletedSpans = []memtable.Span{{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, firstBucket)}}
+	}
+	if err := s.history.commitBatch(s.memTables, batch, s.table.GetHistory()); err != nil {
+		return err
 	}
 	s.firstStoredBucket = firstBucket
-	// The span includes the earlier ones, which it replaces in the memtable.
-	return s.commitHorizon(memtable.Span{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, s.firstStoredBucket)})
+	return nil
+}
+
+func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time, readBucket dedup.BucketReader) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if horizon := s.history.horizon; horizon != 0 {
+		s.table.MergeHistory(convertHorizon(horizon, wallTime))
+	}
+	return errors.Join(s.table.Expire(now, wallTime, readBucket), s.commitExpiry())
+}
+
+// readRequestBucket implements dedup.BucketReader.
+func (e *Engine) readRequestBucket(number uint64, visit func(blob []byte) error) error {
+	reader, err := e.NewReader()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	scanErr := reader.visitSpan(encodeLocalKey(kindRequestBlob, number), encodeLocalKey(kindRequestBlob, number+1), func(_, blob []byte) bool {
+		err = visit(blob)
+		return err == nil
+	})
+	return errors.Join(scanErr, err)
 }
 
 // restoreSpilledRecords commits the spilled records of retried requests again, in the open bucket.
@@ -123,18 +133,13 @@ func (e *Engine) restoreSpilledRecords() error {
 	if len(misses.BucketNumbers) == 0 {
 		return nil
 	}
-	reader, err := e.NewReader()
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
 	var records []byte
 	for _, number := range misses.BucketNumbers {
-		scanErr := reader.visitSpan(encodeLocalKey(kindRequestBlob, number), encodeLocalKey(kindRequestBlob, number+1), func(_, blob []byte) bool {
+		err := e.readRequestBucket(number, func(blob []byte) (err error) {
 			records, err = misses.AppendRecords(records, blob)
-			return err == nil
+			return err
 		})
-		if err := errors.Join(scanErr, err); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -159,7 +164,7 @@ func (e *Engine) GetRequestMemoryUse() (liveBytes, insertedBytes int64) {
 // then restores the spilled ones that LookupRequest has missed, which so stay until the next call. The
 // store calls it about once a second, with a monotonic now. It blocks during a write stall.
 func (e *Engine) ExpireRequests(now time.Duration, wallTime time.Time) error {
-	if err := e.requests.expireRecords(now, wallTime); err != nil {
+	if err := e.requests.expireRecords(now, wallTime, e.readRequestBucket); err != nil {
 		return fmt.Errorf("expire deduplication records: %w", err)
 	}
 	if err := e.restoreSpilledRecords(); err != nil {

@@ -22,6 +22,8 @@ type Snapshot struct {
 	// nextKey and nextBlobKey are where the next chunk starts. They are nil once all keys, or all
 	// deduplication records, have been returned.
 	nextKey, nextBlobKey []byte
+	// history is taken after the view, so it has every write whose record the view lacks.
+	history dedup.History
 }
 
 // NewSnapshot returns a view of the replica that includes every batch that has been committed.
@@ -35,7 +37,10 @@ func (e *Engine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 		reader.Close()
 		return nil, fmt.Errorf("create snapshot: %w", err)
 	}
-	return &Snapshot{reader: reader, state: state, nextKey: state.Range.StartKey, nextBlobKey: encodeLocalKey(kindRequestBlob)}, nil
+	return &Snapshot{
+		reader: reader, state: state, nextKey: state.Range.StartKey, nextBlobKey: encodeLocalKey(kindRequestBlob),
+		history: e.requests.table.GetHistory(),
+	}, nil
 }
 
 // CountRetainedMemTables returns how many flushed memtables stay allocated because snapshots or other
@@ -77,13 +82,11 @@ func (s *Snapshot) readPairs() (data []byte, err error) {
 	return data, err
 }
 
-// readRequestRecords returns the horizon, followed by sections that overlap the range.
-func (s *Snapshot) readRequestRecords(targetBytes int) ([]byte, error) {
-	horizon, err := s.reader.readHorizon()
-	if err != nil {
-		return nil, err
-	}
-	records := protowire.AppendVarint(nil, uint64(horizon))
+// readRequestRecords returns the history, which is empty after the first call, followed by sections
+// that overlap the range.
+func (s *Snapshot) readRequestRecords(targetBytes int) (records []byte, err error) {
+	records = protowire.AppendBytes(nil, s.history.Encode())
+	s.history = dedup.History{}
 	start := s.nextBlobKey
 	_, end := getLocalSpan(kindRequestBlob)
 	s.nextBlobKey = nil

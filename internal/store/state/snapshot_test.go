@@ -105,12 +105,12 @@ func TestInstallFlushesOnlyItsDependencies(t *testing.T) {
 	source.applyWrites(3, request)
 	require.NotZero(t, requireInstall(3, true).LookupRequest(request, testTime).GetVersion())
 
-	// The target already has the horizon, but only in a memtable.
+	// The target already has the history, but only in a memtable.
 	for _, s := range []*testStore{source, target} {
 		require.NoError(t, s.ExpireRequests(0, testTime))
 		require.NoError(t, s.ExpireRequests(time.Hour, testTime))
 	}
-	require.Equal(t, testTime.UnixMilli(), requireInstall(4, true).requests.table.GetHorizon())
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, requireInstall(4, true).LookupRequest(request, testTime).GetCode())
 }
 
 func TestChecksumDependsOnValues(t *testing.T) {
@@ -122,7 +122,7 @@ func TestChecksumDependsOnValues(t *testing.T) {
 	require.NotEqual(t, checksumA, checksumB)
 }
 
-func TestSnapshotCarriesRequestsAndHorizon(t *testing.T) {
+func TestSnapshotCarriesRequestsAndHistory(t *testing.T) {
 	source, target := openMemoryStore(t, vfs.NewMem()), openMemoryStore(t, vfs.NewCrashableMem())
 	source.createRange(newDescriptor(1, "a", "m"))
 	source.createRange(newDescriptor(2, "m", "z"))
@@ -213,8 +213,8 @@ func TestSnapshotWriterRefusesInvalidInput(t *testing.T) {
 		"outside the range":         {{Data: appendPair(nil, []byte("d"), nil)}},
 		"does not sort after":       {{Data: pair}, {Data: pair}},
 		"is truncated":              {{Data: pair[:len(pair)-1]}},
-		"horizon is truncated":      {{RequestRecords: []byte{0x80}}},
-		"malformed blob":            {{RequestRecords: []byte{0, 9}}},
+		"malformed history":         {{RequestRecords: []byte{0x80}}},
+		"malformed blob":            {{RequestRecords: []byte{1, 0, 9}}},
 		"follows the last chunk":    {{IsLast: true}, {}},
 		"the last chunk is missing": {{Data: pair}},
 		"does not overlap":          {{Data: pair, IsLast: true}},

@@ -18,6 +18,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
 const targetIncomingTableBytes = 32 << 20
@@ -33,10 +34,8 @@ type SnapshotWriter struct {
 	paths []string
 	table *sstable.Writer
 	// tableBytes is the size of the pairs in table.
-	tableBytes int
-	lastKey    []byte
-	// horizon and hasRequestRecords describe the deduplication state of the chunks.
-	horizon           int64
+	tableBytes        int
+	lastKey           []byte
 	hasRequestRecords bool
 	hasLastChunk      bool
 	hasEnded          bool
@@ -88,12 +87,13 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 	if len(chunk.RequestRecords) == 0 {
 		return nil
 	}
-	horizon, horizonBytes := protowire.ConsumeVarint(chunk.RequestRecords)
-	if horizonBytes < 0 {
-		return errors.New("the deduplication horizon is truncated")
+	encoded, historyBytes := protowire.ConsumeBytes(chunk.RequestRecords)
+	history, err := dedup.DecodeHistory(encoded) // also fails if ConsumeBytes did
+	if err != nil {
+		return err
 	}
-	w.horizon, w.hasRequestRecords = max(w.horizon, int64(horizon)), w.hasRequestRecords || len(chunk.RequestRecords) > horizonBytes
-	return w.engine.requests.importRecords(int64(horizon), chunk.RequestRecords[horizonBytes:])
+	w.hasRequestRecords = w.hasRequestRecords || len(chunk.RequestRecords) > historyBytes
+	return w.engine.requests.importRecords(history, chunk.RequestRecords[historyBytes:])
 }
 
 func (w *SnapshotWriter) addPair(key, value []byte) error {

@@ -1,0 +1,43 @@
+package httpapi
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+func TestJSONNeverDropsAFieldOfAWrite(t *testing.T) {
+	server := startServer(t, func(request *wire.Message) *wire.Message {
+		t.Errorf("the backend received %v", request)
+		return answerRequest(request)
+	})
+	for _, procedure := range []string{zephyrv1connect.MetadataServicePutProcedure, zephyrv1connect.MetadataServiceDeleteProcedure} {
+		for _, fields := range []string{
+			`"if_version":null`, `"ifVersion" : null `, `"if\u005fversion":null`, `"if_version":""`, `"if_version":"null"`, `"if_version":"NaN"`,
+			`"if_version":NaN`, `"if_version":-1`, `"if_version":0.5`, `"if_version":"18446744073709551616"`, `"if_version":false`,
+			`"if_version":[]`, `"if_version":{}`, `"IfVersion":3`, `"if-version":3`, `"[if_version]":3`,
+			`"if_version":3,"if_version":null`, `"if_version":null,"ifVersion":3`, `"if_version":3,"ifVersion":4`, `"account":"a"}{"if_version":3`,
+			`"if_absent":null`, `"if_absent":""`, `"if_absent":"true"`, `"if_absent":1`, `"if_absent":true,"ifAbsent":false`,
+			`"request_id":null`, `"request_id":""`, `"requestId":""`, `"request_id":"r","requestId":""`,
+			`"first_sent_at":null`, `"first_sent_at":""`, `"first_sent_at":0`, `"first_sent_at":{}`,
+			`"return_previous":null`, `"size":null`, `"location":null`, `"user_metadata":{"a":null}`,
+		} {
+			text := sendRequest(t, server, http.MethodPost, procedure, "application/json", `{"bucket":"b","key":"k",`+fields+`}`)
+			require.Contains(t, text, "invalid_argument", fields)
+		}
+	}
+}
+
+func TestJSONAcceptsHarmlessNullsAndEmptyStrings(t *testing.T) {
+	server := startServer(t, answerRequest)
+	for procedure, body := range map[string]string{
+		zephyrv1connect.MetadataServicePutProcedure:  `{"bucket":"b","key":"null","location":"","user_metadata":{"request_id":""}}`,
+		zephyrv1connect.MetadataServiceListProcedure: `{"bucket":"b","page_token":null}`,
+	} {
+		require.NotContains(t, sendRequest(t, server, http.MethodPost, procedure, "application/json", body), "invalid_argument")
+	}
+}

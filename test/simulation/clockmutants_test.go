@@ -1,0 +1,21 @@
+package simulation
+
+const dedupPackage, statePackage = "internal/store/dedup", "internal/store/state"
+
+// clockMutants remove the rules that make a retry safe under delays and wrong clocks.
+var clockMutants = []mutant{
+	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys/validate.go", `requestID != "" && firstSentAt == nil`, "false")},
+	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi/input.go", "return rejectIgnoredValues(data)", "return nil")},
+	{"expired-request-is-new", simulationPackage, replace("store/dedup/table.go", " || t.GetHistory().mayContain(hash.getDigest(), firstSent)", "")},
+	{"history-is-a-horizon", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
+	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
+	{"snapshot-omits-history", statePackage, replace("store/state/snapshot.go", "history: e.requests.table.GetHistory(),", "")},
+	{"history-is-not-loaded", statePackage, replace("store/state/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
+	{"future-horizon-is-kept", statePackage, replace("store/state/request_history.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
+	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
+	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", "b.finished = b.Finish(nil)", "")},
+	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
+	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", " + uint64(uint32(wallTime.UnixNano()))", "")},
+}
+
+func init() { mutants = append(mutants, clockMutants...) }
