@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -114,6 +115,33 @@ func TestReloadAffectsExistingConfig(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestEachChangeOfFilesIsReportedOnce(t *testing.T) {
+	directory := createDirectory(t)
+	node, err := LoadNode(directory, "store1.example")
+	require.NoError(t, err)
+	require.False(t, node.HasChangedFiles())
+
+	require.NoError(t, Issue(directory, RoleNode, "store2.example"))
+	require.True(t, node.HasChangedFiles())
+	require.ErrorContains(t, node.Reload(), `advertised host "store1.example"`)
+	require.False(t, node.HasChangedFiles())
+}
+
+func TestExpiredCertificateIsNamed(t *testing.T) {
+	directory := createDirectory(t)
+	authority, err := tls.LoadX509KeyPair(getPaths(directory, authorityName))
+	require.NoError(t, err)
+	template, err := newLeafTemplate(RoleClient, nil)
+	require.NoError(t, err)
+	template.NotAfter = time.Now().Add(-time.Hour)
+	certificate, key, err := createKeyPair(template, &authority)
+	require.NoError(t, err)
+	certificatePath, keyPath := getPaths(directory, RoleClient)
+	require.NoError(t, errors.Join(os.WriteFile(certificatePath, certificate, keyMode), os.WriteFile(keyPath, key, keyMode)))
+	_, err = Load(directory, RoleClient)
+	require.ErrorContains(t, err, `"CN=Zephyr client,OU=client": x509: certificate has expired`)
+}
+
 func TestAuthorityIsNeverOverwritten(t *testing.T) {
 	directory := createDirectory(t)
 	require.ErrorIs(t, CreateAuthority(directory), ErrAuthorityExists)
@@ -148,5 +176,5 @@ func TestErrorsNameTheCause(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(directory, "client"+extension), filepath.Join(directory, "node"+extension)))
 	}
 	_, err := Load(directory, RoleNode)
-	require.ErrorContains(t, err, `has role ["client"], expected "node"`)
+	require.ErrorContains(t, err, `has role "client", expected "node"`)
 }

@@ -2,10 +2,8 @@ package certs
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
-	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -29,20 +27,30 @@ var rolesByName = map[string]event.Role{
 type Credentials struct {
 	directory string
 	role      string
-	current   atomic.Pointer[keyMaterial]
+	// host, unless it is empty, is a name or address for which the certificate must be valid.
+	host    string
+	current atomic.Pointer[keyMaterial]
+
+	// reloadMutex guards lastFiles, which is what the last reload has read, valid or not.
+	reloadMutex sync.Mutex
+	lastFiles   files
 }
 
-type keyMaterial struct {
-	certificate tls.Certificate
-	authorities *x509.CertPool
-}
-
-// Load reads ca.crt, ROLE.crt and ROLE.key from directory.
+// Load reads ca.crt, ROLE.crt and ROLE.key from directory. It fails for a certificate that a peer
+// with the same ca.crt would refuse.
 func Load(directory, role string) (*Credentials, error) {
 	if err := validateRole(role); err != nil {
 		return nil, err
 	}
-	c := &Credentials{directory: directory, role: role}
+	return load(&Credentials{directory: directory, role: role})
+}
+
+// LoadNode is Load for a node that its peers dial at host.
+func LoadNode(directory, host string) (*Credentials, error) {
+	return load(&Credentials{directory: directory, role: RoleNode, host: host})
+}
+
+func load(c *Credentials) (*Credentials, error) {
 	if err := c.Reload(); err != nil {
 		return nil, err
 	}
@@ -50,34 +58,41 @@ func Load(directory, role string) (*Credentials, error) {
 }
 
 // Reload reads the files again for later handshakes. After an error the old ones stay in use.
-func (c *Credentials) Reload() error {
-	authorityPath, _ := getPaths(c.directory, authorityName)
-	authorityPEM, err := os.ReadFile(authorityPath)
-	if err != nil {
-		return fmt.Errorf("load the certificate authority: %w", err)
+func (c *Credentials) Reload() (err error) {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	if c.lastFiles, err = readFiles(c.directory, c.role); err != nil {
+		return err
 	}
-	material := &keyMaterial{authorities: x509.NewCertPool()}
-	if !material.authorities.AppendCertsFromPEM(authorityPEM) {
-		return fmt.Errorf("%s contains no PEM certificate", authorityPath)
+	material, err := c.lastFiles.parse(c.role, c.host)
+	if err == nil {
+		c.current.Store(material)
 	}
-	certificatePath, keyPath := getPaths(c.directory, c.role)
-	if material.certificate, err = tls.LoadX509KeyPair(certificatePath, keyPath); err != nil {
-		return fmt.Errorf("load %s and %s: %w", certificatePath, keyPath, err)
-	}
-	leaf := material.certificate.Leaf
-	if getCertificateRole(leaf) != rolesByName[c.role] {
-		return fmt.Errorf("%s has role %q, expected %q", certificatePath, leaf.Subject.OrganizationalUnit, c.role)
-	}
-	if err := material.verifyCertificate(leaf); err != nil {
-		return fmt.Errorf("verify %s against %s: %w", certificatePath, authorityPath, err)
-	}
-	c.current.Store(material)
-	return nil
+	return err
 }
+
+// HasChangedFiles reports whether the files differ from those that the last reload has read.
+func (c *Credentials) HasChangedFiles() bool {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	current, _ := readFiles(c.directory, c.role) // An unreadable file counts as empty.
+	return current != c.lastFiles
+}
+
+// GetExpiry returns when the certificate in use stops being accepted.
+func (c *Credentials) GetExpiry() Expiry { return c.current.Load().expiry }
 
 // ServerConfig returns a configuration that requires a trusted client certificate with a role.
 // It follows Reload.
-func (c *Credentials) ServerConfig() *tls.Config {
+func (c *Credentials) ServerConfig() *tls.Config { return c.newServerConfig(tls.RequireAnyClientCert) }
+
+// AnonymousServerConfig is like ServerConfig, but also accepts a client that sends no certificate.
+// GetRole returns 0 for such a client.
+func (c *Credentials) AnonymousServerConfig() *tls.Config {
+	return c.newServerConfig(tls.RequestClientCert)
+}
+
+func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType) *tls.Config {
 	if c == nil {
 		return nil
 	}
@@ -86,12 +101,12 @@ func (c *Credentials) ServerConfig() *tls.Config {
 		return &c.current.Load().certificate, nil
 	}
 	// VerifyConnection checks the chain, because ClientCAs could not follow Reload.
-	config.ClientAuth = tls.RequireAnyClientCert
+	config.ClientAuth = clientAuth
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if GetRole(state) == 0 {
-			return errors.New("the client certificate has no role")
+		if len(state.PeerCertificates) == 0 && clientAuth == tls.RequestClientCert {
+			return nil
 		}
-		return c.current.Load().verifyCertificate(state.PeerCertificates[0])
+		return verifyClient(state.PeerCertificates, c.current.Load().authorities)
 	}
 	return config
 }
@@ -108,8 +123,8 @@ func (c *Credentials) ClientConfig() *tls.Config {
 		return &c.current.Load().certificate, nil
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if GetRole(state) != event.RoleNode {
-			return fmt.Errorf("the server certificate does not have role %q", RoleNode)
+		if err := requireRole(state.PeerCertificates[0], RoleNode); err != nil {
+			return fmt.Errorf("the server certificate does not have role %q: %w", RoleNode, err)
 		}
 		return nil
 	}
@@ -117,19 +132,13 @@ func (c *Credentials) ClientConfig() *tls.Config {
 }
 
 // GetRole returns the role in the peer's certificate, or 0 if there is none. state must come from
-// a connection that uses ServerConfig or ClientConfig.
+// a connection that uses a configuration of this package.
 func GetRole(state tls.ConnectionState) event.Role {
 	if len(state.PeerCertificates) == 0 {
 		return 0
 	}
-	return getCertificateRole(state.PeerCertificates[0])
-}
-
-func getCertificateRole(certificate *x509.Certificate) event.Role {
-	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
-		return rolesByName[units[0]]
-	}
-	return 0
+	role, _ := findRole(state.PeerCertificates[0]) // The handshake has reported any error.
+	return rolesByName[role]
 }
 
 func validateRole(role string) error {
@@ -141,13 +150,4 @@ func validateRole(role string) error {
 
 func newBaseConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true}
-}
-
-// verifyCertificate checks for client authentication, which the certificates of all roles permit.
-func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate) error {
-	_, err := certificate.Verify(x509.VerifyOptions{
-		Roots:     m.authorities,
-		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
-	return err
 }

@@ -1,8 +1,8 @@
 // Package certs issues and loads the certificates for mutual TLS.
 //
-// A certificate directory holds ca.crt and, for each role, ROLE.crt and ROLE.key. The role is the
-// organizational unit of the certificate's subject. Only the directory that issues certificates
-// needs ca.key.
+// A certificate directory holds ca.crt and, for each role, ROLE.crt and ROLE.key. The role is an
+// organizational unit of the certificate's subject. ROLE.crt may continue with intermediate
+// authorities. Only the directory that issues certificates needs ca.key.
 package certs
 
 import (

@@ -1,0 +1,70 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// files is the content of one role's files in a certificate directory.
+type files struct {
+	authorities, chain, key file
+}
+
+type file struct {
+	path, content string
+}
+
+// keyMaterial is files after parsing and verification.
+type keyMaterial struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+	expiry      Expiry
+}
+
+// Expiry holds the ends of the validity periods in a certificate's chain.
+type Expiry struct {
+	Leaf time.Time
+	// Authority is the earliest end among the intermediate authorities and the one in ca.crt.
+	Authority time.Time
+}
+
+func readFiles(directory, role string) (f files, err error) {
+	f.authorities.path, _ = getPaths(directory, authorityName)
+	f.chain.path, f.key.path = getPaths(directory, role)
+	for _, file := range []*file{&f.authorities, &f.chain, &f.key} {
+		content, err := os.ReadFile(file.path)
+		if err != nil {
+			return f, fmt.Errorf("load the certificates: %w", err)
+		}
+		file.content = string(content)
+	}
+	return f, nil
+}
+
+// parse applies every check that a peer will apply, because TLS does not tell a refused side the
+// cause. host may be empty.
+func (f files) parse(role, host string) (_ *keyMaterial, err error) {
+	material := &keyMaterial{authorities: x509.NewCertPool()}
+	if !material.authorities.AppendCertsFromPEM([]byte(f.authorities.content)) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", f.authorities.path)
+	}
+	if strings.Contains(f.key.content, "BEGIN ENCRYPTED") || strings.Contains(f.key.content, "Proc-Type: 4,ENCRYPTED") {
+		return nil, fmt.Errorf("%s is encrypted, expected a key without a passphrase", f.key.path)
+	}
+	if material.certificate, err = tls.X509KeyPair([]byte(f.chain.content), []byte(f.key.content)); err != nil {
+		return nil, fmt.Errorf("load %s, whose first certificate must be that of %s: %w", f.chain.path, f.key.path, err)
+	}
+	chain, err := x509.ParseCertificates(slices.Concat(material.certificate.Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", f.chain.path, err)
+	}
+	if material.expiry, err = verifyOwnChain(chain, material.authorities, role, host); err != nil {
+		return nil, fmt.Errorf("verify %s against %s: %w", f.chain.path, f.authorities.path, err)
+	}
+	return material, nil
+}
