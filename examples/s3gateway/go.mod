@@ -11,7 +11,7 @@ require (
 	github.com/google/uuid v1.6.0
 	github.com/stretchr/testify v1.12.1
 	github.com/versity/versitygw v1.12.0
-	github.com/zephyrline/zephyr v0.0.0
+	github.com/zephyrline/zephyr v0.1.0
 )
 
 require (
@@ -95,5 +95,3 @@ require (
 	golang.org/x/time v0.16.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
 )
-
-replace github.com/zephyrline/zephyr => ../..

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/signal"
@@ -71,11 +72,14 @@ func parseOptions() (options, error) {
 func run(options options) error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
 	zephyr, err := client.Dial(ctx, options.zephyr)
 	if err != nil {
 		return err
 	}
 	defer zephyr.Close()
+	go reloadCertificates(zephyr, reloadSignals)
 	objects, err := catalog.Open(ctx, zephyr, options.directory)
 	if err != nil {
 		return err
@@ -87,4 +91,15 @@ func run(options options) error {
 	}
 	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
 	return gateway.Serve(ctx, objects, options.gateway)
+}
+
+// reloadCertificates reads the client certificate again after each signal.
+func reloadCertificates(zephyr *client.Client, signals <-chan os.Signal) {
+	for range signals {
+		if err := zephyr.ReloadCertificates(); err != nil {
+			slog.Error("cannot reload the certificates; the previous ones stay in use", "error", err)
+		} else {
+			slog.Info("reloaded the certificates")
+		}
+	}
 }
