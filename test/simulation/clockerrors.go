@@ -30,6 +30,10 @@ type clockError struct {
 func runClockError(c *Cluster) error {
 	random := c.Rand()
 	e := &clockError{Cluster: c, workload: newWorkload(c)}
+	// A LIST also returns the keys of an earlier workload.
+	for index := len(e.workload.keys); index < maxKeyCount; index++ {
+		e.workload.keys = append(e.workload.keys, fmt.Sprint("key", index))
+	}
 	e.workload.thinkTime.Max, e.workload.burstPercent, e.workload.writePercent = 3*time.Second, 0, 80
 	e.offset = pick(random, 20*time.Second, 50*time.Second, 3*time.Minute, 8*time.Hour) * pick[time.Duration](random, 1, 1, -1)
 	e.nodes = pick(random, c.Nodes, c.Nodes, c.GetNodes(0, RoleStore), sample(random, c.Nodes, len(c.Nodes)/2), nil)

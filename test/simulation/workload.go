@@ -11,6 +11,7 @@ import (
 const (
 	// maxWriteAttempts bounds the retries of a write, which then keeps its unknown outcome.
 	maxWriteAttempts = 8
+	maxKeyCount      = 8
 	retryDelay       = 100 * time.Millisecond
 )
 
@@ -40,7 +41,7 @@ func newWorkload(c *Cluster) *workload {
 		writePercent: pick(random, 10, 25, 50), burstPercent: pick(random, 0, 50, 75),
 		thinkTime: simloop.Interval{Max: pick(random, 100*time.Millisecond, 300*time.Millisecond)},
 	}
-	for i := range pick(random, 2, 3, 5, 8) {
+	for i := range pick(random, 2, 3, 5, maxKeyCount) {
 		w.keys = append(w.keys, fmt.Sprint("key", i))
 	}
 	for range 1 + random.IntN(2) {
