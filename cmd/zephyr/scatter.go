@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +17,7 @@ func newScatterCommand() *cobra.Command {
 		Short: "Split a key span and spread it over all cells, before a bulk load",
 		Long: `Start a range at each BUCKET/KEY on standard input, one per line, and assign the
 ranges to the cells round-robin in key order. The highest key ends the last range.
+Quote a key that ends with white space, as "zephyr ranges" does.
 
 Use it while the span is empty: existing keys may be copied several times.
 Repeating the command is safe, and completes an interrupted run.`,
@@ -49,16 +48,4 @@ Repeating the command is safe, and completes an interrupted run.`,
 		return nil
 	}
 	return command
-}
-
-func readBoundaries(input io.Reader) (boundaries []adminclient.Boundary, err error) {
-	lines := bufio.NewScanner(input)
-	for lines.Scan() {
-		var boundary adminclient.Boundary
-		if boundary.Bucket, boundary.Key, err = parseObjectName(lines.Text()); err != nil {
-			return nil, fmt.Errorf("line %d: %w", len(boundaries)+1, err)
-		}
-		boundaries = append(boundaries, boundary)
-	}
-	return boundaries, lines.Err()
 }

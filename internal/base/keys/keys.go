@@ -84,7 +84,7 @@ func GetSystemCell(storageKey []byte) uint32 { return binary.BigEndian.Uint32(st
 func Format(storageKey []byte) string {
 	switch {
 	case string(storageKey) == UserStart:
-		return "(start)"
+		return startText
 	case string(storageKey) == UserEnd:
 		return "(end)"
 	case IsSystem(storageKey) && len(storageKey) >= 5:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
@@ -18,18 +19,18 @@ func (a *Admin) ScatterDataset(ctx context.Context, dataset keyspace.Dataset, pr
 	if err != nil || len(cells) == 1 || dataset.CountPreloadedKeys() == 0 {
 		return err
 	}
-	var boundaries []adminclient.Boundary
-	var end adminclient.Boundary
+	var boundaries [][]byte
+	var endBucket string
 	for _, space := range dataset {
 		for index := range cells {
 			if key, ok := space.FindFirstPreloadedKey(keyspace.Share{Index: index, Count: len(cells)}); ok {
-				boundaries = append(boundaries, adminclient.Boundary{Bucket: key.GetBucket(), Key: key.GetText()})
+				boundaries = append(boundaries, keys.Encode(key.GetBucket(), key.GetText()))
 			}
 		}
 		// A bucket's name continues with digits, which sort before letters.
-		end.Bucket = max(end.Bucket, space.Name+"-a")
+		endBucket = max(endBucket, space.Name+"-a")
 	}
-	rangeCount, err := adminclient.Scatter(ctx, client, append(boundaries, end), cells)
+	rangeCount, err := adminclient.Scatter(ctx, client, append(boundaries, keys.Encode(endBucket, "")), cells)
 	if err == nil {
 		fmt.Fprintf(progress, "scattered %d ranges over %d cells in %.1f s\n", rangeCount, len(cells), time.Since(startedAt).Seconds())
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
@@ -19,9 +20,9 @@ func (a *Admin) SplitDataset(ctx context.Context, dataset keyspace.Dataset, rang
 	if err != nil || rangeCount == 1 {
 		return err
 	}
-	var boundaries []adminclient.Boundary
+	var boundaries [][]byte
 	for _, key := range dataset.FindQuantiles(rangeCount) {
-		boundaries = append(boundaries, adminclient.Boundary{Bucket: key.GetBucket(), Key: key.GetText()})
+		boundaries = append(boundaries, keys.Encode(key.GetBucket(), key.GetText()))
 	}
 	// The first range stays in the first cell, and Scatter does not move the last.
 	cells = append(cells[1:], cells[0])

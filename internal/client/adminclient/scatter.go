@@ -1,7 +1,7 @@
 package adminclient
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +23,6 @@ const (
 	splitRetryDelay     = 250 * time.Millisecond
 )
 
-// Boundary is the first key of a range. An empty Key is the start of the bucket.
-type Boundary struct{ Bucket, Key string }
-
 // ListCells returns the numbers of all cells, including those that do not answer.
 func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (cells []uint32, err error) {
 	response, err := client.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
@@ -38,13 +35,12 @@ func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (
 	return cells, nil
 }
 
-// Scatter prepares a bulk load. It starts a range at each of boundaries, in any order, and assigns
-// those ranges to cells round-robin in key order. The highest boundary only ends the last range, so
-// no key outside the boundaries moves. Scatter is idempotent, and returns the number of ranges.
-func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundaries []Boundary, cells []uint32) (int, error) {
-	boundaries = slices.Compact(slices.SortedFunc(slices.Values(boundaries), func(a, b Boundary) int {
-		return cmp.Or(cmp.Compare(a.Bucket, b.Bucket), cmp.Compare(a.Key, b.Key))
-	}))
+// Scatter prepares a bulk load. It starts a range at each of boundaries, which are storage keys in any
+// order, and assigns those ranges to cells round-robin in key order. The highest boundary only ends
+// the last range, so no key outside the boundaries moves. Scatter is idempotent, and returns the
+// number of ranges.
+func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundaries [][]byte, cells []uint32) (int, error) {
+	boundaries = slices.CompactFunc(slices.SortedFunc(slices.Values(boundaries), bytes.Compare), bytes.Equal)
 	if len(boundaries) < 2 || len(cells) == 0 {
 		return 0, errors.New("scattering needs at least 2 distinct boundaries and 1 cell")
 	}
@@ -80,15 +76,16 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 }
 
 // Split starts a range at boundary, with retries. Unless cell is 0, it also moves that range to cell.
-func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary Boundary, cell uint32) error {
-	request := &zephyrv1.SplitRequest{Bucket: boundary.Bucket, Key: boundary.Key, Cell: cell}
+func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary []byte, cell uint32) error {
+	bucket, key := keys.Decode(boundary)
+	request := &zephyrv1.SplitRequest{Bucket: string(bucket), Key: string(key), Cell: cell}
 	for attempt := 1; ; attempt++ {
 		_, err := client.Split(ctx, connect.NewRequest(request))
 		if err == nil {
 			return nil
 		}
 		if attempt == maxSplitAttempts || !IsRetryable(err) || ctx.Err() != nil {
-			return fmt.Errorf("split at %s: %w", keys.Format(keys.Encode(boundary.Bucket, boundary.Key)), err)
+			return fmt.Errorf("split at %s: %w", keys.Format(boundary), err)
 		}
 		time.Sleep(splitRetryDelay)
 	}

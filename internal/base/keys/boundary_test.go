@@ -1,0 +1,32 @@
+package keys_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+func TestBoundaryTextRoundTrips(t *testing.T) {
+	for text, storageKey := range map[string][]byte{
+		"(start)":          []byte(keys.UserStart),
+		"(after clips)":    keys.GetPrefixEnd(keys.Encode("clips", "")),
+		"clips/":           keys.Encode("clips", ""),
+		"clips/a/b":        keys.Encode("clips", "a/b"),
+		"clips/a\\b\"\x01": keys.Encode("clips", "a\\b\"\x01"),
+	} {
+		require.Equal(t, text, keys.FormatBoundary(storageKey))
+		parsed, err := keys.ParseBoundary(text)
+		require.NoError(t, err)
+		require.Equal(t, storageKey, parsed)
+		require.NoError(t, keys.ValidateBoundary(storageKey))
+	}
+}
+
+func TestOtherStorageKeysAreNotBoundaries(t *testing.T) {
+	systemKey, _ := keys.GetSystemSpan(1)
+	for _, storageKey := range []string{"", keys.UserEnd, string(systemKey), "clips", "clips/a", "a/b\x00c", "\x00a", "clips\x00\xff", "a b\x01"} {
+		require.Error(t, keys.ValidateBoundary([]byte(storageKey)), "%q", storageKey)
+	}
+}
