@@ -3,11 +3,13 @@ GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto prot
 # Every module that holds code. The tools module only pins versions.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
 SEEDS ?= 100000
+# These packages run on one goroutine, or are the slow seeded tests of code that does.
+SEQUENTIAL_PACKAGES := /internal/control/placement$$|/internal/control/splitpolicy$$|/test/simulation$$|/test/scenarios$$
 
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done
 
-.PHONY: build test lint generate simulate tools clean
+.PHONY: build test race lint generate simulate tools clean
 
 build:
 	go build -o bin/zephyr ./cmd/zephyr
@@ -15,6 +17,12 @@ build:
 # The integration tests build the binary themselves, so the test cache cannot see all their inputs.
 test:
 	$(call run_in_modules,go test -count=1 ./...)
+
+# GOFLAGS also reaches the binaries that the tests build, so whole nodes run under the detector.
+race: export GOFLAGS += -race
+race: export GORACE = halt_on_error=1
+race:
+	$(call run_in_modules,go test -count=1 -timeout=30m $$(go list ./... | grep -Ev '$(SEQUENTIAL_PACKAGES)'))
 
 lint: $(TOOLS)/golangci-lint
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "gofmt would change: $$files"; exit 1; }
