@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -26,7 +27,8 @@ func parseBoundary(text string) ([]byte, error) {
 	return keys.ParseBoundary(unquoted)
 }
 
-// readBoundaries reads one boundary per line. It ignores a byte order mark and blank lines.
+// readBoundaries reads one boundary per line. It ignores a byte order mark, blank lines and white
+// space around a line, so a key that ends with white space must be quoted.
 func readBoundaries(input io.Reader) (boundaries [][]byte, err error) {
 	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	lineNumber := 1
@@ -36,9 +38,8 @@ func readBoundaries(input io.Reader) (boundaries [][]byte, err error) {
 			continue
 		}
 		boundary, err := parseBoundary(text)
-		// Keys may end with white space, so it is ambiguous after an unquoted key.
-		if isAmbiguous := !strings.HasSuffix(lines.Text(), text) && !strings.ContainsAny(text[:1], `"(`); err == nil && isAmbiguous {
-			err = fmt.Errorf("%q ends with white space; remove it, or quote the boundary like this if it belongs to the key", lines.Text())
+		if strings.Contains(text, "\r") {
+			err = errors.New("a carriage return is inside the line; end lines with LF or CRLF, or quote the boundary")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineNumber, err)

@@ -15,7 +15,7 @@ func TestBoundaryFilesAsEditorsSaveThem(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
 	require.NoError(t, err)
 	for _, input := range []string{
-		plain, utf16, "\ufeff" + plain, plain + "\n \n", "\nclips/\r\n\r\n  clips/été 1", "\"clips/\" \n\"clips/été 1\"\n",
+		plain, utf16, "\ufeff" + plain, plain + "\n \n", "\nclips/ \t\r\n\r\n  clips/été 1", "\"clips/\" \n\"clips/été 1\"\n",
 	} {
 		boundaries, err := readBoundaries(strings.NewReader(input))
 		require.NoError(t, err, "%q", input)
@@ -25,8 +25,7 @@ func TestBoundaryFilesAsEditorsSaveThem(t *testing.T) {
 
 func TestBadBoundaryNamesItsLine(t *testing.T) {
 	for line, expected := range map[string]string{
-		"clips/b ":                 "ends with white space",
-		"clips/b\t":                "ends with white space",
+		"clips/b\rclips/c":         "carriage return",
 		"clips":                    "expected BUCKET/KEY",
 		`"clips/b`:                 "Go string literal",
 		"clips/\xe9":               "not valid UTF-8",
