@@ -80,7 +80,7 @@ func (b *benchmark) runTrial(ctx context.Context, load *workload.Workload) (*rep
 	}
 	if m.Server != nil && m.Server.RangeCount < b.RangeCount {
 		m.Failures = append(m.Failures, fmt.Sprintf(
-			"the run ended with %d ranges, expected at least %d; raise the stores' --split-pin", m.Server.RangeCount, b.RangeCount))
+			"the run ended with %d ranges, expected at least %d; raise the stores' --merge-delay", m.Server.RangeCount, b.RangeCount))
 	}
 	if m.Server == nil && b.cluster.getCPUTime != nil {
 		m.Server = &report.Server{}

@@ -2,6 +2,7 @@ package integration
 
 import (
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -53,14 +54,18 @@ func TestBenchChecksEveryInterface(t *testing.T) {
 }
 
 func TestBenchSpreadsKeysOverRanges(t *testing.T) {
-	// Without their exemption, all these ranges would merge within the run.
-	result := runBench(t, strings.Fields("--local --cells 2 --no-load-splits --node-flag store:--merge-delay=100ms "+
-		"--node-flag store:--merge-max-rate=100000 --ranges 12 --limits loaded-fleet "+
-		"--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 2s --duration 4s")...)
-	require.Equal(t, 12, result.RangeCount)
-	require.Equal(t, 12, result.ActiveRangeCount)
-	require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
-	require.Equal(t, 2, result.Cluster.CellCount)
-	require.Equal(t, map[string]int{"store": 6, "witness": 6, "cache": 4}, result.Cluster.NodeCounts)
-	require.Positive(t, result.NetworkBytesPerOperation)
+	for cellCount, mergeDelay := range map[int]string{
+		1: "100ms", // Without their exemption, all ranges would merge within the run.
+		2: "1h",    // A range that moves to another cell loses its exemption.
+	} {
+		result := runBench(t, strings.Fields(fmt.Sprintf("--local --cells %d --node-flag store:--merge-delay=%s ", cellCount, mergeDelay)+
+			"--node-flag store:--merge-max-rate=100000 --no-load-splits --ranges 12 --limits loaded-fleet "+
+			"--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 2s --duration 4s")...)
+		require.Equal(t, 12, result.RangeCount)
+		require.Equal(t, 12, result.ActiveRangeCount)
+		require.Equal(t, report.NamedLimits["loaded-fleet"], result.Limits)
+		require.Equal(t, cellCount, result.Cluster.CellCount)
+		require.Equal(t, map[string]int{"store": 3 * cellCount, "witness": 3 * cellCount, "cache": 2 * cellCount}, result.Cluster.NodeCounts)
+		require.Positive(t, result.NetworkBytesPerOperation)
+	}
 }

@@ -37,6 +37,8 @@ type Monitor struct {
 	// latest holds each node's last answer, and ranges the last list of ranges.
 	latest []metrics
 	ranges []*zephyrv1.RangeStatus
+	// activeRangeStarts has the start keys of the ranges that have had load in the measured interval.
+	activeRangeStarts map[string]bool
 }
 
 // New returns a monitor of nodes. An empty certificateDirectory means plaintext.
@@ -55,6 +57,7 @@ func New(admin *Admin, nodes []Node, certificateDirectory string) (*Monitor, err
 // it cannot be reached is counted in the second in which it answers again.
 func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin time.Time) (*report.Server, error) {
 	server := &report.Server{CPUSecondsByRole: map[string]float64{}, ResidentBytesByRole: map[string]float64{}}
+	m.activeRangeStarts = map[string]bool{}
 	if time.Until(origin) > sampleTimeout {
 		m.takeSample(ctx) // Opens the connections.
 	}
@@ -143,9 +146,13 @@ func (m *Monitor) addSecond(server *report.Server, load *workload.Workload, prev
 		server.DiskReadCount += readCount
 		server.HasDiskReadCount = true
 	}
+	server.ActiveRangeCount = 0
 	for _, r := range m.ranges {
 		if r.ReadsPerSecond+r.WritesPerSecond > 0 {
-			second.ActiveRangeCount++
+			m.activeRangeStarts[string(r.StartKey)] = true
+		}
+		if m.activeRangeStarts[string(r.StartKey)] {
+			server.ActiveRangeCount++
 		}
 	}
 	for class := range load.Tenants {

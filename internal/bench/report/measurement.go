@@ -72,6 +72,8 @@ type Server struct {
 	// Cluster and RangeCount are sampled at the end.
 	Cluster    Cluster `json:"cluster"`
 	RangeCount int     `json:"range_count"`
+	// ActiveRangeCount is those ranges for which the stores have reported any load.
+	ActiveRangeCount int `json:"active_range_count"`
 	// ReplicaBytes and ResidentBytesByRole are sampled at the end. ReplicaBytes is the stores'
 	// data divided by the replication factor.
 	ReplicaBytes        float64            `json:"replica_bytes"`
@@ -96,8 +98,6 @@ type ServerSecond struct {
 	CompactionDebtBytes float64 `json:"compaction_debt_bytes"`
 	CacheHitCount       float64 `json:"cache_hits"`
 	CacheMissCount      float64 `json:"cache_misses"`
-	// ActiveRangeCount is the ranges whose stores report any load.
-	ActiveRangeCount int `json:"active_ranges"`
 	// Placements has one entry for each class, or none if the ranges are unknown.
 	Placements []Placement `json:"placements"`
 }

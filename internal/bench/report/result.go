@@ -218,7 +218,7 @@ func (m *Measurement) summarizeServer(completedCount float64) ServerResult {
 		DiskBytesPerKey:          round(divide(server.ReplicaBytes, keyCount)),
 		ResidentBytesByRole:      server.ResidentBytesByRole,
 		NetworkBytesPerOperation: round(divide(server.CacheReceivedBytes+m.HTTPSentBytes, completedCount)),
-		Cluster:                  server.Cluster, RangeCount: server.RangeCount,
+		Cluster:                  server.Cluster, RangeCount: server.RangeCount, ActiveRangeCount: server.ActiveRangeCount,
 	}
 	if server.HasDiskReadCount {
 		result.DiskReadsPerOperation = new(round(divide(server.DiskReadCount, completedCount)))
@@ -239,7 +239,6 @@ func (m *Measurement) summarizeServer(completedCount float64) ServerResult {
 	var sampleCounts [len(result.CompactionDebtBytes)]float64
 	for second, sample := range server.Seconds {
 		result.ElectionCount += sample.ElectionCount
-		result.ActiveRangeCount = sample.ActiveRangeCount
 		third := second * len(sampleCounts) / len(server.Seconds)
 		result.CompactionDebtBytes[third] += sample.CompactionDebtBytes
 		sampleCounts[third]++
