@@ -68,7 +68,7 @@ func newBarrierMonitor(c *Cluster) *barrierMonitor {
 // process that no partition affects. That keeps tags initialized, so not every run should probe.
 func (m *barrierMonitor) startProbing(interval time.Duration) {
 	const recentCount = 8
-	process := m.cluster.StartProcess("prober")
+	process := m.cluster.startBoundProcess("prober")
 	m.prober = rpc.NewPool(process)
 	event.Every(process, interval, func() bool {
 		if recent := m.superseded[max(0, len(m.superseded)-recentCount):]; len(recent) > 0 {

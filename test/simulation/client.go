@@ -34,7 +34,9 @@ type Client struct {
 // NewClient returns a client that uses the client library, with its routing and retries.
 func (c *Cluster) NewClient() *Client {
 	client := c.newClient()
-	core := clientcore.New(client.Process, clientcore.Config{CacheAddresses: getAddresses(c.GetNodes(0, RoleCache)), Logger: client.logger})
+	core := clientcore.New(client.Process, clientcore.Config{
+		ClusterID: c.id, CacheAddresses: getAddresses(c.GetNodes(0, RoleCache)), Logger: client.logger,
+	})
 	client.send = func(request *wire.Message, timeout time.Duration, done func(*wire.Message)) {
 		finish := func(reply *wire.Message, failure *wire.Error) {
 			if failure != nil {
@@ -74,7 +76,7 @@ func (c *Cluster) NewPinnedClient(cache *Node) *Client {
 func (c *Cluster) newClient() *Client {
 	c.clientCount++
 	name := fmt.Sprint("client-", c.clientCount)
-	return &Client{Process: c.StartProcess(name), Timeout: time.Second, cluster: c, logger: c.newLogger(name)}
+	return &Client{Process: c.startBoundProcess(name), Timeout: time.Second, cluster: c, logger: c.newLogger(name)}
 }
 
 // Get reads key.

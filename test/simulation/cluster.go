@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/control/controller"
@@ -77,6 +78,12 @@ type Cluster struct {
 	// History records the operations of all clients.
 	History *History
 
+	id uint64
+	// namePrefix starts the addresses of all processes.
+	namePrefix string
+	// foreign is nil until StartForeignCluster.
+	foreign *Cluster
+
 	options Options
 	logger  *slog.Logger
 	// firstReports holds each generation of each range as it was first reported.
@@ -92,8 +99,12 @@ type rangeGeneration struct{ rangeID, generation uint64 }
 
 // NewCluster starts the nodes of a cluster. The caller must bootstrap and close it.
 func NewCluster(seed uint64, options Options) *Cluster {
+	return newCluster(simloop.NewWorld(seed), clusterID, "", options)
+}
+
+func newCluster(world *simloop.World, id uint64, namePrefix string, options Options) *Cluster {
 	c := &Cluster{
-		World: simloop.NewWorld(seed), Ranges: routing.NewTable(), History: &History{},
+		World: world, id: id, namePrefix: namePrefix, Ranges: routing.NewTable(), History: &History{},
 		options: options.applyDefaults(), firstReports: map[rangeGeneration]*wire.Descriptor{},
 	}
 	c.logger = c.newLogger("simulation")
@@ -112,10 +123,15 @@ func NewCluster(seed uint64, options Options) *Cluster {
 
 // Bootstrap founds the cells, and waits until all nodes are ready and the first range has witnesses.
 func (c *Cluster) Bootstrap() error {
+	c.startBootstrap()
+	return c.WaitUntil("the end of the bootstrap", c.CheckReplication)
+}
+
+func (c *Cluster) startBootstrap() {
 	var joinAddresses []string
 	for cell := range uint32(c.options.CellCount) {
 		founders := c.GetNodes(cell+1, RoleStore)[:c.options.ReplicationFactor]
-		record := &wire.Bootstrap{ClusterId: clusterID, Cell: cell + 1, JoinAddresses: joinAddresses}
+		record := &wire.Bootstrap{ClusterId: c.id, Cell: cell + 1, JoinAddresses: joinAddresses}
 		for i, founder := range founders {
 			record.Stores = append(record.Stores, &wire.Member{Id: routing.NewNodeID(cell+1, uint32(i+1)), Address: founder.Address})
 			record.Incarnations = append(record.Incarnations, founder.identity.Get().Incarnation)
@@ -126,7 +142,6 @@ func (c *Cluster) Bootstrap() error {
 		}
 		joinAddresses = getAddresses(c.GetNodes(1, RoleStore))
 	}
-	return c.WaitUntil("the end of the bootstrap", c.CheckReplication)
 }
 
 // Close frees the resources of all nodes.
@@ -134,6 +149,16 @@ func (c *Cluster) Close() {
 	for _, node := range c.Nodes {
 		node.Wipe()
 	}
+	if c.foreign != nil {
+		c.foreign.Close()
+	}
+}
+
+// startBoundProcess starts a process that is no node, and whose connections are bound to the cluster.
+func (c *Cluster) startBoundProcess(name string) *simloop.Process {
+	process := c.StartProcess(c.namePrefix + name)
+	process.SetIdentity(event.Identity{ClusterID: c.id})
+	return process
 }
 
 // StartAll starts the nodes that are not running.
@@ -209,7 +234,7 @@ func (c *Cluster) requireSuccess(reply *wire.Message) {
 
 func (c *Cluster) addNodes(cell uint32, role wire.NodeRole, count int) {
 	for i := range count {
-		name := fmt.Sprintf("%s-%d%c", member.FormatRole(role), cell, 'a'+i)
+		name := c.namePrefix + fmt.Sprintf("%s-%d%c", member.FormatRole(role), cell, 'a'+i)
 		c.Nodes = append(c.Nodes, &Node{
 			Node:    &wire.Node{Role: role, Cell: cell, Name: name, Address: name, Machine: name},
 			cluster: c, logger: c.newLogger(name), disk: &disk{memory: vfs.NewCrashableMem()},

@@ -59,6 +59,8 @@ var allFaults = []fault{
 	{"roll back a store", (*injector).rollBackStore},
 	{"destroy witnesses", (*injector).destroyWitnesses},
 	{"destroy a spare node", (*injector).destroySpareNode},
+	{"give an address to another cluster", func(i *injector) { i.replaceByForeignNodes(i.pickNode()) }},
+	{"recreate the cluster", (*injector).recreateCluster},
 	{"reset connections", (*injector).resetConnections},
 	{"partition the network", (*injector).partitionNetwork},
 	{"isolate a leader", (*injector).isolateLeader},

@@ -32,6 +32,8 @@ type Node struct {
 	*wire.Node
 	// Process is the current or the last run of the node.
 	Process *simloop.Process
+	// ExtraJoinAddresses follow the stores of the node's cell in the join addresses of its next run.
+	ExtraJoinAddresses []string
 
 	cluster  *Cluster
 	logger   *slog.Logger
@@ -203,7 +205,7 @@ func (n *Node) startCache() error {
 }
 
 func (n *Node) getJoinAddresses() []string {
-	return getAddresses(n.cluster.GetNodes(n.Cell, RoleStore))
+	return append(getAddresses(n.cluster.GetNodes(n.Cell, RoleStore)), n.ExtraJoinAddresses...)
 }
 
 func getAddresses(nodes []*Node) (addresses []string) {

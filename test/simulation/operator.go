@@ -21,7 +21,7 @@ type Operator struct {
 }
 
 func newOperator(c *Cluster) *Operator {
-	process := c.StartProcess("operator")
+	process := c.startBoundProcess("operator")
 	return &Operator{
 		stores: rpc.NewPool(process),
 		controllers: member.NewCaller(process, func(cell uint32) []string {

@@ -184,7 +184,7 @@ func (c *conn) deliverSegment(s segment, target *Process) {
 func (c *conn) connect(target *Process) {
 	var listener *Loop
 	if target != nil {
-		listener = target.pickListener()
+		listener = target.getAcceptor().pickListener()
 	}
 	if listener == nil {
 		c.fail(errRefused)

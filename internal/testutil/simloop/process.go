@@ -28,7 +28,9 @@ type Process struct {
 	isCrashed bool
 	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.
 	isHostDown bool
-	isPaused   bool
+	// successorAddress is the argument of PassAddressTo, or empty.
+	successorAddress string
+	isPaused         bool
 	// suspension is nil unless the process is suspended. stoppedDuration sums the earlier ones.
 	suspension      *suspension
 	stoppedDuration time.Duration
@@ -54,6 +56,7 @@ func (w *World) StartProcess(address string) *Process {
 		if !previous.isCrashed {
 			panic("simloop: a process is still running at " + address)
 		}
+		previous.endTakeover()
 		p.wallOffset = previous.wallOffset
 	}
 	w.processes[address] = p
