@@ -157,7 +157,7 @@ func (o *operation) failWithCause(code wire.Code, text string) {
 // failAsCutOff lets the client try another cache, instead of waiting for a leader that this one
 // may never reach.
 func (o *operation) failAsCutOff() {
-	reply := o.worker.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache reaches no majority of the range's replicas")
+	reply := o.worker.replies.buildError(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff())
 	reply.GetError().IsCutOff = true
 	o.finish(reply)
 }

@@ -114,6 +114,17 @@ func (s *rangeState) hasResponsiveMajority() bool {
 	return 2*count > len(s.replicas)
 }
 
+// describeCutOff explains the lack of a responsive majority by the first failed connection, if any.
+func (s *rangeState) describeCutOff() string {
+	const summary = "the cache reaches no majority of the range's replicas"
+	for _, store := range s.replicas {
+		if err := store.peer.GetLastError(); err != nil {
+			return summary + "; connection to " + store.peer.Address() + ": " + err.Error()
+		}
+	}
+	return summary
+}
+
 // skipReplica makes pickLeader move on from store. A late error from another store changes nothing.
 func (s *rangeState) skipReplica(store *storeClient) {
 	if s.pickLeader() == store {

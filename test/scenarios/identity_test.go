@@ -88,8 +88,9 @@ func TestRequestDoesNotWaitInCacheWithoutCluster(t *testing.T) {
 	s.attemptWrite(s.writer, s.newWrite(leftKey))
 	s.waitUntil("the foreign cache is ready", foreignCache.IsReady)
 	s.RunFor(time.Second)
-	object, _ := s.getObject(foreignCache, leftKey)
-	require.Zero(t, object.Version, "the write reached the foreign cluster")
+	s.reader = foreign.NewPinnedClient(foreignCache)
+	require.Equal(t, simulation.Absent, s.getValue(leftKey), "the write reached the foreign cluster")
+	s.reader = s.NewPinnedClient(s.readerCache)
 }
 
 func TestNewStoreRefusesCallsForTheOldID(t *testing.T) {

@@ -89,6 +89,9 @@ func newPeer(loop event.Loop, address string, nodeID uint32) *Peer {
 // Address returns the address that the peer dials.
 func (p *Peer) Address() string { return p.address }
 
+// GetLastError returns why the last connection ended, or nil if a message has arrived since.
+func (p *Peer) GetLastError() error { return p.lastError }
+
 // BufferedBytes returns the number of bytes that are waiting to be sent.
 func (p *Peer) BufferedBytes() int {
 	if p.conn == nil {
