@@ -18,6 +18,13 @@ import (
 )
 
 func TestOpenDiskWaitsForSpace(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE} {
+		t.Run(errno.Error(), func(t *testing.T) { testOpenDiskWaits(t, errno) })
+	}
+}
+
+func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
+	t.Parallel()
 	for _, pathInfix := range []string{"/log/", "MANIFEST", "marker", "dbtmp"} {
 		t.Run(strings.Trim(pathInfix, "/"), func(t *testing.T) {
 			t.Parallel()
@@ -25,7 +32,7 @@ func TestOpenDiskWaitsForSpace(t *testing.T) {
 			fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				needsSpace := op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 				if needsSpace && strings.Contains(op.Path, pathInfix) && isFull.Swap(false) {
-					return syscall.ENOSPC
+					return errno
 				}
 				return nil
 			}))

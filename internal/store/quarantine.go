@@ -54,11 +54,16 @@ func prepareDataDirectory(config Config) (string, error) {
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return "", err
 	}
-	parent, err := fs.OpenDir(config.Directory)
+	return path, syncDataDirectories(config)
+}
+
+// syncDataDirectories makes the names of the data directories, and the identity file, durable.
+func syncDataDirectories(config Config) error {
+	parent, err := config.FS.OpenDir(config.Directory)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return path, errors.Join(parent.Sync(), parent.Close())
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 // quarantineDirectory renames a directory to a name that is not among existingNames. The first
@@ -108,7 +113,7 @@ func (s *Store) removeQuarantinedData() {
 				err = errors.Join(err, fs.RemoveAll(fs.PathJoin(s.config.Directory, name)))
 			}
 		}
-		return err
+		return errors.Join(err, syncDataDirectories(s.config))
 	}, func(err error) {
 		if err != nil {
 			s.logger.Warn("removing quarantined data failed", "error", err)

@@ -57,6 +57,7 @@ var allFaults = []fault{
 	{"jump a clock", (*injector).jumpClock},
 	{"wipe a store", (*injector).wipeStore},
 	{"roll back a store", (*injector).rollBackStore},
+	{"damage a file", (*injector).damageFile},
 	{"destroy witnesses", (*injector).destroyWitnesses},
 	{"destroy a spare node", (*injector).destroySpareNode},
 	{"give an address to another cluster", func(i *injector) { i.replaceByForeignNodes(i.pickNode()) }},

@@ -63,6 +63,9 @@ func (t *lossTracker) canLoseStore() bool {
 // isRebuilt reports whether every replica has applied a descriptor without the lost store. Until
 // then some replica needs a quorum that counts it.
 func (t *lossTracker) isRebuilt(lostStoreID uint32) bool {
+	if node := t.cluster.FindNode(lostStoreID); node != nil && node.hasDamagedFile() {
+		return false
+	}
 	isRebuilt := true
 	t.ranges.Ascend(nil, func(route *wire.Route) bool {
 		isRebuilt = !slices.ContainsFunc(route.Range.Replicas, func(replica *wire.Replica) bool {

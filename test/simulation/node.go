@@ -46,6 +46,12 @@ type Node struct {
 	// store is the current or the last run of a store, and nil for another role.
 	store       *store.Store
 	isDestroyed bool
+	// damagedID is the ID that the node had when one of its files was last damaged.
+	damagedID uint32
+	// isDiskAltered means that a fault has changed durable data since the store last started without an ID.
+	isDiskAltered bool
+	// olderImages are the disks to which a file can be rolled back.
+	olderImages []*vfs.MemFS
 }
 
 // GetID returns the ID of a store or witness in its current or last run, or 0.
@@ -115,7 +121,10 @@ func (n *Node) Destroy() {
 func (n *Node) SaveDisk() *vfs.MemFS { return copyDisk(n.disk.memory, false) }
 
 // RestoreDisk stops the node and replaces its disk by image.
-func (n *Node) RestoreDisk(image *vfs.MemFS) { n.crash("restore", copyDisk(image, false), true) }
+func (n *Node) RestoreDisk(image *vfs.MemFS) {
+	n.crash("restore", copyDisk(image, false), true)
+	n.isDiskAltered = true
+}
 
 // DrainAndStop makes a running store or cache hand off its work and then exit.
 func (n *Node) DrainAndStop() {
@@ -149,10 +158,15 @@ func (n *Node) startStore() error {
 	config.FS, config.Directory, config.IsDeterministic = n.disk.getFS(), dataDirectory, true
 	config.StartController = controller.NewStarter(loop, controllerConfig)
 	config.OnFatal = func(err error) { n.handleFatalError(loop.Process, err) }
+	id := n.GetID()
 	s, err := store.Open(loop, config)
 	if err != nil {
 		return err
 	}
+	if n.GetID() != id && !n.isDiskAltered {
+		n.cluster.Failf("%s has quarantined the intact data of ID %d", n.Name, id)
+	}
+	n.isDiskAltered = n.isDiskAltered && n.GetID() != 0
 	n.Process.Listen(rpc.Serve(s))
 	n.isReady, n.drain, n.store = s.IsReady, s.Drain, s
 	n.release = func() {
