@@ -40,9 +40,6 @@ func prepareDataDirectory(config Config) (string, error) {
 		}
 	}
 	current := getDataDirectoryName(config)
-	if config.Identity.Get().NodeId != 0 && !slices.Contains(names, current) {
-		return "", fmt.Errorf("%w in %s: directory %s does not exist", errInconsistentFiles, config.Directory, current)
-	}
 	for _, name := range names {
 		if name != current && !strings.HasSuffix(name, quarantineSuffix) {
 			if err := quarantineDirectory(config, name, names); err != nil {

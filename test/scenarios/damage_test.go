@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -167,6 +168,27 @@ func TestStateWithoutInstalledSnapshotIsRebuilt(t *testing.T) {
 	receiver.Start()
 	require.Zero(t, receiver.GetID())
 	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+func TestStateWithoutRecoveredRangeIsRebuilt(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 5})
+	founders, lost, survivor := s.GetNodes(1, simulation.RoleStore)[:3], s.getSpareStores(leftKey), s.getLeader(leftKey)
+	old := s.finishChange(s.startMove(leftKey, survivor, lost[0], lost[1]))
+	s.putValue(leftKey)
+	for _, store := range lost {
+		store.Destroy()
+	}
+	s.RunFor(5 * time.Second)
+	older := survivor.SaveDisk()
+	recovery := &wire.StoreRequest_Recover{Recover: &wire.Recover{Stores: getMembers(founders), Witnesses: old.Witnesses}}
+	s.requireSuccess(s.startStoreRequest(survivor, &wire.StoreRequest{RangeId: old.RangeId, Operation: recovery}, callTimeout))
+	s.putValue(leftKey)
+	require.NoError(t, s.WaitUntilConsistent())
+
+	survivor.CutPower()
+	survivor.DamageFile(s.findFile(survivor, "state"), simulation.RollBackFile(older))
+	survivor.Start()
+	require.Zero(t, survivor.GetID())
 }
 
 // The older state has the range that the store has since destroyed, and lacks its tombstone.

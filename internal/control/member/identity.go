@@ -32,8 +32,8 @@ const (
 	// damagedFileName is what a corrupt identity file is renamed to.
 	damagedFileName = "IDENTITY.damaged"
 
-	// DataDirectoryPrefix, followed by an incarnation in 16 hexadecimal digits, starts the name of a
-	// store's subdirectory.
+	// DataDirectoryPrefix starts the name of a store's subdirectory. The incarnation follows, in 16
+	// hexadecimal digits.
 	DataDirectoryPrefix = "data-"
 )
 

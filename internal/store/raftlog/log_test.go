@@ -89,6 +89,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 		b.Append(testGroup, newEntries(2, 2, 6))
 		b.SetPeerMark(5, &wire.Mark{BootEpoch: 3, Sequence: 4})
 		b.SetRangeIDEpoch(9)
+		b.SetStateGeneration(6)
 	})
 	writeBatch(t, log, true, func(b *Batch) {
 		b.Append(testGroup, newEntries(2, 8, 1))
@@ -105,6 +106,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 	require.Equal(t, map[GroupID]*Recovered{testGroup: {2, 1, 5, routing.NewPosition(2, 5), newEntries(2, 6, 3)}}, groups)
 	require.Equal(t, map[uint32]*wire.Mark{5: {BootEpoch: 3, Sequence: 4}}, log.GetPeerMarks())
 	require.EqualValues(t, 9, log.GetRangeIDEpoch())
+	require.EqualValues(t, 6, log.GetStateGeneration())
 }
 
 func TestRebaseToUnknownPositionResets(t *testing.T) {

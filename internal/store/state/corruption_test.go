@@ -2,6 +2,8 @@ package state
 
 import (
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -63,4 +65,47 @@ func findNewestTable(t *testing.T, fs vfs.FS) (path string, content []byte) {
 	content, err = io.ReadAll(file)
 	require.NoError(t, err)
 	return path, content
+}
+
+func TestTruncationOfOpenTableIsCorruption(t *testing.T) {
+	const keyCount = 5000
+	directory := t.TempDir()
+	s := openStore(t, Options{Directory: directory, IsDeterministic: true})
+	defer func() { require.NoError(t, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	s.writeSequence(keyCount, false)
+	require.NoError(t, s.Flush())
+	reader, err := s.NewReader()
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.Get(formatKey(0)) // opens the SST
+	require.NoError(t, err)
+
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.Truncate(path, 0))
+	}
+	_, err = reader.Get(formatKey(keyCount - 1))
+	require.True(t, IsCorruptionError(err), "%v", err)
+	require.True(t, s.IsCorrupt())
+}
+
+func TestReadSummaryKeepsTablesThatManifestHasLost(t *testing.T) {
+	s := newStore(t)
+	require.NoError(t, s.FlushGeneration())
+	older := s.fs.CrashClone(vfs.CrashCloneCfg{})
+	s.writeSequence(3, false)
+	require.NoError(t, s.FlushGeneration())
+	fs, manifest := s.fs.CrashClone(vfs.CrashCloneCfg{}), testDirectory+"/MANIFEST-000001"
+	require.NoError(t, vfs.CopyAcrossFS(older, manifest, fs, manifest))
+	expectedNames, err := fs.List(testDirectory)
+	require.NoError(t, err)
+
+	summary, err := ReadSummary(Options{FS: fs, Directory: testDirectory, IsDeterministic: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, summary.Generation)
+	names, err := fs.List(testDirectory)
+	require.NoError(t, err)
+	require.ElementsMatch(t, expectedNames, names)
 }

@@ -1,0 +1,21 @@
+package simulation
+
+func init() { mutants = append(mutants, fileMutants...) }
+
+// fileMutants remove the rules by which a store tells damaged files from intact ones.
+var fileMutants = []mutant{
+	{"state-checkpoint-is-ignored", scenariosPackage, replace("store/damage.go", "!slices.Contains(checkpointIDs, d.CheckpointID)", "slices.Contains(checkpointIDs, 0)")},
+	{"checkpoint-does-not-stamp-state", simulationPackage, replace("store/checkpoint.go", "checkpointIDs[len(checkpointIDs)-1]", "checkpointIDs[0]")},
+	{"log-omits-state-generation", scenariosPackage, replace("store/logwriter.go", "w.open.SetStateGeneration(generation)", "")},
+	{"install-keeps-generation", scenariosPackage, replace("store/logwriter.go", "generation > w.stateGeneration", "generation == 1 && w.stateGeneration == 0")},
+	{"recovery-keeps-generation", scenariosPackage, replace("store/recover.go", "s.engine.FlushGeneration()", "s.engine.Flush()")},
+	{"checkpoint-omits-state-generation", "internal/store/raftlog", replace("store/raftlog/store_state.go", "batch.SetStateGeneration(s.stateGeneration)", "")},
+	{"store-with-id-starts-without-log", scenariosPackage, replace("store/damage.go", "storeID != 0 && len(checkpointIDs) == 0", "false")},
+	{"identity-without-id-keeps-replicas", scenariosPackage, replace("store/damage.go", "storeID == 0 && (len(d.groups) > 0 || !d.IsEmpty())", "false")},
+	{"unstamped-state-may-be-empty", scenariosPackage, replace("store/damage.go", "d.IsEmpty() && group.Base > routing.InitialPosition", "group == nil")},
+	{"old-identity-keeps-incarnation", scenariosPackage, replace("store/quarantine.go", "NodeId == 0 && len(names) > 0", "NodeId == 0 && len(names) < 0")},
+	{"damaged-state-is-opened-for-writing", "internal/store/state", replace("store/state/summary.go", "e.pebbleOptions.ReadOnly = true", "")},
+	{"access-failure-is-damage", "internal/store", replace("storage/diskerror/diskerror.go", "hasErrno && errno != syscall.ENOENT", "hasErrno && errno == 0")},
+	{"lack-of-descriptors-is-fatal", scenariosPackage, replace("storage/diskerror/diskerror.go", "errors.Is(err, syscall.EMFILE) || ", "")},
+	{"recovery-trusts-page-cache", "internal/store/raftlog", replace("store/raftlog/segment_reader.go", "\tframeOffset := ", "\tr.lastFrame = nil\n\tframeOffset := ")},
+}
