@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -27,8 +28,8 @@ func newSplitCommand() *cobra.Command {
 	command.Flags().Uint32Var(&request.Cell, "cell", 0, "also move the range that starts at the key to this cell")
 
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if request.Bucket, request.Key, err = parseObjectName(arguments[0]); err != nil {
-			return err
+		if request.StartKey, err = parseBoundary(arguments[0]); err != nil {
+			return usageError{err}
 		}
 		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Split, request)
 		if err != nil {
@@ -37,7 +38,7 @@ func newSplitCommand() *cobra.Command {
 		if endpoint.isJSON {
 			return printJSON(command.OutOrStdout(), response)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "range %d starts at %s\n", response.RangeId, quoteIfUnsafe(arguments[0]))
+		fmt.Fprintf(command.OutOrStdout(), "range %d starts at %s\n", response.RangeId, quoteIfUnsafe(keys.FormatBoundary(request.StartKey)))
 		return nil
 	}
 	return command

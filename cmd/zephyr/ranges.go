@@ -84,10 +84,10 @@ func printRanges(writer io.Writer, ranges []*zephyrv1.RangeStatus) error {
 	rows.addRow("ID", "CELL", "START", "SIZE", "READS/S", "WRITES/S", "LEADER", "VOTERS", "LEARNERS", "WITNESSES", "STATE", "DOWN")
 	for _, r := range ranges {
 		if r.Id == 0 {
-			rows.addRow(unknown, unknown, keys.Format(r.StartKey), unknown, unknown, unknown, unknown, unknown, unknown, unknown, "unreported", unknown)
+			rows.addRow(unknown, unknown, keys.FormatBoundary(r.StartKey), unknown, unknown, unknown, unknown, unknown, unknown, unknown, "unreported", unknown)
 			continue
 		}
-		rows.addRow(r.Id, r.Cell, keys.Format(r.StartKey), maskIf(r.IsLoadUnknown, formatByteCount(r.SizeBytes)),
+		rows.addRow(r.Id, r.Cell, keys.FormatBoundary(r.StartKey), maskIf(r.IsLoadUnknown, formatByteCount(r.SizeBytes)),
 			maskIf(r.IsLoadUnknown, roundRate(r.ReadsPerSecond)), maskIf(r.IsLoadUnknown, roundRate(r.WritesPerSecond)),
 			cmp.Or(r.Leader, "-"), joinNames(r.Voters), joinNames(r.Learners), joinNames(r.Witnesses), r.State, joinNames(r.DownNodes))
 	}

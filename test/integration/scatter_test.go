@@ -2,6 +2,7 @@ package integration
 
 import (
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -44,4 +45,22 @@ func TestScatterAssignsRangesToCellsRoundRobin(t *testing.T) {
 	cluster.runClientCommand("split", "import/b", "--cell", "3").requireSuccess(t)
 	require.EqualValues(t, 3, cluster.findRange("import", "b").Cell)
 	require.Contains(t, cluster.runClientCommand("split", "import/b", "--cell", "9").stderr, "no cell 9")
+}
+
+func TestSplitAcceptsEveryBoundaryThatRangesShows(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	// In key order. Load splits create boundaries such as the second and the last.
+	boundaries := []string{"(start)", "clips/", `"clips/a\n"`, `"clips/a "`, `clips/a\n`, "(after clips)"}
+	for range 2 {
+		for _, boundary := range boundaries {
+			require.Contains(t, cluster.runClientCommand("split", boundary).requireSuccess(t), "starts at "+boundary+"\n")
+		}
+	}
+	var shown []string
+	for line := range strings.Lines(cluster.runClientCommand("ranges").requireSuccess(t)) {
+		shown = append(shown, regexp.MustCompile(`  +`).Split(line, -1)[2])
+	}
+	require.Equal(t, append([]string{"START"}, boundaries...), shown)
+	cluster.runClientCommand("split", "(after a/b)").requireFailure(t, 2, "bucket has byte")
 }

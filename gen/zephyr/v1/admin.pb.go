@@ -965,7 +965,10 @@ type SplitRequest struct {
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Key    string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// If not 0, the range that starts at the key also moves to this cell.
-	Cell          uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Instead of bucket and key, a boundary in the encoding of RangeStatus.start_key. Not every
+	// boundary is in a bucket.
+	StartKey      []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1022,13 @@ func (x *SplitRequest) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *SplitRequest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
 }
 
 type SplitResponse struct {
@@ -1656,11 +1666,12 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"down_nodes\x18\x0e \x03(\tR\tdownNodes\x12\x14\n" +
 	"\x05state\x18\x0f \x01(\tR\x05state\x12&\n" +
-	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\"L\n" +
+	"\x0fis_load_unknown\x18\x10 \x01(\bR\risLoadUnknown\"i\n" +
 	"\fSplitRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\"*\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"*\n" +
 	"\rSplitResponse\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\":\n" +
 	"\fDrainRequest\x12\x12\n" +

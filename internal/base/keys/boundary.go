@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
 const (
@@ -38,7 +40,7 @@ func ParseBoundary(text string) (storageKey []byte, err error) {
 	if !hasSlash {
 		return nil, fmt.Errorf("the boundary is %q, expected BUCKET/KEY", text)
 	}
-	return Encode(bucket, key), errors.Join(ValidateBucket(bucket), validateText("key", key, MaxKeyBytes))
+	return EncodeBoundary(bucket, key)
 }
 
 // ValidateBoundary returns an error unless ParseBoundary can return storageKey.
@@ -48,4 +50,30 @@ func ValidateBoundary(storageKey []byte) error {
 		return fmt.Errorf("%q is not a boundary in storage encoding", storageKey)
 	}
 	return err
+}
+
+// GetSplitKey returns the storage key that request names.
+func GetSplitKey(request *zephyrv1.SplitRequest) []byte {
+	if len(request.GetStartKey()) > 0 {
+		return request.GetStartKey()
+	}
+	return Encode(request.GetBucket(), request.GetKey())
+}
+
+// ValidateSplit returns an error unless request names one valid boundary.
+func ValidateSplit(request *zephyrv1.SplitRequest) error {
+	switch {
+	case len(request.StartKey) == 0:
+		_, err := EncodeBoundary(request.Bucket, request.Key)
+		return err
+	case request.Bucket != "" || request.Key != "":
+		return errors.New("start_key is set together with bucket or key; set only one of them")
+	default:
+		return ValidateBoundary(request.StartKey)
+	}
+}
+
+// EncodeBoundary validates and encodes a position in bucket. An empty key is the start of the bucket.
+func EncodeBoundary(bucket, key string) ([]byte, error) {
+	return Encode(bucket, key), errors.Join(ValidateBucket(bucket), validateText("key", key, MaxKeyBytes))
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -29,4 +30,10 @@ func TestOtherStorageKeysAreNotBoundaries(t *testing.T) {
 	for _, storageKey := range []string{"", keys.UserEnd, string(systemKey), "clips", "clips/a", "a/b\x00c", "\x00a", "clips\x00\xff", "a b\x01"} {
 		require.Error(t, keys.ValidateBoundary([]byte(storageKey)), "%q", storageKey)
 	}
+}
+
+func TestSplitNamesOneBoundary(t *testing.T) {
+	require.ErrorContains(t, keys.ValidateSplit(&zephyrv1.SplitRequest{}), "bucket is empty")
+	require.ErrorContains(t, keys.ValidateSplit(&zephyrv1.SplitRequest{Bucket: "a", StartKey: keys.Encode("b", "")}), "only one")
+	require.Error(t, keys.ValidateSplit(&zephyrv1.SplitRequest{StartKey: []byte(keys.UserEnd)}))
 }

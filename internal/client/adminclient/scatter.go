@@ -77,8 +77,7 @@ func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, bou
 
 // Split starts a range at boundary, with retries. Unless cell is 0, it also moves that range to cell.
 func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundary []byte, cell uint32) error {
-	bucket, key := keys.Decode(boundary)
-	request := &zephyrv1.SplitRequest{Bucket: string(bucket), Key: string(key), Cell: cell}
+	request := &zephyrv1.SplitRequest{StartKey: boundary, Cell: cell}
 	for attempt := 1; ; attempt++ {
 		_, err := client.Split(ctx, connect.NewRequest(request))
 		if err == nil {

@@ -66,8 +66,8 @@ func (p *pinSet) refreshRange(key []byte) {
 // names another cell, it exports that range and answers RANGE_MISMATCH once the range has left, so
 // that the caller repeats the request at the new cell, which pins the boundary.
 func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
-	key := keys.Encode(split.GetBucket(), split.GetKey())
-	if string(key) <= keys.UserStart || string(key) >= keys.UserEnd {
+	key := keys.GetSplitKey(split)
+	if string(key) < keys.UserStart || string(key) >= keys.UserEnd {
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "%s is not a user key", keys.Format(key))
 		return
 	}

@@ -20,9 +20,9 @@ func (s *service) ListRanges(
 	var response *zephyrv1.ListRangesResponse
 	switch query := request.Msg; {
 	case query.Bucket != "" || query.Key != "":
-		key, err := encodeBoundary(query.Bucket, query.Key)
+		key, err := keys.EncodeBoundary(query.Bucket, query.Key)
 		if err != nil {
-			return nil, err
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 		response = s.lookUpRange(ctx, key)
 	case query.IncludeSystem:
@@ -34,19 +34,6 @@ func (s *service) ListRanges(
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(response.IncompleteCells[0].Error))
 	}
 	return connect.NewResponse(response), nil
-}
-
-// encodeBoundary validates and encodes a position in the key space. An empty key is the start of
-// the bucket.
-func encodeBoundary(bucket, key string) ([]byte, error) {
-	err := keys.ValidateBucket(bucket)
-	if err == nil && key != "" {
-		err = keys.ValidateKey(key)
-	}
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	return keys.Encode(bucket, key), nil
 }
 
 // lookUpRange asks the cell of key, or all cells if the directory is unavailable or out of date.

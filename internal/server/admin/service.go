@@ -14,6 +14,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
@@ -43,10 +44,10 @@ func (s *service) Split(
 	ctx context.Context, request *connect.Request[zephyrv1.SplitRequest],
 ) (*connect.Response[zephyrv1.SplitResponse], error) {
 	split := request.Msg
-	key, err := encodeBoundary(split.Bucket, split.Key)
-	if err != nil {
-		return nil, err
+	if err := keys.ValidateSplit(split); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	key := keys.GetSplitKey(split)
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	for {
