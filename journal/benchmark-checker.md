@@ -74,3 +74,20 @@ generator checks freshness for only its own share of the reads.
 A second run on one cluster finds the first run's keys, which would look like phantom values.
 Assuming nothing about any remote cluster would have disabled the check for lost preloaded keys in
 every fleet run. Marker objects now record whether a cluster holds exactly one preload.
+
+## Reads through another cache
+A cache that served its entries whatever the witnesses said passed healthy runs: the client sends a
+key's reads and writes to one cache, and a write replaces that cache's entry.
+
+Sending only the read after a write to another cache would not help. That cache has never held the
+key, so it fetches the new value. It must read the key before the write too. Spreading all reads
+over the caches would do that, but would lower the hit rate and so the score.
+
+One write in 256 now has both reads. They are not scored, because the second is always the slowest
+kind of miss, and would make up about 1% of the gets of `logs`, which is where its p99 is read. `main` at
+10,000 operations per second for 9 s, with 100,000 keys, against the same mutant, one run each:
+
+| Generator | Checks | Violations |
+| --- | --- | --- |
+| Without the check | 0 | 0 |
+| With it | 56 | 57 |

@@ -200,3 +200,10 @@ importing cell could report every import. Its test fails when the early publicat
 
 **On `f3955d6`, all of seeds 1 to 100,000 pass**, with 33.0 million successful operations, and all 84 mutants are detected.
 The fix changes the schedules, so it is the test, and not seed 47545, that shows this case to be repaired.
+
+## Links with little bandwidth
+One queue per link would make a second connection useless against head-of-line blocking, which is not
+how TCP behaves. So each connection has its own queue, and the connections of a link take turns of
+1,500 bytes. The fault limits links to between 1 and 128 KiB/s. It found nothing in 3,000 seeds, nor
+in 6,000 more where it made up half of the faults. A seed requires progress only after its faults have
+ended, so work that starves while a link is slow needs a scenario.
