@@ -147,8 +147,9 @@ func (l *leadership) finishWrites(position routing.Position, results []*wire.Wri
 	q, s := &l.writes, l.replica.store
 	p := q.proposals[0]
 	q.proposals = slices.Delete(q.proposals, 0, 1)
-	for _, write := range p.command.Writes {
+	for index, write := range p.command.Writes {
 		delete(q.inFlight, write.RequestHashLow)
+		s.proposer.throttle.correctCharge(write, results[index])
 	}
 	s.metrics.writes.Add(float64(len(results)))
 	for _, batch := range p.batches {

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"time"
-
-	"github.com/zephyrline/zephyr/internal/base/admission"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -13,24 +11,35 @@ const (
 	minRecordLimit      = 1 << 20
 	// The first quarter of the records may arrive at any rate.
 	recordBurstDivisor = 4
-	// The throttle refuses no write while fewer than minWriteCapacity are in flight, and delays them
-	// instead, so that a fixed number of callers slows down without errors. Each further multiple by
-	// which the limit is below that capacity adds pausePerExcess between rounds, up to 150 ms.
-	minWriteCapacity = 1024
-	minThrottleLimit = 64
-	pausePerExcess   = 10 * time.Millisecond
+	// The ranges that a store leads may always use a third of its rate, whatever it receives as a follower.
+	leaderRateDivisor = 3
+	// shareGain is the part of a tick's relative error by which the share changes.
+	shareGain      = 0.2
+	minShareFactor = 0.5
+	minShareBytes  = 1
+	retentionTicks = int64(dedup.MinRetention / tickInterval)
+	usageSlotCount = 1024
 )
 
-// writeThrottle bounds the memory of the deduplication records.
+// writeThrottle bounds the memory of the deduplication records, at the expense of the accounts that
+// add the most.
 //
-// Every write leaves a record that must stay for dedup.MinRetention, so only the write rate can
-// bound them. While a store has many records and gains them faster than its memory could sustain,
-// it lowers the capacity for writes in flight, which refuses the heaviest accounts first. The records
-// of ranges that it only follows are throttled by their leaders, which have records too.
+// Every write leaves a record that must stay for dedup.MinRetention, so only the write rate can bound
+// them. While a store has many records, each account may add one share of bytes per tick. The share
+// settles where all accounts together add what the memory can sustain, so an account that needs less
+// is never affected. The records of ranges that the store only follows are throttled by their leaders.
 type writeThrottle struct {
-	limit                       *admission.AdaptiveLimit
 	burstBytes, maxBytesPerTick int64
-	lastInsertedBytes           int64
+
+	isActive   bool
+	shareBytes float64
+	// usage has the bytes that accounts have added and their shares have not yet covered. It is a
+	// count-min sketch: an account adds to one slot of each row, and its usage is the lower of them.
+	// So its size and the total rate are bounded for any number of accounts.
+	usage [2][usageSlotCount]int64
+	// chargedBytes is the sum of the charges since the last tick.
+	chargedBytes      int64
+	lastInsertedBytes int64
 }
 
 func getMaxRecordBytes(memoryBytes int64) int64 {
@@ -40,25 +49,57 @@ func getMaxRecordBytes(memoryBytes int64) int64 {
 func newWriteThrottle(memoryBytes int64) *writeThrottle {
 	maxBytes := getMaxRecordBytes(memoryBytes)
 	burstBytes := maxBytes / recordBurstDivisor
-	return &writeThrottle{
-		limit: admission.NewAdaptiveLimit(minThrottleLimit, writeCapacity), burstBytes: burstBytes,
-		maxBytesPerTick: (maxBytes - burstBytes) / int64(dedup.MinRetention/tickInterval),
-	}
+	maxBytesPerTick := (maxBytes - burstBytes) / retentionTicks
+	return &writeThrottle{burstBytes: burstBytes, maxBytesPerTick: maxBytesPerTick, shareBytes: float64(maxBytesPerTick)}
 }
 
 // tick takes the results of dedup.Table.GetMemoryUse.
-func (t *writeThrottle) tick(now time.Duration, liveBytes, insertedBytes int64) {
-	if liveBytes > t.burstBytes && insertedBytes-t.lastInsertedBytes > t.maxBytesPerTick {
-		t.limit.RecordOverload(now, now)
-	} else {
-		t.limit.RecordSuccess(now, now, t.limit.Get())
+func (t *writeThrottle) tick(liveBytes, insertedBytes int64) {
+	ledBytes, followedBytes := t.chargedBytes, max(0, insertedBytes-t.lastInsertedBytes-t.chargedBytes)
+	t.chargedBytes, t.lastInsertedBytes = 0, insertedBytes
+	if t.isActive = liveBytes > t.burstBytes; !t.isActive {
+		t.shareBytes, t.usage = float64(t.maxBytesPerTick), [2][usageSlotCount]int64{}
+		return
 	}
-	t.lastInsertedBytes = insertedBytes
+	allowedBytes := max(t.maxBytesPerTick/leaderRateDivisor, t.maxBytesPerTick-followedBytes)
+	factor := max(minShareFactor, 1+shareGain*float64(allowedBytes-ledBytes)/float64(allowedBytes))
+	t.shareBytes = min(max(minShareBytes, t.shareBytes*factor), float64(t.maxBytesPerTick))
+	for row := range t.usage {
+		for slot, bytes := range &t.usage[row] {
+			t.usage[row][slot] = max(0, bytes-int64(t.shareBytes))
+		}
+	}
 }
 
-func (t *writeThrottle) getCapacity() int { return max(t.limit.Get(), minWriteCapacity) }
+func (t *writeThrottle) getSlots(account uint32) (first, second *int64) {
+	return &t.usage[0][account%usageSlotCount], &t.usage[1][account/usageSlotCount%usageSlotCount]
+}
 
-// getMinPause returns the least time between two rounds of proposals.
-func (t *writeThrottle) getMinPause() time.Duration {
-	return pausePerExcess*time.Duration(t.getCapacity())/time.Duration(t.limit.Get()) - pausePerExcess
+// isThrottled reports whether the account of write has used up its share.
+func (t *writeThrottle) isThrottled(write *wire.Write) bool {
+	first, second := t.getSlots(write.Account)
+	return t.isActive && min(*first, *second) >= int64(t.shareBytes)
+}
+
+// chargeWrite charges the expected record of write, with a previous value as large as the new one.
+func (t *writeThrottle) chargeWrite(write *wire.Write) {
+	byteCount := dedup.RecordBytes
+	if write.ReturnPrevious {
+		byteCount += len(write.Body)
+	}
+	t.chargeBytes(write.Account, byteCount)
+}
+
+// correctCharge replaces the estimate of chargeWrite with the size of the write's result.
+func (t *writeThrottle) correctCharge(write *wire.Write, result *wire.WriteResult) {
+	if write.ReturnPrevious {
+		t.chargeBytes(write.Account, len(result.Previous)-len(write.Body))
+	}
+}
+
+func (t *writeThrottle) chargeBytes(account uint32, byteCount int) {
+	first, second := t.getSlots(account)
+	*first += int64(byteCount)
+	*second += int64(byteCount)
+	t.chargedBytes += int64(byteCount)
 }

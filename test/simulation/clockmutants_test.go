@@ -2,7 +2,8 @@ package simulation
 
 const dedupPackage, statePackage = "internal/store/dedup", "internal/store/state"
 
-// clockMutants remove the rules that make a retry safe under delays and wrong clocks.
+// clockMutants remove the rules that make a retry safe under delays and wrong clocks, and its
+// record fair.
 var clockMutants = []mutant{
 	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys/validate.go", `requestID != "" && firstSentAt == nil`, "false")},
 	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi/input.go", "return rejectIgnoredValues(data)", "return nil")},
@@ -15,6 +16,7 @@ var clockMutants = []mutant{
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
 	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", "b.finished = b.Finish(nil)", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
+	{"throttle-ignores-account", scenariosPackage, replace("store/writethrottle.go", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
 	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", " + uint64(uint32(wallTime.UnixNano()))", "")},
 }
 
