@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -152,4 +153,10 @@ func TestCellFindsReplacedRootAtItsJoinAddresses(t *testing.T) {
 	}
 	s.reader = s.NewPinnedClient(s.GetNodes(2, simulation.RoleCache)[0])
 	require.Equal(t, expected, s.getValue(leftKey))
+}
+
+func TestStoreWithClusterIDFoundsNoOtherCluster(t *testing.T) {
+	cluster := simulation.NewCluster(*seed, simulation.Options{Store: store.Config{ClusterID: simulation.ForeignClusterID}})
+	defer cluster.Close()
+	require.ErrorContains(t, cluster.Bootstrap(), "has --cluster-id 00000000000000f0, and the cell would belong to cluster 000000000000005a")
 }
