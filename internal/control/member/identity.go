@@ -94,7 +94,7 @@ func (f *IdentityFile) open() error {
 	}
 	if identity != nil {
 		f.current.Store(identity)
-		return nil
+		return f.checkOwner(identity)
 	}
 	err = f.fs.Rename(f.fs.PathJoin(f.directory, identityFileName), f.fs.PathJoin(f.directory, damagedFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -118,18 +118,14 @@ func (f *IdentityFile) createDirectory(directory string) error {
 	return f.syncDirectory(parent)
 }
 
-// inspectDirectory returns the identity, or nil if the node needs a new one. It returns an error if
-// the node must not use the directory.
+// inspectDirectory returns the identity, or nil if the node needs a new one. It returns an error for
+// a foreign directory.
 func (f *IdentityFile) inspectDirectory() (*wire.Identity, error) {
 	identity, err := f.read()
-	switch {
-	case errors.Is(err, os.ErrNotExist) || errors.Is(err, errIdentityCorrupt):
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, errIdentityCorrupt) {
 		return nil, f.checkFileNames()
-	case err != nil:
-		return nil, err
-	default:
-		return identity, f.checkOwner(identity)
 	}
+	return identity, err
 }
 
 // checkFileNames decides whether a directory without a valid identity is the node's own.
