@@ -15,11 +15,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
-
-const drainPollInterval = 500 * time.Millisecond
 
 func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "split BUCKET/KEY", Short: "Start a new range at a key", Args: cobra.ExactArgs(1)}
@@ -42,68 +39,6 @@ func newSplitCommand() *cobra.Command {
 		return nil
 	}
 	return command
-}
-
-func newDrainCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "drain NODE",
-		Short: "Move all ranges off a node",
-		Long: `Move all ranges off a store or witness, and wait until it is empty. NODE is a
-name or a native address. The cell needs enough other nodes to take the ranges.
-
-Interrupting the command does not stop the drain; --cancel does.`,
-		Args: cobra.ExactArgs(1),
-	}
-	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleAdmin)
-	request := &zephyrv1.DrainRequest{}
-	command.Flags().BoolVar(&request.Cancel, "cancel", false, "return the node to service")
-	skipsWait := command.Flags().Bool("no-wait", false, "start the drain and return")
-
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		request.Node = arguments[0]
-		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Drain, request)
-		if err == nil && !request.Cancel && !*skipsWait {
-			response, err = waitUntilDrained(command, endpoint, request, response)
-		}
-		switch {
-		case err != nil:
-			return err
-		case endpoint.isJSON:
-			return printJSON(command.OutOrStdout(), response)
-		case request.Cancel:
-			fmt.Fprintf(command.OutOrStdout(), "%s is back in service\n", request.Node)
-		case response.RemainingRangeCount == 0:
-			fmt.Fprintf(command.OutOrStdout(), "%s is drained\n", request.Node)
-		default:
-			fmt.Fprintf(command.OutOrStdout(), "%s is draining: %d ranges remain\n", request.Node, response.RemainingRangeCount)
-		}
-		return nil
-	}
-	return command
-}
-
-func waitUntilDrained(
-	command *cobra.Command, endpoint *endpointFlags, request *zephyrv1.DrainRequest, latest *zephyrv1.DrainResponse,
-) (*zephyrv1.DrainResponse, error) {
-	for printedCount := uint32(0); latest.RemainingRangeCount > 0; {
-		if printedCount != latest.RemainingRangeCount {
-			printedCount = latest.RemainingRangeCount
-			fmt.Fprintf(command.ErrOrStderr(), "%d ranges remain\n", printedCount)
-		}
-		select {
-		case <-command.Context().Done():
-			return nil, errors.New("interrupted; the drain continues")
-		case <-time.After(drainPollInterval):
-		}
-		// The controller itself moves if it runs on the drained store.
-		switch response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Drain, request); {
-		case err == nil:
-			latest = response
-		case !adminclient.IsRetryable(err):
-			return nil, err
-		}
-	}
-	return latest, nil
 }
 
 func newRemoveCommand() *cobra.Command {

@@ -53,10 +53,13 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	} else {
 		fmt.Fprintf(writer, "cell %d, controller on %s\n", cell.Cell, quoteIfUnsafe(cell.Controller))
 	}
+	if cell.IsDraining {
+		fmt.Fprintln(writer, "DRAINING: the cell leaves the cluster once it is empty")
+	}
 	printRangeCounts(writer, cell)
 	var downNames []string
 	for _, node := range cell.Nodes {
-		if !node.IsUp {
+		if !node.IsUp && node.State != "drained" {
 			downNames = append(downNames, quoteIfUnsafe(node.Name))
 		}
 	}

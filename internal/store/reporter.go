@@ -77,7 +77,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	}
 	report := &wire.StoreReport{
 		IsFirst: isFirst, IsStopping: s.isStopping, ShedPerSecond: r.measureShedRate(),
-		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes,
+		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: s.receiver.refusesImports(),
 	}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.pop(maxReportedRanges) {
@@ -125,6 +125,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 		s.adoptIdentity()
 	}
 	s.peers.learnRoster(response.Roster)
+	s.receiver.acceptsImports = !response.RefusesImports
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	if r.hasReachedController && response.IsFullyReplicated && !r.hasRemovedQuarantine {

@@ -31,6 +31,8 @@ var (
 type snapshotReceiver struct {
 	store     *Store
 	transfers []*incomingSnapshot
+	// acceptsImports is from the last heartbeat response, and false before the first. See isImport.
+	acceptsImports bool
 }
 
 type incomingSnapshot struct {
@@ -77,6 +79,9 @@ func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
 	switch {
 	case offer.GetState().GetRange() == nil || offer.ToStoreId != store.self.Id || offer.ClusterId != store.clusterID:
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "the snapshot is not addressed to store %d", store.self.Id)
+		return
+	case !s.acceptsImports && s.isImport(offer.State.Range):
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d accepts no range from another cell", store.self.Id)
 		return
 	case len(s.transfers) >= maxIncomingSnapshots || store.disk.isFull || s.find(c.conn) != nil:
 		c.shed("the store has no capacity for another snapshot")

@@ -128,6 +128,8 @@ type CellStatus struct {
 	// The counts may lack ranges, because no reachable store has a replica of them.
 	MayLackRanges bool            `protobuf:"varint,14,opt,name=may_lack_ranges,json=mayLackRanges,proto3" json:"may_lack_ranges,omitempty"`
 	AwaitedStores []*AwaitedStore `protobuf:"bytes,15,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
+	// The cell is being emptied, and then leaves the cluster.
+	IsDraining    bool `protobuf:"varint,16,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +269,13 @@ func (x *CellStatus) GetAwaitedStores() []*AwaitedStore {
 	return nil
 }
 
+func (x *CellStatus) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
 // AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
 type AwaitedStore struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +394,7 @@ type NodeStatus struct {
 	Zone        string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Machine     string `protobuf:"bytes,7,opt,name=machine,proto3" json:"machine,omitempty"`
 	// "live", "suspect", "dead", "draining" or "drained". Without a controller, a node that does not
-	// answer the cache is "unreachable".
+	// answer the cache is "unreachable". A drained node stays "drained" when it is stopped.
 	State string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// Replicas on a store, or ranges assigned to a witness.
 	RangeCount      uint32  `protobuf:"varint,9,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
@@ -1080,8 +1089,15 @@ type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node's name or address.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Return the node to service.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Return the node or cell to service.
+	Cancel bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// Instead of node: the cell to empty and take out of the cluster.
+	Cell uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Change nothing, and only report the progress.
+	ObserveOnly bool `protobuf:"varint,4,opt,name=observe_only,json=observeOnly,proto3" json:"observe_only,omitempty"`
+	// Apply the order only if order_count still has this value, so that a delayed order cannot undo a
+	// later one. If unset, the cache reads the value first.
+	IfOrderCount  *uint64 `protobuf:"varint,5,opt,name=if_order_count,json=ifOrderCount,proto3,oneof" json:"if_order_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,11 +1146,40 @@ func (x *DrainRequest) GetCancel() bool {
 	return false
 }
 
+func (x *DrainRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *DrainRequest) GetObserveOnly() bool {
+	if x != nil {
+		return x.ObserveOnly
+	}
+	return false
+}
+
+func (x *DrainRequest) GetIfOrderCount() uint64 {
+	if x != nil && x.IfOrderCount != nil {
+		return *x.IfOrderCount
+	}
+	return 0
+}
+
 type DrainResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	RemainingRangeCount uint32                 `protobuf:"varint,1,opt,name=remaining_range_count,json=remainingRangeCount,proto3" json:"remaining_range_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// False once the drain has been cancelled.
+	IsDraining bool `protobuf:"varint,2,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The node holds nothing, or the cell has left the cluster. It may be stopped.
+	IsFinished bool `protobuf:"varint,3,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	// Counts the orders for this node or cell, cancellations included.
+	OrderCount uint64 `protobuf:"varint,4,opt,name=order_count,json=orderCount,proto3" json:"order_count,omitempty"`
+	// What the drain of a cell waits for, apart from the moves of its ranges.
+	Obstacle      string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainResponse) Reset() {
@@ -1172,6 +1217,34 @@ func (x *DrainResponse) GetRemainingRangeCount() uint32 {
 		return x.RemainingRangeCount
 	}
 	return 0
+}
+
+func (x *DrainResponse) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
+func (x *DrainResponse) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
+func (x *DrainResponse) GetOrderCount() uint64 {
+	if x != nil {
+		return x.OrderCount
+	}
+	return 0
+}
+
+func (x *DrainResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
 }
 
 type RemoveRequest struct {
@@ -1577,7 +1650,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xb8\x05\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xd9\x05\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1598,7 +1671,9 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x17unavailable_range_count\x18\f \x01(\rR\x15unavailableRangeCount\x12,\n" +
 	"\x12system_range_count\x18\r \x01(\rR\x10systemRangeCount\x12&\n" +
 	"\x0fmay_lack_ranges\x18\x0e \x01(\bR\rmayLackRanges\x12>\n" +
-	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\"\xf8\x01\n" +
+	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\x12\x1f\n" +
+	"\vis_draining\x18\x10 \x01(\bR\n" +
+	"isDraining\"\xf8\x01\n" +
 	"\fAwaitedStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -1673,12 +1748,23 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
 	"\tstart_key\x18\x04 \x01(\fR\bstartKey\"*\n" +
 	"\rSplitResponse\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\":\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\"\xaf\x01\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"C\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12!\n" +
+	"\fobserve_only\x18\x04 \x01(\bR\vobserveOnly\x12)\n" +
+	"\x0eif_order_count\x18\x05 \x01(\x04H\x00R\fifOrderCount\x88\x01\x01B\x11\n" +
+	"\x0f_if_order_count\"\xc2\x01\n" +
 	"\rDrainResponse\x122\n" +
-	"\x15remaining_range_count\x18\x01 \x01(\rR\x13remainingRangeCount\"#\n" +
+	"\x15remaining_range_count\x18\x01 \x01(\rR\x13remainingRangeCount\x12\x1f\n" +
+	"\vis_draining\x18\x02 \x01(\bR\n" +
+	"isDraining\x12\x1f\n" +
+	"\vis_finished\x18\x03 \x01(\bR\n" +
+	"isFinished\x12\x1f\n" +
+	"\vorder_count\x18\x04 \x01(\x04R\n" +
+	"orderCount\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"#\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\"\x91\x01\n" +
 	"\x0eRemoveResponse\x12'\n" +
@@ -1784,6 +1870,7 @@ func file_zephyr_v1_admin_proto_init() {
 	if File_zephyr_v1_admin_proto != nil {
 		return
 	}
+	file_zephyr_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -142,6 +142,11 @@ func checkCellIsNew(ctx context.Context, loop *transport.Loop, joinAddresses []s
 		if directory == nil {
 			return fmt.Errorf("list the cluster's cells: %s", reply.GetError().GetMessage())
 		}
+		if slices.ContainsFunc(directory.Records, func(record *wire.Cell) bool {
+			return record.Id == cell && record.State == wire.CellState_CELL_STATE_REMOVED
+		}) {
+			return fmt.Errorf("cell %d was removed from the cluster, and its number cannot be used again; choose another --cell", cell)
+		}
 		if slices.Contains(directory.Cells, cell) {
 			return newCellExistsError(cell)
 		}

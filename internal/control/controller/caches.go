@@ -9,7 +9,7 @@ import (
 )
 
 // cacheSet tracks the cell's caches, and publishes the record that sends clients to them. It is
-// soft state, apart from the addresses that are draining.
+// soft state.
 type cacheSet struct {
 	cell   *cellController
 	caches []*cacheNode // by address
@@ -27,7 +27,7 @@ type cacheNode struct {
 // does not redistribute the clients' keys.
 func newCacheSet(c *cellController) *cacheSet {
 	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: c.term.Number << 32}}
-	for _, address := range slices.Concat(c.directory.GetCell(c.term.Cell).GetCacheAddresses(), c.members.record.DrainingCacheAddresses) {
+	for _, address := range c.directory.GetCell(c.term.Cell).GetCacheAddresses() {
 		s.findOrAdd(address).report = &wire.CacheReport{IsServing: true}
 	}
 	return s
@@ -58,7 +58,6 @@ func (s *cacheSet) tick() {
 		isDead := s.cell.uptime-cache.lastSeenAt >= s.cell.config.DeadTimeout
 		if isDead {
 			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
-			s.setDraining(cache, false)
 		}
 		return isDead
 	})
@@ -70,20 +69,7 @@ func (s *cacheSet) isServing(cache *cacheNode) bool {
 }
 
 func (s *cacheSet) isDraining(cache *cacheNode) bool {
-	return slices.Contains(s.cell.members.record.DrainingCacheAddresses, cache.node.Address)
-}
-
-func (s *cacheSet) setDraining(cache *cacheNode, isDraining bool) {
-	if s.isDraining(cache) == isDraining {
-		return
-	}
-	addresses := &s.cell.members.record.DrainingCacheAddresses
-	if isDraining {
-		*addresses = append(*addresses, cache.node.Address)
-	} else {
-		*addresses = slices.DeleteFunc(*addresses, func(address string) bool { return address == cache.node.Address })
-	}
-	s.cell.members.save()
+	return s.cell.members.findDrainOrder(cache.node.Address).GetIsDraining()
 }
 
 // getServingAddresses returns the caches for clients. Draining ones count only if there is no other.
@@ -107,13 +93,15 @@ func (s *cacheSet) getServingAddresses() []string {
 // publishCell sends the cell's record to its caches and to the root, if it has changed.
 func (s *cacheSet) publishCell() {
 	c := s.cell
-	controllerAddresses, cacheAddresses := c.getAddresses(), s.getServingAddresses()
-	if slices.Equal(controllerAddresses, s.published.ControllerAddresses) && slices.Equal(cacheAddresses, s.published.CacheAddresses) {
+	record := &wire.Cell{Id: c.term.Cell, Version: s.published.Version, ControllerAddresses: c.getAddresses(), State: c.members.record.CellState}
+	if record.State != wire.CellState_CELL_STATE_REMOVED {
+		record.CacheAddresses = s.getServingAddresses()
+	}
+	if record.EqualVT(s.published) {
 		return
 	}
-	s.published = &wire.Cell{
-		Id: c.term.Cell, Version: s.published.Version + 1, ControllerAddresses: controllerAddresses, CacheAddresses: cacheAddresses,
-	}
+	record.Version++
+	s.published = record
 	c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
 	c.uplink.expedite()
 }

@@ -68,6 +68,7 @@ func (c *cellController) tick() {
 		c.pins.tick()
 		c.cleaner.tick()
 		c.scheduler.tick()
+		c.finishDrain()
 	}
 }
 

@@ -19,11 +19,7 @@ type coverage struct {
 
 func newCoverage(c *cellController) *coverage {
 	v := &coverage{cell: c, nextKey: []byte(keys.UserStart)}
-	systemCells := []uint32{c.term.Cell}
-	if len(c.term.Bootstrap.JoinAddresses) == 0 {
-		systemCells = append(systemCells, rootCell)
-	}
-	for _, cell := range systemCells {
+	for _, cell := range []uint32{c.term.Cell, rootCell} {
 		start, end := keys.GetSystemSpan(cell)
 		v.missing = append(v.missing, &wire.Span{StartKey: start, EndKey: end})
 	}
@@ -66,7 +62,7 @@ func (v *coverage) check() {
 func (v *coverage) isCovered(span *wire.Span) bool {
 	c := v.cell
 	if keys.IsSystem(span.StartKey) {
-		return c.ranges.routes.Covers(span)
+		return c.ranges.routes.Covers(span) || keys.GetSystemCell(span.StartKey) == rootCell && !c.mayHostRoot()
 	}
 	return !slices.ContainsFunc(c.directory.FindOverlaps(span.StartKey, span.EndKey), func(current *wire.Span) bool {
 		return current.Cell == c.term.Cell && !c.ranges.routes.Covers(current)

@@ -82,13 +82,27 @@ func (d *directory) findCell(descriptor *wire.Descriptor) uint32 {
 	return cell
 }
 
+// listCells returns the cells that have not been removed.
+func (d *directory) listCells() []*wire.Cell {
+	return slices.DeleteFunc(slices.Clone(d.Cells()), func(cell *wire.Cell) bool { return cell.State == wire.CellState_CELL_STATE_REMOVED })
+}
+
+// hasSpans reports whether any key is assigned to cell. It examines every span.
+func (d *directory) hasSpans(cell uint32) (isFound bool) {
+	d.Ascend(nil, func(span *wire.Span) bool {
+		isFound = span.Cell == cell
+		return !isFound
+	})
+	return isFound
+}
+
 func (d *directory) handleListCells(r request, query *wire.ListCells) {
 	if d.header.Version == 0 {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "the cell has not reached the root controller yet")
 		return
 	}
 	response := &wire.ListCellsResponse{CellOfKey: d.FindCellID(query.GetKey()), Records: d.Cells()}
-	for _, cell := range d.Cells() {
+	for _, cell := range d.listCells() {
 		response.Cells = append(response.Cells, cell.Id)
 	}
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListCells{ListCells: response}})

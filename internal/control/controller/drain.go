@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -10,55 +11,161 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-// handleDrain sets or clears a node's draining mark. Placement does the rest.
+// drainTarget is a store, witness or cache, or the cell itself.
+type drainTarget interface {
+	// getName and getAddress identify the target. The cell's address is empty.
+	getName() string
+	getAddress() string
+	isDraining() bool
+	// checkChange returns why the target's mark cannot become isDraining, or nil.
+	checkChange(isDraining bool) error
+	// setDraining changes the mark in memory. Placement does the rest.
+	setDraining(isDraining bool)
+	// getProgress reads the current assessment.
+	getProgress() *zephyrv1.DrainResponse
+}
+
+// handleDrain carries out or observes an order.
 func handleDrain(c *cellController, r request, drain *zephyrv1.DrainRequest) {
+	target := findDrainTarget(c, drain)
+	if target == nil {
+		r.fail(wire.Code_CODE_NOT_FOUND, "cell %d has no node %q", c.term.Cell, drain.GetNode())
+		return
+	}
+	if !drain.ObserveOnly {
+		if err := applyDrainOrder(c, target, drain); err != nil {
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+			return
+		}
+	}
+	// A summary from before the mark may have led to a plan that gives the target more.
+	c.scheduler.runAfterAssessment(func() {
+		response := target.getProgress()
+		response.IsDraining, response.OrderCount = target.isDraining(), c.members.findDrainOrder(target.getAddress()).GetCount()
+		response.IsFinished = response.IsFinished && response.IsDraining
+		c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Drain{Drain: response}}) })
+	})
+}
+
+func findDrainTarget(c *cellController, drain *zephyrv1.DrainRequest) drainTarget {
+	if drain.GetCell() == c.term.Cell {
+		return cellTarget{c}
+	}
 	isNamed := func(n *wire.Node) bool { return drain.GetNode() == getNodeName(n) || drain.GetNode() == n.Address }
 	if index := slices.IndexFunc(c.members.nodes, func(n *node) bool { return !n.IsRevoking && isNamed(n.Node) }); index >= 0 {
-		drainMember(c, r, c.members.nodes[index], !drain.Cancel)
-	} else if index := slices.IndexFunc(c.caches.caches, func(cache *cacheNode) bool { return isNamed(cache.node) }); index >= 0 {
-		drainCache(c, r, c.caches.caches[index], !drain.Cancel)
-	} else {
-		r.fail(wire.Code_CODE_NOT_FOUND, "cell %d has no node %q", c.term.Cell, drain.GetNode())
+		return memberTarget{c, c.members.nodes[index]}
 	}
+	if index := slices.IndexFunc(c.caches.caches, func(cache *cacheNode) bool { return isNamed(cache.node) }); index >= 0 {
+		return cacheTarget{c, c.caches.caches[index]}
+	}
+	return nil
 }
 
-func drainMember(c *cellController, r request, n *node, isDraining bool) {
-	if n.IsDraining != isDraining {
-		requiredCount, otherCount := routing.WitnessCount, 0
-		if n.isStore() {
-			requiredCount = len(c.term.Bootstrap.Stores)
+// applyDrainOrder counts an order even if it changes nothing, because a cancellation must also void
+// a drain that is still on its way.
+func applyDrainOrder(c *cellController, target drainTarget, drain *zephyrv1.DrainRequest) error {
+	isDraining := !drain.Cancel
+	isChange := target.isDraining() != isDraining
+	if drain.IfOrderCount != nil && *drain.IfOrderCount != c.members.findDrainOrder(target.getAddress()).GetCount() {
+		if isChange {
+			return fmt.Errorf("a later order for %s has superseded this one", target.getName())
 		}
-		for _, other := range c.members.nodes {
-			if other != n && other.isStore() == n.isStore() && !other.IsDraining && other.state != placement.Dead {
-				otherCount++
-			}
-		}
-		if isDraining && otherCount < requiredCount {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "cell %d needs %d nodes of role %s and would have %d without %s; add one first",
-				c.term.Cell, requiredCount, member.FormatRole(n.Node.Role), otherCount, n.getName())
-			return
-		}
-		n.IsDraining = isDraining
-		c.members.updateState(n)
-		c.members.save()
-		addDrainEvent(c, n.Node, isDraining)
+		return nil
 	}
-	// A summary from before the mark may have led to a plan that gives the node more.
-	c.scheduler.runAfterAssessment(func() { replyToDrain(c, r, c.scheduler.assessment.Nodes[n.Id].RangeCount) })
+	if isChange {
+		if err := target.checkChange(isDraining); err != nil {
+			return err
+		}
+	}
+	c.members.recordDrainOrder(target.getAddress(), isDraining)
+	target.setDraining(isDraining)
+	c.members.save()
+	c.caches.publishCell()
+	switch {
+	case isChange && isDraining:
+		c.events.add("drain", 0, "%s is draining", target.getName())
+	case isChange:
+		c.events.add("drain", 0, "%s is back in service", target.getName())
+	}
+	return nil
 }
 
-func drainCache(c *cellController, r request, cache *cacheNode, isDraining bool) {
-	if c.caches.isDraining(cache) != isDraining {
-		if isDraining && slices.Equal(c.caches.getServingAddresses(), []string{cache.node.Address}) {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "%s is the only serving cache of cell %d; add one first",
-				getNodeName(cache.node), c.term.Cell)
-			return
-		}
-		c.caches.setDraining(cache, isDraining)
-		c.caches.publishCell()
-		addDrainEvent(c, cache.node, isDraining)
+// findDrainOrder returns the last order for address, or nil.
+func (m *membership) findDrainOrder(address string) *wire.DrainOrder {
+	if index := slices.IndexFunc(m.record.DrainOrders, func(order *wire.DrainOrder) bool { return order.Address == address }); index >= 0 {
+		return m.record.DrainOrders[index]
 	}
-	replyToDrain(c, r, 0)
+	return nil
+}
+
+// recordDrainOrder changes the record, which the caller must save.
+func (m *membership) recordDrainOrder(address string, isDraining bool) {
+	order := m.findDrainOrder(address)
+	if order == nil {
+		order = &wire.DrainOrder{Address: address}
+		m.record.DrainOrders = append(m.record.DrainOrders, order)
+	}
+	order.Count, order.IsDraining = order.Count+1, isDraining
+}
+
+type memberTarget struct {
+	cell *cellController
+	node *node
+}
+
+func (t memberTarget) getName() string    { return t.node.getName() }
+func (t memberTarget) getAddress() string { return t.node.Node.Address }
+func (t memberTarget) isDraining() bool   { return t.node.IsDraining }
+
+func (t memberTarget) checkChange(isDraining bool) error {
+	c, n := t.cell, t.node
+	requiredCount, otherCount := routing.WitnessCount, 0
+	if n.isStore() {
+		requiredCount = len(c.term.Bootstrap.Stores)
+	}
+	for _, other := range c.members.nodes {
+		if other != n && other.isStore() == n.isStore() && !other.IsDraining && other.state != placement.Dead {
+			otherCount++
+		}
+	}
+	if isDraining && otherCount < requiredCount {
+		return fmt.Errorf("cell %d needs %d nodes of role %s and would have %d without %s; add one first",
+			c.term.Cell, requiredCount, member.FormatRole(n.Node.Role), otherCount, n.getName())
+	}
+	return nil
+}
+
+func (t memberTarget) setDraining(isDraining bool) {
+	t.node.IsDraining = isDraining
+	t.cell.members.updateState(t.node)
+}
+
+func (t memberTarget) getProgress() *zephyrv1.DrainResponse {
+	count := t.cell.scheduler.assessment.Nodes[t.node.Id].RangeCount
+	return &zephyrv1.DrainResponse{RemainingRangeCount: uint32(count), IsFinished: count == 0}
+}
+
+type cacheTarget struct {
+	cell  *cellController
+	cache *cacheNode
+}
+
+func (t cacheTarget) getName() string    { return getNodeName(t.cache.node) }
+func (t cacheTarget) getAddress() string { return t.cache.node.Address }
+func (t cacheTarget) isDraining() bool   { return t.cell.caches.isDraining(t.cache) }
+
+func (t cacheTarget) checkChange(isDraining bool) error {
+	if isDraining && slices.Equal(t.cell.caches.getServingAddresses(), []string{t.getAddress()}) {
+		return fmt.Errorf("%s is the only serving cache of cell %d; add one first", t.getName(), t.cell.term.Cell)
+	}
+	return nil
+}
+
+// setDraining does nothing, because the order is a cache's only mark.
+func (t cacheTarget) setDraining(bool) {}
+
+func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
+	return &zephyrv1.DrainResponse{IsFinished: true}
 }
 
 // handleRetireNode ends the ID of a node that an operator has declared lost.
@@ -68,20 +175,10 @@ func handleRetireNode(c *cellController, r request, id uint32) {
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s sends heartbeats; use "zephyr drain" to take it out of service`, n.getName())
 			return
 		}
+		if n.IsDraining {
+			c.members.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
+		}
 		c.members.retire(n, "an operator has removed it")
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
-}
-
-func addDrainEvent(c *cellController, n *wire.Node, isDraining bool) {
-	if isDraining {
-		c.events.add("drain", 0, "%s is draining", getNodeName(n))
-	} else {
-		c.events.add("drain", 0, "%s is back in service", getNodeName(n))
-	}
-}
-
-func replyToDrain(c *cellController, r request, remainingCount int) {
-	response := &zephyrv1.DrainResponse{RemainingRangeCount: uint32(remainingCount)}
-	c.storage.runAfterCommits(func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Drain{Drain: response}}) })
 }

@@ -27,8 +27,12 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, options simulation.Options) *fixture {
+	return newSeededFixture(t, 1, options)
+}
+
+func newSeededFixture(t *testing.T, seed uint64, options simulation.Options) *fixture {
 	t.Parallel()
-	f := &fixture{Cluster: simulation.NewCluster(1, options), t: t}
+	f := &fixture{Cluster: simulation.NewCluster(seed, options), t: t}
 	t.Cleanup(f.Close)
 	require.NoError(t, f.Bootstrap())
 	f.caller = member.NewCaller(f.StartProcess("test"), func(uint32) (addresses []string) {

@@ -40,6 +40,8 @@ type node struct {
 	capacityBytes, availableBytes uint64
 	shedPerSecond                 float64
 	catchUpEndsAt                 time.Duration
+	// refusesImports means that no range of another cell can be added to replicas any more.
+	refusesImports bool
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }
@@ -114,13 +116,18 @@ func (m *membership) tick() {
 		switch silence := c.uptime - n.lastSeenAt; {
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:
 			m.retire(n, "it is silent")
-		case n.state == placement.Dead && (n.IsDraining || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
+		case n.state == placement.Dead && (n.IsDraining || m.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
 			c.uptime%retireCheckInterval == 0 && !m.isNeeded(n):
 			m.retire(n, "it is silent and has no ranges")
 			continue
 		}
 		m.updateState(n)
 	}
+}
+
+// isReplaced reports whether a working store has taken the name of store.
+func (m *membership) isReplaced(store *node) bool {
+	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isStore() && n.isWorking() && n.getName() == store.getName() })
 }
 
 // isNeeded reports whether a range may have a replica on store. A retired store gives up its data,

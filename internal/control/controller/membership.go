@@ -29,6 +29,10 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 	for _, memberRecord := range m.record.Members {
 		m.nodes = append(m.nodes, newNode(memberRecord, c.uptime))
 	}
+	for _, address := range m.record.DrainingCacheAddresses {
+		m.recordDrainOrder(address, true)
+	}
+	m.record.DrainingCacheAddresses = nil
 	m.registry = newRegistry(m)
 	if record == nil {
 		m.save()
@@ -159,6 +163,7 @@ func (m *membership) readmit(heartbeat *wire.Heartbeat) *node {
 // add lists the sender of heartbeat under id.
 func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
 	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, m.cell.uptime)
+	n.IsDraining = m.findDrainOrder(n.Node.Address).GetIsDraining()
 	m.nodes = append(m.nodes, n)
 	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 	m.save()
@@ -189,6 +194,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	n.recordHeartbeat(r.conn, c.uptime)
 	n.recordReport(report)
+	n.refusesImports = report.RefusesImports && report.IsComplete && !c.isInService()
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
@@ -197,6 +203,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
+		RefusesImports: !c.isInService(),
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
@@ -72,7 +73,8 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 	case placement.Merge:
 		o.startMerge(record)
 	case placement.Export:
-		o.startExport(record, action.Cell, &wire.ImportRange{Source: action.Source, Total: total}, action.Imbalance)
+		offer := &wire.ImportRange{Source: action.Source, Total: total, IsManual: action.Reason == placement.ForDrain}
+		o.startExport(record, action.Cell, offer, cmp.Or(action.Imbalance, string(action.Reason)))
 	case placement.Import:
 	}
 }
@@ -225,7 +227,9 @@ func (o *operator) startExport(record *rangeRecord, cell uint32, offer *wire.Imp
 			o.setOperation(record, nil)
 			return
 		}
-		change.Generation = generation
+		if change.Generation = generation; routing.IsSystem(record.route.Range) {
+			change.Witnesses = nil
+		}
 		c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
 			if reply.GetError() == nil {
 				c.events.add("export", record.id, "to cell %d (%s)", cell, reason)

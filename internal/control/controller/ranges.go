@@ -134,7 +134,7 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 	c.cleaner.enqueue(d.RangeId)
 	c.uplink.reportMove(d)
 	record := t.records[d.RangeId]
-	if !routing.IsSystem(d) && c.directory.findCell(d) != c.term.Cell {
+	if c.directory.findCell(d) != c.term.Cell {
 		if record != nil && record.route != nil {
 			t.remove(record)
 		}
@@ -191,6 +191,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)
 		summary.IsSystem, summary.IsBusy, summary.IsPinned = routing.IsSystem(d), !routing.IsSettled(d), t.cell.pins.contains(d.StartKey)
+		summary.IsRoot = isRootRange(d)
 		summary.IsConfigurationPending = isConfigurationPending(d, t.cell.members.find)
 	}
 	if operation := record.operation; operation != nil {
@@ -198,6 +199,10 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	}
 	t.summaries[record.index] = summary
 	t.cell.scheduler.requestPlan()
+}
+
+func isRootRange(d *wire.Descriptor) bool {
+	return routing.IsSystem(d) && keys.GetSystemCell(d.StartKey) == rootCell
 }
 
 func getPlacement(route *wire.Route) placement.Placement {

@@ -37,6 +37,8 @@ type rootController struct {
 	total         *wire.CellUsage
 	exportTargets map[uint32][]*wire.CellUsage
 	exportGate    exportGate
+	// drainTargets holds the cells to which a draining one offers its ranges.
+	drainTargets []*wire.CellUsage
 }
 
 type cellSummary struct {
@@ -95,12 +97,20 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	case !isKnown:
 		c.addCell(cell, report.FounderIncarnation)
 	}
-	c.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{report.Cell}, Spans: report.Spans})
+	update := &wire.RoutingUpdate{Spans: report.Spans}
+	if c.directory.GetCell(cell).GetState() != wire.CellState_CELL_STATE_REMOVED {
+		update.Cells = []*wire.Cell{report.Cell}
+	}
+	c.updateDirectory(update)
 	c.summaries[cell] = cellSummary{usage: report.Usage, receivedAt: c.loop.Now()}
 	c.pairCells()
 
 	response := c.getMissingChanges(report)
 	response.RootAddresses, response.Total, response.ExportTargets = c.getAddresses(), c.total, c.exportTargets[cell]
+	response.RootRange = c.term.Range.GetDescriptor()
+	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
+		response.ExportTargets = c.drainTargets
+	}
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_CellReport{CellReport: response}})
 	})
@@ -157,21 +167,22 @@ func (c *rootController) getMissingChanges(report *wire.CellReport) *wire.CellRe
 
 func (c *rootController) pairCells() {
 	now := c.loop.Now()
-	if now-c.pairedAt < pairingInterval || len(c.summaries) < len(c.founders) && now-c.startedAt < usageTimeout {
+	if now-c.pairedAt < pairingInterval || len(c.summaries) < len(c.directory.listCells()) && now-c.startedAt < usageTimeout {
 		return
 	}
 	var usages []*wire.CellUsage
 	for _, cell := range c.directory.Cells() {
-		if summary := c.summaries[cell.Id]; summary.usage != nil && now-summary.receivedAt < usageTimeout {
+		if summary := c.summaries[cell.Id]; isInService(cell.State) && summary.usage != nil && now-summary.receivedAt < usageTimeout {
 			usages = append(usages, summary.usage)
 		}
 	}
 	c.pairedAt = now
 	c.total, c.exportTargets = placement.PairCells(usages, c.config.Policy)
+	c.drainTargets = placement.PickDrainTargets(usages, c.total, c.config.Policy)
 	c.exportGate.filterTargets(c.exportTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
 }
 
 func (c *rootController) publishMetrics() {
-	c.metrics.cells.Set(float64(len(c.directory.Cells())))
+	c.metrics.cells.Set(float64(len(c.directory.listCells())))
 	c.metrics.spans.Set(float64(c.directory.Len()))
 }

@@ -96,6 +96,8 @@ func (s *scheduler) handleImport(r request, offer *wire.ImportRange) {
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an ImportRange needs load, and either is_manual or source and total")
 	case record != nil && record.route != nil:
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in cell %d already", record.id, s.cell.term.Cell)
+	case !s.cell.isInService():
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "cell %d is draining", s.cell.term.Cell)
 	case len(s.imports) == maxPendingImports:
 		r.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d has %d offers to decide", s.cell.term.Cell, len(s.imports))
 	default:
@@ -112,7 +114,7 @@ func (s *scheduler) startPlan() {
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, ExportTargets: c.uplink.exportTargets,
-		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod,
+		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
 	}
 	summary.Stores, summary.Witnesses = c.members.summarize()
 	imports, waiters := s.imports, s.waiters

@@ -16,6 +16,7 @@ const rangesPerPage = 1000
 func handleGetStatus(c *cellController, r request) {
 	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
+	status.IsDraining = !c.isInService()
 	status.InconsistentRangeIds, status.MayLackRanges = c.verifier.getInconsistentRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
@@ -46,7 +47,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
 		}
-		status, report := newNodeStatus(cache.node, state, 0), cache.report
+		status, report := newNodeStatus(cache.node, state, c.caches.isDraining(cache), 0), cache.report
 		status.ReadsPerSecond, status.WritesPerSecond = report.GetReadsPerSecond(), report.GetWritesPerSecond()
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
 		statuses = append(statuses, status)
@@ -55,18 +56,18 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 }
 
 func newMemberStatus(n *node, usage placement.NodeUsage) *zephyrv1.NodeStatus {
-	status := newNodeStatus(n.Node, n.state, usage.RangeCount)
+	status := newNodeStatus(n.Node, n.state, n.IsDraining, usage.RangeCount)
 	status.Id, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.LeaderCount), usage.SizeBytes
 	status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
 	return status
 }
 
-func newNodeStatus(n *wire.Node, state placement.State, rangeCount int) *zephyrv1.NodeStatus {
+func newNodeStatus(n *wire.Node, state placement.State, isDraining bool, rangeCount int) *zephyrv1.NodeStatus {
 	status := &zephyrv1.NodeStatus{
 		Name: getNodeName(n), Role: member.FormatRole(n.Role), Address: n.Address, HttpAddress: n.HttpAddress,
 		Zone: n.Zone, Machine: n.Machine, State: state.String(), RangeCount: uint32(rangeCount), IsUp: state >= placement.Draining,
 	}
-	if state == placement.Draining && rangeCount == 0 {
+	if isDraining && rangeCount == 0 {
 		status.State = "drained"
 	}
 	return status

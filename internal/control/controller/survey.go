@@ -245,7 +245,7 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 			usage = assessment.Nodes[n.Id]
 		}
 		nodeStatus := newMemberStatus(n, usage)
-		if !n.isWorking() {
+		if !n.isWorking() && nodeStatus.State != "drained" {
 			nodeStatus.State = "unreachable"
 		}
 		status.Nodes = append(status.Nodes, nodeStatus)

@@ -57,15 +57,20 @@ func (u *uplink) getSeeds(cell uint32) []string {
 	if cell != rootCell {
 		return c.directory.GetCell(cell).GetControllerAddresses()
 	}
-	if len(c.term.Bootstrap.JoinAddresses) == 0 {
-		start, _ := keys.GetSystemSpan(rootCell)
-		if route := c.ranges.routes.Find(start); route != nil {
-			return getStoreAddresses(route.Range, route.LeaderStoreId)
+	start, _ := keys.GetSystemSpan(rootCell)
+	seeds := slices.Clone(c.directory.header.RootAddresses)
+	if route := c.ranges.routes.Find(start); route != nil {
+		addresses := getStoreAddresses(route.Range, route.LeaderStoreId)
+		if route.Range.Cell == c.term.Cell {
+			return addresses
 		}
-		return slices.Concat(c.directory.header.RootAddresses, c.getAddresses())
+		seeds = append(seeds, addresses...) // The root range has left this cell.
+	} else if c.mayHostRoot() {
+		seeds = append(seeds, c.getAddresses()...)
 	}
-	seeds := slices.Concat(c.directory.header.RootAddresses, c.term.JoinAddresses, c.term.Bootstrap.JoinAddresses)
-	for _, other := range c.directory.Cells()[:min(maxFallbackCells, len(c.directory.Cells()))] {
+	seeds = slices.Concat(seeds, c.term.JoinAddresses, c.term.Bootstrap.JoinAddresses)
+	cells := c.directory.listCells()
+	for _, other := range cells[:min(maxFallbackCells, len(cells))] {
 		seeds = append(seeds, other.ControllerAddresses...)
 	}
 	return seeds
@@ -144,6 +149,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 		records = append(records, newRecord(directoryKey, header))
 	}
 	u.updateDirectory(response.Update, records...)
+	c.ranges.updateRoute(&wire.Route{Range: response.RootRange.CloneVT()})
 	u.isExpedited = u.isExpedited || !response.Update.GetIsComplete()
 	c.checkReports()
 	if len(u.exportTargets) > 0 {

@@ -51,7 +51,6 @@ type Link struct {
 	loop   event.Loop
 	config LinkConfig
 	logger *slog.Logger
-	caller *Caller
 	// cacheIdentity replaces config.Identity if that is nil.
 	cacheIdentity *wire.Identity
 	// candidateClusterID is the cluster that a node without one tries to join in this round of its search, or 0.
@@ -84,12 +83,6 @@ func NewLink(loop event.Loop, config LinkConfig) *Link {
 		l.cacheIdentity = &wire.Identity{Incarnation: max(1, loop.Rand().Uint64()), ClusterId: loop.GetIdentity().ClusterID}
 	}
 	l.bindLoop()
-	l.caller = NewCaller(loop, func(uint32) []string {
-		if l.getIdentity().ClusterId == 0 {
-			return nil // Any cluster would answer.
-		}
-		return l.getSeeds()
-	})
 	l.search = &search{startedAt: loop.Now(), queue: l.getSeeds()}
 	l.address, _ = l.search.advance(loop.Now(), nil, l.getSeeds)
 	l.scheduleHeartbeat(0)
@@ -114,18 +107,9 @@ func (l *Link) GetControllerAddresses() []string {
 	return l.getIdentity().ControllerAddresses
 }
 
-// GetCell returns the number of the node's cell. It may be called from any goroutine.
-func (l *Link) GetCell() uint32 { return l.config.Node.Cell }
-
-// Call sends control to the controller of any cell, or to the root. See [Caller.Call].
-func (l *Link) Call(control *wire.Control, timeout time.Duration, done func(reply *wire.Message)) {
-	l.caller.Call(control, timeout, done)
-}
-
 // Close stops the heartbeats and the callbacks of the configuration.
 func (l *Link) Close() {
 	l.isClosed = true
-	l.caller.Close()
 	l.closePeersExcept("")
 }
 

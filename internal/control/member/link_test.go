@@ -111,9 +111,10 @@ func TestSearchWithoutALeaderBacksOff(t *testing.T) {
 
 func TestCallFollowsRedirectsUntilItsTimeout(t *testing.T) {
 	f := newLinkFixture(t)
+	caller := NewCaller(f.link.loop, func(uint32) []string { return f.link.GetStoreAddresses() })
 	var replies []string
 	call := func() {
-		f.link.Call(&wire.Control{Cell: 2}, time.Second, func(reply *wire.Message) { replies = append(replies, reply.GetError().Message) })
+		caller.Call(&wire.Control{Cell: 2}, time.Second, func(reply *wire.Message) { replies = append(replies, reply.GetError().Message) })
 	}
 	f.leader = ""
 	call()

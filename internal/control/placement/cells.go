@@ -158,6 +158,11 @@ type exportTarget struct {
 	minScore   float64
 }
 
+func newExportTarget(f *fleet, summary *wire.CellUsage) *exportTarget {
+	usage := decodeUsage(summary)
+	return &exportTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
+}
+
 // planExports offers ranges to the export targets in turn, until none is good enough or the copy
 // budgets are used up. If no whole range suits a target, not even after a wait, it splits one.
 func (p *planner) planExports() {
@@ -174,10 +179,7 @@ func (p *planner) planExports() {
 	}
 	var targets []*exportTarget
 	for _, summary := range p.ExportTargets {
-		usage := decodeUsage(summary)
-		target := &exportTarget{
-			bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor,
-		}
+		target := newExportTarget(f, summary)
 		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, isStaying); best.r != nil {
 			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
 		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {

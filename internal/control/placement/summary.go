@@ -67,6 +67,8 @@ type Range struct {
 	Load
 	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.
 	IsSystem bool
+	// IsRoot marks the only system range that leaves a draining cell.
+	IsRoot bool
 	// IsConfigurationPending means that the configuration is joint, or that a voter has not applied
 	// it. After a restart, such a range can still need the stores that it has replaced.
 	IsConfigurationPending bool
@@ -135,6 +137,8 @@ type Summary struct {
 	// IsSettled means that nothing but transfers has run for SettlePeriod. Balancing then resumes
 	// only at wider tolerances, so that noise and drift do not keep it going.
 	IsSettled bool
+	// IsDraining means that all ranges go to ExportTargets, and that nothing is balanced or imported.
+	IsDraining bool
 
 	// Total and ExportTargets come from the root controller, and are empty without it.
 	Total         *wire.CellUsage
@@ -204,6 +208,10 @@ func Plan(summary *Summary) []Action {
 	p := newPlanner(summary)
 	p.repairReplicas()
 	p.repairWitnesses()
+	if summary.IsDraining {
+		p.planCellDrain()
+		return p.actions
+	}
 	p.planImports()
 	p.planExports()
 	p.planMerges()

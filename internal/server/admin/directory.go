@@ -55,10 +55,20 @@ func (s *service) discoverCells(ctx context.Context, key []byte) *wire.ListCells
 	directory := &wire.ListCellsResponse{Cells: []uint32{s.self.Cell}, Records: s.surveyCell(ctx, s.self.Cell).ListCells()}
 	s.topology.setCells(directory.Records)
 	for _, record := range directory.Records {
-		directory.Cells = append(directory.Cells, record.Id)
+		if record.State != wire.CellState_CELL_STATE_REMOVED {
+			directory.Cells = append(directory.Cells, record.Id)
+		}
 	}
 	directory.Cells = slices.Compact(slices.Sorted(slices.Values(directory.Cells)))
 	return directory
+}
+
+// findCell returns the record of a cell, or nil.
+func findCell(directory *wire.ListCellsResponse, cell uint32) *wire.Cell {
+	if index := slices.IndexFunc(directory.GetRecords(), func(record *wire.Cell) bool { return record.Id == cell }); index >= 0 {
+		return directory.Records[index]
+	}
+	return nil
 }
 
 func newUnknownCellError(cell uint32) error {

@@ -11,21 +11,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-func (s *service) Drain(
-	ctx context.Context, request *connect.Request[zephyrv1.DrainRequest],
-) (*connect.Response[zephyrv1.DrainResponse], error) {
-	target, err := findNode(s.getCellStatuses(ctx), request.Msg.Node, (*zephyrv1.NodeStatus).GetIsUp)
-	if err != nil {
-		return nil, err
-	}
-	drain := &zephyrv1.DrainRequest{Node: target.Address, Cancel: request.Msg.Cancel}
-	response, err := s.callController(ctx, &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_Drain{Drain: drain}}, operationTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(response.GetDrain()), nil
-}
-
 // Remove tells the stores first. That can end the wait that keeps the cell without a controller,
 // and a node that is not retired yet can still be named when the command is repeated.
 func (s *service) Remove(

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,6 +58,9 @@ func (s *service) Split(
 		}
 		if split.Cell != 0 && !slices.Contains(directory.Cells, split.Cell) {
 			return nil, newUnknownCellError(split.Cell)
+		}
+		if findCell(directory, split.Cell).GetState() == wire.CellState_CELL_STATE_DRAINING {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cell %d is draining", split.Cell))
 		}
 		response, err := s.callController(ctx, &wire.Control{Cell: directory.CellOfKey, Body: &wire.Control_Split{Split: split}}, operationTimeout)
 		if err == nil {

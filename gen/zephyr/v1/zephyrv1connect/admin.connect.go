@@ -55,7 +55,7 @@ type AdminServiceClient interface {
 	ListRanges(context.Context, *connect.Request[v1.ListRangesRequest]) (*connect.Response[v1.ListRangesResponse], error)
 	// Split starts a new range at a key. It succeeds if one starts there already.
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
-	// Drain marks a node as draining and reports what it still holds. It is idempotent.
+	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
 	// refuses a node that is alive.
@@ -174,7 +174,7 @@ type AdminServiceHandler interface {
 	ListRanges(context.Context, *connect.Request[v1.ListRangesRequest]) (*connect.Response[v1.ListRangesResponse], error)
 	// Split starts a new range at a key. It succeeds if one starts there already.
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
-	// Drain marks a node as draining and reports what it still holds. It is idempotent.
+	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
 	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
 	// refuses a node that is alive.

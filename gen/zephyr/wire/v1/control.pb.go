@@ -936,6 +936,8 @@ type HeartbeatResponse struct {
 	IntervalMilliseconds uint32 `protobuf:"varint,8,opt,name=interval_milliseconds,json=intervalMilliseconds,proto3" json:"interval_milliseconds,omitempty"`
 	// For a store: the usage of the cluster, or of the cell while the root is down. Unset if unknown.
 	Total *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
+	// For a store: the cell is draining or removed.
+	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
 	// For a cache: the ID that its checks carry.
 	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// For a witness.
@@ -1037,6 +1039,13 @@ func (x *HeartbeatResponse) GetTotal() *CellUsage {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetRefusesImports() bool {
+	if x != nil {
+		return x.RefusesImports
+	}
+	return false
+}
+
 func (x *HeartbeatResponse) GetRegistrationId() uint64 {
 	if x != nil {
 		return x.RegistrationId
@@ -1122,6 +1131,8 @@ type StoreReport struct {
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The store takes no replica from another cell, and is not receiving one.
+	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
 	BlockingWitnessIds []uint32 `protobuf:"varint,20,rep,packed,name=blocking_witness_ids,json=blockingWitnessIds,proto3" json:"blocking_witness_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1217,6 +1228,13 @@ func (x *StoreReport) GetShedPerSecond() float64 {
 func (x *StoreReport) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *StoreReport) GetRefusesImports() bool {
+	if x != nil {
+		return x.RefusesImports
 	}
 	return false
 }
@@ -1421,10 +1439,11 @@ func (x *ListCells) GetKey() []byte {
 }
 
 type ListCellsResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Cells     []uint32               `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
-	CellOfKey uint32                 `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
-	// The entry points of those cells.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the removed cells.
+	Cells     []uint32 `protobuf:"varint,1,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	CellOfKey uint32   `protobuf:"varint,2,opt,name=cell_of_key,json=cellOfKey,proto3" json:"cell_of_key,omitempty"`
+	// The records of all cells.
 	Records       []*Cell `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1797,6 +1816,8 @@ type CellReportResponse struct {
 	// The sum over all cells, and the cells to which this one should offer ranges.
 	Total         *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
 	ExportTargets []*CellUsage `protobuf:"bytes,6,rep,name=export_targets,json=exportTargets,proto3" json:"export_targets,omitempty"`
+	// No span tells a cell that the root range has left it, so this does.
+	RootRange     *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1890,13 @@ func (x *CellReportResponse) GetTotal() *CellUsage {
 func (x *CellReportResponse) GetExportTargets() []*CellUsage {
 	if x != nil {
 		return x.ExportTargets
+	}
+	return nil
+}
+
+func (x *CellReportResponse) GetRootRange() *Descriptor {
+	if x != nil {
+		return x.RootRange
 	}
 	return nil
 }
@@ -2044,12 +2072,15 @@ func (x *ImportRange) GetIsManual() bool {
 type MembershipRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with every change, and is the version of the roster.
-	Version                uint64                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	LastIssuedId           uint32                `protobuf:"varint,2,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
-	Members                []*MemberRecord       `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	Version      uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LastIssuedId uint32          `protobuf:"varint,2,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	Members      []*MemberRecord `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
+	// Only in records of disk format 1. A controller turns them into drain_orders.
 	DrainingCacheAddresses []string              `protobuf:"bytes,4,rep,name=draining_cache_addresses,json=drainingCacheAddresses,proto3" json:"draining_cache_addresses,omitempty"`
 	LastRegistrationId     uint64                `protobuf:"varint,10,opt,name=last_registration_id,json=lastRegistrationId,proto3" json:"last_registration_id,omitempty"`
 	Registrations          []*RegistrationRecord `protobuf:"bytes,11,rep,name=registrations,proto3" json:"registrations,omitempty"`
+	DrainOrders            []*DrainOrder         `protobuf:"bytes,20,rep,name=drain_orders,json=drainOrders,proto3" json:"drain_orders,omitempty"`
+	CellState              CellState             `protobuf:"varint,21,opt,name=cell_state,json=cellState,proto3,enum=zephyr.wire.v1.CellState" json:"cell_state,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -2126,6 +2157,83 @@ func (x *MembershipRecord) GetRegistrations() []*RegistrationRecord {
 	return nil
 }
 
+func (x *MembershipRecord) GetDrainOrders() []*DrainOrder {
+	if x != nil {
+		return x.DrainOrders
+	}
+	return nil
+}
+
+func (x *MembershipRecord) GetCellState() CellState {
+	if x != nil {
+		return x.CellState
+	}
+	return CellState_CELL_STATE_UNSPECIFIED
+}
+
+// DrainOrder is the last order of an operator for an address. It outlasts the node's ID.
+type DrainOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the cell itself.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Counts the orders so far.
+	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	IsDraining    bool   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainOrder) Reset() {
+	*x = DrainOrder{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainOrder) ProtoMessage() {}
+
+func (x *DrainOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
+func (*DrainOrder) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DrainOrder) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DrainOrder) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *DrainOrder) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
 // RegistrationRecord is a cache process that may be asking the cell's witnesses.
 type RegistrationRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2140,7 +2248,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2260,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2273,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2210,7 +2318,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2330,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2343,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2284,7 +2392,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2404,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2417,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2400,7 +2508,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\x128\n" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\"\x0e\n" +
-	"\fRosterChange\"\x83\x04\n" +
+	"\fRosterChange\"\xac\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2413,12 +2521,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
 	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\x12/\n" +
 	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12'\n" +
+	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
 	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\"J\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb6\x03\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xdf\x03\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2430,7 +2539,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\x120\n" +
+	"isStopping\x12'\n" +
+	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x120\n" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
@@ -2474,7 +2584,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
 	"\n" +
-	"export_key\x18\a \x01(\fR\texportKey\"\xb1\x02\n" +
+	"export_key\x18\a \x01(\fR\texportKey\"\xec\x02\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
@@ -2482,7 +2592,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"export_key\x18\x03 \x01(\fR\texportKey\x12%\n" +
 	"\x0eroot_addresses\x18\x04 \x03(\tR\rrootAddresses\x12/\n" +
 	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12@\n" +
-	"\x0eexport_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\rexportTargets\"\xfd\x01\n" +
+	"\x0eexport_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\rexportTargets\x129\n" +
+	"\n" +
+	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xfd\x01\n" +
 	"\tCellUsage\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vstore_count\x18\x02 \x01(\rR\n" +
@@ -2498,7 +2610,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
-	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xc0\x02\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xb9\x03\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -2506,7 +2618,16 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18draining_cache_addresses\x18\x04 \x03(\tR\x16drainingCacheAddresses\x120\n" +
 	"\x14last_registration_id\x18\n" +
 	" \x01(\x04R\x12lastRegistrationId\x12H\n" +
-	"\rregistrations\x18\v \x03(\v2\".zephyr.wire.v1.RegistrationRecordR\rregistrations\"\x81\x01\n" +
+	"\rregistrations\x18\v \x03(\v2\".zephyr.wire.v1.RegistrationRecordR\rregistrations\x12=\n" +
+	"\fdrain_orders\x18\x14 \x03(\v2\x1a.zephyr.wire.v1.DrainOrderR\vdrainOrders\x128\n" +
+	"\n" +
+	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\"]\n" +
+	"\n" +
+	"DrainOrder\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
+	"\vis_draining\x18\x03 \x01(\bR\n" +
+	"isDraining\"\x81\x01\n" +
 	"\x12RegistrationRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -2543,7 +2664,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -2568,83 +2689,89 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*CellUsage)(nil),            // 20: zephyr.wire.v1.CellUsage
 	(*ImportRange)(nil),          // 21: zephyr.wire.v1.ImportRange
 	(*MembershipRecord)(nil),     // 22: zephyr.wire.v1.MembershipRecord
-	(*RegistrationRecord)(nil),   // 23: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 24: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 25: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 26: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 27: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 28: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 29: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 30: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 31: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 32: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 33: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 34: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 35: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 36: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 37: zephyr.wire.v1.Route
-	(*Bootstrap)(nil),            // 38: zephyr.wire.v1.Bootstrap
-	(*Roster)(nil),               // 39: zephyr.wire.v1.Roster
-	(*Cell)(nil),                 // 40: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 41: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 42: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 43: zephyr.wire.v1.RoutingUpdate
+	(*DrainOrder)(nil),           // 23: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 24: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 25: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 26: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 27: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 28: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 29: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 30: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 31: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 32: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 33: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 34: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 35: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 36: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 37: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 38: zephyr.wire.v1.Route
+	(*Bootstrap)(nil),            // 39: zephyr.wire.v1.Bootstrap
+	(*Roster)(nil),               // 40: zephyr.wire.v1.Roster
+	(*Cell)(nil),                 // 41: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 42: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 43: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 44: zephyr.wire.v1.RoutingUpdate
+	(*Descriptor)(nil),           // 45: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 46: zephyr.wire.v1.CellState
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	5,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	26, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	27, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	12, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	14, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	27, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	28, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	29, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	30, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	28, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	29, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	30, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	31, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	18, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
 	21, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
 	17, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	16, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
 	7,  // 12: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	31, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	32, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
 	13, // 14: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
 	15, // 15: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	32, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	33, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	34, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	35, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	33, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	34, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	35, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	36, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
 	19, // 20: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	36, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
-	37, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	37, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	38, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
 	6,  // 23: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
 	0,  // 24: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
 	0,  // 25: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	38, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	39, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	3,  // 27: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
 	9,  // 28: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	11, // 29: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	39, // 30: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	40, // 30: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
 	20, // 31: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
 	8,  // 32: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	37, // 33: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	38, // 33: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
 	10, // 34: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	40, // 35: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	41, // 36: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	40, // 37: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	41, // 35: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	42, // 36: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	41, // 37: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
 	20, // 38: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	42, // 39: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	43, // 40: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	43, // 39: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	44, // 40: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
 	20, // 41: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
 	20, // 42: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	10, // 43: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	20, // 44: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	20, // 45: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	24, // 46: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	23, // 47: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	3,  // 48: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	45, // 43: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	10, // 44: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	20, // 45: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	20, // 46: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	25, // 47: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	24, // 48: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	23, // 49: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	46, // 50: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	3,  // 51: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -2688,7 +2815,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,58 @@ func (ReplicaRole) EnumDescriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{0}
 }
 
+type CellState int32
+
+const (
+	// In service.
+	CellState_CELL_STATE_UNSPECIFIED CellState = 0
+	// The cell exports its ranges and imports none.
+	CellState_CELL_STATE_DRAINING CellState = 1
+	// Final. The record remains, so that the cell's number and node IDs are never used again.
+	CellState_CELL_STATE_REMOVED CellState = 2
+)
+
+// Enum value maps for CellState.
+var (
+	CellState_name = map[int32]string{
+		0: "CELL_STATE_UNSPECIFIED",
+		1: "CELL_STATE_DRAINING",
+		2: "CELL_STATE_REMOVED",
+	}
+	CellState_value = map[string]int32{
+		"CELL_STATE_UNSPECIFIED": 0,
+		"CELL_STATE_DRAINING":    1,
+		"CELL_STATE_REMOVED":     2,
+	}
+)
+
+func (x CellState) Enum() *CellState {
+	p := new(CellState)
+	*p = x
+	return p
+}
+
+func (x CellState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CellState) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_descriptor_proto_enumTypes[1].Descriptor()
+}
+
+func (CellState) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_descriptor_proto_enumTypes[1]
+}
+
+func (x CellState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CellState.Descriptor instead.
+func (CellState) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{1}
+}
+
 // Member names a store or a witness. An ID keeps its address for life.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -522,7 +574,8 @@ type Cell struct {
 	// Stores that hold the cell's system range.
 	ControllerAddresses []string `protobuf:"bytes,3,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// Native addresses of the caches in service.
-	CacheAddresses []string `protobuf:"bytes,4,rep,name=cache_addresses,json=cacheAddresses,proto3" json:"cache_addresses,omitempty"`
+	CacheAddresses []string  `protobuf:"bytes,4,rep,name=cache_addresses,json=cacheAddresses,proto3" json:"cache_addresses,omitempty"`
+	State          CellState `protobuf:"varint,5,opt,name=state,proto3,enum=zephyr.wire.v1.CellState" json:"state,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -583,6 +636,13 @@ func (x *Cell) GetCacheAddresses() []string {
 		return x.CacheAddresses
 	}
 	return nil
+}
+
+func (x *Cell) GetState() CellState {
+	if x != nil {
+		return x.State
+	}
+	return CellState_CELL_STATE_UNSPECIFIED
 }
 
 // RoutingUpdate is a delta. Applying updates in any order, or twice, gives the same tables.
@@ -770,12 +830,13 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x8c\x01\n" +
+	"generation\"\xbd\x01\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x121\n" +
 	"\x14controller_addresses\x18\x03 \x03(\tR\x13controllerAddresses\x12'\n" +
-	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\"\xb7\x01\n" +
+	"\x0fcache_addresses\x18\x04 \x03(\tR\x0ecacheAddresses\x12/\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\x05state\"\xb7\x01\n" +
 	"\rRoutingUpdate\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12*\n" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
@@ -793,7 +854,11 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x01\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x02\x12\x19\n" +
 	"\x15REPLICA_ROLE_INCOMING\x10\x03\x12\x19\n" +
-	"\x15REPLICA_ROLE_OUTGOING\x10\x04B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x15REPLICA_ROLE_OUTGOING\x10\x04*X\n" +
+	"\tCellState\x12\x1a\n" +
+	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13CELL_STATE_DRAINING\x10\x01\x12\x16\n" +
+	"\x12CELL_STATE_REMOVED\x10\x02B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_descriptor_proto_rawDescOnce sync.Once
@@ -807,35 +872,37 @@ func file_zephyr_wire_v1_descriptor_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_descriptor_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(ReplicaRole)(0),      // 0: zephyr.wire.v1.ReplicaRole
-	(*Member)(nil),        // 1: zephyr.wire.v1.Member
-	(*Replica)(nil),       // 2: zephyr.wire.v1.Replica
-	(*Descriptor)(nil),    // 3: zephyr.wire.v1.Descriptor
-	(*MergeIntent)(nil),   // 4: zephyr.wire.v1.MergeIntent
-	(*Route)(nil),         // 5: zephyr.wire.v1.Route
-	(*Span)(nil),          // 6: zephyr.wire.v1.Span
-	(*Cell)(nil),          // 7: zephyr.wire.v1.Cell
-	(*RoutingUpdate)(nil), // 8: zephyr.wire.v1.RoutingUpdate
-	(*Roster)(nil),        // 9: zephyr.wire.v1.Roster
+	(CellState)(0),        // 1: zephyr.wire.v1.CellState
+	(*Member)(nil),        // 2: zephyr.wire.v1.Member
+	(*Replica)(nil),       // 3: zephyr.wire.v1.Replica
+	(*Descriptor)(nil),    // 4: zephyr.wire.v1.Descriptor
+	(*MergeIntent)(nil),   // 5: zephyr.wire.v1.MergeIntent
+	(*Route)(nil),         // 6: zephyr.wire.v1.Route
+	(*Span)(nil),          // 7: zephyr.wire.v1.Span
+	(*Cell)(nil),          // 8: zephyr.wire.v1.Cell
+	(*RoutingUpdate)(nil), // 9: zephyr.wire.v1.RoutingUpdate
+	(*Roster)(nil),        // 10: zephyr.wire.v1.Roster
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
-	1, // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
-	0, // 1: zephyr.wire.v1.Replica.role:type_name -> zephyr.wire.v1.ReplicaRole
-	2, // 2: zephyr.wire.v1.Descriptor.replicas:type_name -> zephyr.wire.v1.Replica
-	1, // 3: zephyr.wire.v1.Descriptor.witnesses:type_name -> zephyr.wire.v1.Member
-	4, // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
-	3, // 5: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
-	5, // 6: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
-	6, // 7: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
-	7, // 8: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
+	0,  // 1: zephyr.wire.v1.Replica.role:type_name -> zephyr.wire.v1.ReplicaRole
+	3,  // 2: zephyr.wire.v1.Descriptor.replicas:type_name -> zephyr.wire.v1.Replica
+	2,  // 3: zephyr.wire.v1.Descriptor.witnesses:type_name -> zephyr.wire.v1.Member
+	5,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
+	4,  // 5: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
+	1,  // 6: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
+	6,  // 7: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
+	7,  // 8: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
+	8,  // 9: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -848,7 +915,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_descriptor_proto_rawDesc), len(file_zephyr_wire_v1_descriptor_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,

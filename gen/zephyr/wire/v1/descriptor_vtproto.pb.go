@@ -177,6 +177,7 @@ func (m *Cell) CloneVT() *Cell {
 	r := new(Cell)
 	r.Id = m.Id
 	r.Version = m.Version
+	r.State = m.State
 	if rhs := m.ControllerAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -488,6 +489,9 @@ func (this *Cell) EqualVT(that *Cell) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.State != that.State {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -998,6 +1002,11 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.State != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.CacheAddresses) > 0 {
 		for iNdEx := len(m.CacheAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.CacheAddresses[iNdEx])
@@ -1348,6 +1357,9 @@ func (m *Cell) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.State != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2449,6 +2461,25 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CacheAddresses = append(m.CacheAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.State |= CellState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3867,6 +3898,25 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CacheAddresses = append(m.CacheAddresses, stringValue)
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field State", wireType)
+			}
+			m.State = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.State |= CellState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
