@@ -23,14 +23,16 @@ const (
 	splitRetryDelay     = 250 * time.Millisecond
 )
 
-// ListCells returns the numbers of all cells, including those that do not answer.
+// ListCells returns the numbers of the cells in service, including those that do not answer.
 func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (cells []uint32, err error) {
 	response, err := client.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
 	if err != nil {
 		return nil, err
 	}
 	for _, status := range response.Msg.Cells {
-		cells = append(cells, status.Cell)
+		if !status.IsDraining {
+			cells = append(cells, status.Cell)
+		}
 	}
 	return cells, nil
 }

@@ -29,7 +29,10 @@ func startService(t *testing.T, prepare func(*simulation.Cluster)) zephyrv1conne
 	self, joinAddresses := &wire.Node{Role: simulation.RoleCache, Cell: 1, Name: "cache-2a", Address: process.Address()}, []string{"store-1a"}
 	cluster.RunFor(time.Second)
 	prepare(cluster)
-	link := member.NewLink(process, member.LinkConfig{Node: self, JoinAddresses: joinAddresses, Logger: slog.New(slog.DiscardHandler)})
+	link := member.NewLink(process, member.LinkConfig{
+		Node: self, JoinAddresses: joinAddresses, Logger: slog.New(slog.DiscardHandler),
+		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) { heartbeat.Cache = &wire.CacheReport{} },
+	})
 	cluster.RunFor(time.Second)
 	isStopped := make(chan struct{})
 	t.Cleanup(func() { <-isStopped })
