@@ -69,7 +69,7 @@ func (c *instantConn) Send(request *wire.Message) {
 	c.loop.Defer(func() { c.handler.HandleMessage(c, reply) })
 }
 
-type discardingClient struct{}
+type discardingClient struct{ *callbackReplier }
 
 func (discardingClient) SendWithin(*wire.Message, time.Duration) {}
 

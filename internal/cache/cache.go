@@ -123,6 +123,11 @@ type callbackReplier struct{ done func(reply *wire.Message) }
 
 func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(reply.CloneVT()) }
 
+// TryReserve implements replier. The caller of Submit has reserved the memory.
+func (*callbackReplier) TryReserve(int) bool { return true }
+
+func (*callbackReplier) Release(int) {}
+
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
 // done on the first loop once the requests in flight have been answered and the registrations
 // released. It takes at most about 4 s.

@@ -98,7 +98,7 @@ func (c *exportingController) HandleMessage(conn event.Conn, message *wire.Messa
 
 func (c *exportingController) sendChunk(conn event.Conn, index int) {
 	if conn.BufferedBytes() > maxExportBufferedBytes {
-		c.loop.After(exportRetryDelay, func() { c.sendChunk(conn, index) })
+		c.loop.After(minExportDelay, func() { c.sendChunk(conn, index) })
 		return
 	}
 	formatKey := func(index int) []byte {

@@ -32,7 +32,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 		return
 	}
 	account := keys.HashAccount(body.Account, body.Bucket)
-	if !w.admitRequest(r, account, getCost) {
+	if !w.admitRequest(&r, account, getCost, len(body.Key)) {
 		return
 	}
 	g := w.getPool.take()
@@ -54,6 +54,9 @@ func (g *get) startAttempt() {
 	g.advanceTo = g.target.knownPosition
 	if outcome := g.loadEntry(); !g.hasAskedStore {
 		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
+	}
+	if !g.reserveValue(len(g.valueBuffer)) {
+		return
 	}
 	handle := g.getHandle()
 	g.startCheck()
@@ -116,7 +119,11 @@ func (g *get) classifyOutcome() lookupOutcome {
 func (g *get) forwardTo(peer *rpc.Peer) {
 	bucket, key := keys.Decode(g.key)
 	body := &zephyrv1.GetRequest{Bucket: string(bucket), Key: string(key), Account: string(g.accountName)}
-	g.forwardMessage(peer, &wire.Message{Body: &wire.Message_Get{Get: body}}, g.finish)
+	g.forwardMessage(peer, &wire.Message{Body: &wire.Message_Get{Get: body}}, func(reply *wire.Message) {
+		if g.reserveValue(len(reply.GetGetReply().GetValue())) {
+			g.finish(reply)
+		}
+	})
 }
 
 // recycle implements task.

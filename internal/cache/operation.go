@@ -15,6 +15,8 @@ const (
 	maxAge = time.Second
 	// maxImmediateRetries attempts may follow a redirect without any backoff.
 	maxImmediateRetries = 2
+	// operationBytes is the memory of an operation whose data fits its inlineStorage.
+	operationBytes = 900
 )
 
 // task is the part of an operation that depends on the type of its request.
@@ -105,6 +107,22 @@ func (o *operation) acquireStallShare() bool {
 	return o.isStalled
 }
 
+// reserveValue extends the reservation of a get to a value of byteCount bytes. If that does not fit,
+// it sheds the operation and returns false. Reserving the largest value at admission instead would
+// admit a twentieth as many gets.
+func (o *operation) reserveValue(byteCount int) bool {
+	missingBytes := operationBytes + 2*(byteCount-inlineBytes) - o.reservedBytes // The reply is a second copy.
+	if missingBytes <= 0 {
+		return true
+	}
+	if !o.client.TryReserve(missingBytes) {
+		o.shed(shedByMemory)
+		return false
+	}
+	o.reservedBytes += missingBytes
+	return true
+}
+
 func (o *operation) shedAfterStall() {
 	if !o.isRetryDue {
 		o.recordUncertainAttempt()
@@ -171,6 +189,7 @@ func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
 	w.sendReply(o.request, reply, w.groups.remove(o, w.loop.GetPacingInterval()))
 	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
+	o.client.Release(o.reservedBytes)
 	w.requestLimiter.Release(o.account, o.cost)
 	if o.isStalled {
 		w.stallLimiter.Release(o.stallKey, o.cost)

@@ -119,6 +119,9 @@ func (r *read) handleBound(index int, status witnessStatus, bound routing.Positi
 }
 
 func (r *read) handleFetchResult(result candidate) {
+	if !r.reserveValue(len(result.value)) {
+		return
+	}
 	r.fetch = nil
 	if r.isFallback {
 		r.candidate = result
@@ -160,7 +163,9 @@ func (r *read) evaluate() {
 		if r.fetch != nil || r.awaitTieBreaker() {
 			return
 		}
-		r.reader.handleStaleCandidate()
+		if r.reader.handleStaleCandidate(); !r.reserveValue(len(r.valueBuffer)) {
+			return
+		}
 	}
 	if r.candidate.position >= barrier {
 		r.reader.serveCandidate(barrier)

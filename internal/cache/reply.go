@@ -13,6 +13,8 @@ const retryAfterMilliseconds = 20
 // message.
 type replier interface {
 	SendWithin(reply *wire.Message, delay time.Duration)
+	TryReserve(byteCount int) bool
+	Release(byteCount int)
 }
 
 // request is the envelope of a client's message and the way back to the client.
@@ -23,6 +25,8 @@ type request struct {
 	hopCount  uint32
 	kind      requestKind
 	mayBeLost bool
+	// reservedBytes is held in client's budget from admission until the reply.
+	reservedBytes int
 }
 
 // replyMessages builds replies without allocating. Each is valid until the next of its type.

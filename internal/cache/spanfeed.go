@@ -9,10 +9,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// An export waits for exportRetryDelay while its connection has more than maxExportBufferedBytes unsent.
 const (
-	maxExportBufferedBytes = 1 << 20
-	exportRetryDelay       = 2 * time.Millisecond
+	// An export waits while its connection has more than maxExportBufferedBytes unsent, or cannot reserve as much.
+	maxExportBufferedBytes = 256 << 10
+	// The wait doubles between these bounds, so that watchers which do not read cost little.
+	minExportDelay = 2 * time.Millisecond
+	maxExportDelay = 256 * time.Millisecond
 )
 
 // spanFeed sends the span map and its changes to the clients that watch it. A large map would
@@ -22,6 +24,7 @@ type spanFeed struct {
 	loop     event.Loop
 	spans    *routing.SpanMap
 	watchers []*spanWatcher
+	byConn   map[event.Conn]*spanWatcher // the same watchers
 	// isComplete is set once the controller has sent everything that it knew.
 	isComplete bool
 }
@@ -31,6 +34,8 @@ type spanWatcher struct {
 	// nextKey is where the export continues, unless isExported is set.
 	nextKey    []byte
 	isExported bool
+	// needsCells is set until the first chunk has left.
+	needsCells bool
 }
 
 func (f *spanFeed) applyUpdate(update *wire.RoutingUpdate) {
@@ -43,22 +48,45 @@ func (f *spanFeed) applyUpdate(update *wire.RoutingUpdate) {
 	}
 }
 
+// addWatcher starts an export to conn, or starts its export again. That is delayed, so that a
+// connection gets one chunk at a time however many requests it sends.
 func (f *spanFeed) addWatcher(conn event.Conn) {
-	f.removeWatcher(conn)
-	watcher := &spanWatcher{conn: conn}
-	f.watchers = append(f.watchers, watcher)
-	f.exportChunk(watcher, f.spans.Cells())
+	if watcher := f.byConn[conn]; watcher != nil {
+		if watcher.isExported {
+			f.scheduleExport(watcher, minExportDelay)
+		}
+		*watcher = spanWatcher{conn: conn, needsCells: true}
+		return
+	}
+	if f.byConn == nil {
+		f.byConn = map[event.Conn]*spanWatcher{}
+	}
+	watcher := &spanWatcher{conn: conn, needsCells: true}
+	f.watchers, f.byConn[conn] = append(f.watchers, watcher), watcher
+	f.exportChunk(watcher, 0)
 }
 
 func (f *spanFeed) removeWatcher(conn event.Conn) {
-	f.watchers = slices.DeleteFunc(f.watchers, func(watcher *spanWatcher) bool { return watcher.conn == conn })
+	if watcher := f.byConn[conn]; watcher != nil {
+		delete(f.byConn, conn)
+		f.watchers = slices.DeleteFunc(f.watchers, func(other *spanWatcher) bool { return other == watcher })
+	}
 }
 
-// exportChunk sends cells and the next spans, and schedules the rest.
-func (f *spanFeed) exportChunk(watcher *spanWatcher, cells []*wire.Cell) {
+// exportChunk sends the next spans if the connection has room, and schedules the rest.
+func (f *spanFeed) exportChunk(watcher *spanWatcher, lastDelay time.Duration) {
+	if watcher.conn.BufferedBytes() > maxExportBufferedBytes || !watcher.conn.TryReserve(maxExportBufferedBytes) {
+		f.scheduleExport(watcher, min(max(minExportDelay, 2*lastDelay), maxExportDelay))
+		return
+	}
+	defer watcher.conn.Release(maxExportBufferedBytes)
+	var cells []*wire.Cell
+	if watcher.needsCells {
+		cells = f.spans.Cells()
+	}
 	var spans []*wire.Span
 	spans, watcher.nextKey = f.spans.ExportSpans(watcher.nextKey)
-	watcher.isExported = watcher.nextKey == nil
+	watcher.isExported, watcher.needsCells = watcher.nextKey == nil, false
 	f.sendUpdate(watcher, spans, cells)
 	if !watcher.isExported {
 		f.scheduleExport(watcher, 0)
@@ -67,12 +95,8 @@ func (f *spanFeed) exportChunk(watcher *spanWatcher, cells []*wire.Cell) {
 
 func (f *spanFeed) scheduleExport(watcher *spanWatcher, delay time.Duration) {
 	f.loop.After(delay, func() {
-		switch {
-		case !slices.Contains(f.watchers, watcher):
-		case watcher.conn.BufferedBytes() > maxExportBufferedBytes:
-			f.scheduleExport(watcher, exportRetryDelay)
-		default:
-			f.exportChunk(watcher, nil)
+		if f.byConn[watcher.conn] == watcher {
+			f.exportChunk(watcher, delay)
 		}
 	})
 }

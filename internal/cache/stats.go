@@ -64,6 +64,7 @@ const (
 	shedByStoreLimit
 	shedByFallbackLimit
 	shedByStore
+	shedByMemory
 )
 
 var shedReasons = [...]struct{ name, message string }{
@@ -72,6 +73,7 @@ var shedReasons = [...]struct{ name, message string }{
 	shedByStoreLimit:    {"store_limit", "the range's stores are at their concurrency limits"},
 	shedByFallbackLimit: {"fallback_limit", "the range has no witness quorum, and too many ReadIndex reads are in flight"},
 	shedByStore:         {"store", "the store is overloaded"},
+	shedByMemory:        {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
 }
 
 // codeCount is the number of codes that a client can receive, success included.

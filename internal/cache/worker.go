@@ -117,16 +117,21 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	}
 }
 
-// admitRequest acquires cost for account, or answers the request with a refusal.
-func (w *worker) admitRequest(r request, account uint32, cost int) bool {
+// admitRequest acquires cost for account and reserves memory for r, or answers r with a refusal.
+// dataBytes is what the request and its reply need beyond operationBytes.
+func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) bool {
+	r.reservedBytes = operationBytes + dataBytes
 	switch {
 	case w.isStopping:
-		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
+		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache is stopping"), 0)
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
-		w.sendReply(r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
+		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
 	case !w.requestLimiter.TryAcquire(account, cost):
-		w.sendReply(r, w.refuse(shedByCache), 0)
+		w.sendReply(*r, w.refuse(shedByCache), 0)
+	case !r.client.TryReserve(r.reservedBytes):
+		w.requestLimiter.Release(account, cost)
+		w.sendReply(*r, w.refuse(shedByMemory), 0)
 	default:
 		return true
 	}

@@ -32,7 +32,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, getBodySize(body)); put != nil {
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, getBodySize(body), body.ReturnPrevious); put != nil {
 		e := &put.encoded
 		put.identify(body.RequestId, body.FirstSentAt)
 		e.Body = appendBody(pickLastBuffer(put.requestID, e.Body), body)
@@ -47,7 +47,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0); deletion != nil {
+	if deletion := w.admitWrite(r, body.Account, body.Bucket, body.Key, 0, body.ReturnPrevious); deletion != nil {
 		e := &deletion.encoded
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
@@ -57,9 +57,13 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 }
 
 // admitWrite returns a write with its key and account set, or nil if the request was refused.
-func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int) *write {
+func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyBytes int, returnsPrevious bool) *write {
 	account, cost := keys.HashAccount(accountName, bucket), admission.GetWriteCost(len(key)+bodyBytes)
-	if !w.admitRequest(r, account, cost) {
+	dataBytes := len(key) + 2*bodyBytes // The connection to the store holds a second copy.
+	if returnsPrevious {
+		dataBytes += keys.MaxObjectBytes
+	}
+	if !w.admitRequest(&r, account, cost, dataBytes) {
 		return nil
 	}
 	admitted := w.writePool.take()

@@ -79,6 +79,11 @@ type Conn interface {
 	TryDatagrams() bool
 	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
 	BufferedBytes() int
+	// TryReserve reports whether the node's memory budget lets a request of this inbound connection use
+	// byteCount more bytes. If so, the caller must Release them, even if the connection has closed.
+	// A reply counts against the budget by itself, from when it is sent until it has left.
+	TryReserve(byteCount int) bool
+	Release(byteCount int)
 	// Role returns the role in the peer's certificate, or RoleAny without TLS.
 	Role() Role
 	// Close closes the connection. The handler receives no further calls for it.

@@ -26,7 +26,15 @@ const (
 	// MaxPageBytes ends a page early, with the item that reaches it. It bounds the time for which a page
 	// occupies the event loops on its way.
 	MaxPageBytes = 256 << 10
+	// MaxObjectBytes is the size of an encoded object with every field at its limit, if its metadata has
+	// few entries.
+	MaxObjectBytes = MaxKeyBytes + MaxChecksumBytes + MaxLocationBytes + MaxUserMetadataBytes + 256
 )
+
+// EstimatePageBytes returns the memory to reserve for the reply to request.
+func EstimatePageBytes(request *zephyrv1.ListRequest) int {
+	return min(cmp.Or(max(0, int(request.GetMaxKeys())), MaxListKeys), MaxPageBytes/MaxObjectBytes+2) * MaxObjectBytes
+}
 
 // ValidateGet returns an error that names the first invalid field of request.
 func ValidateGet(request *zephyrv1.GetRequest) error {

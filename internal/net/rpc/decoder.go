@@ -8,15 +8,21 @@ import (
 
 // Field numbers of wire.Message.
 const (
+	callIDField          = 1
 	getField             = 4
 	getReplyField        = 5
 	putField             = 6
 	deleteField          = 7
+	listField            = 9
 	readResponseField    = 12
 	writeResponseField   = 14
 	checkRequestField    = 16
 	checkResponseField   = 17
 	announceRequestField = 18
+	watchRoutingField    = 21
+	pingField            = 23
+	controlField         = 24
+	storeRequestField    = 26
 	lastBodyField        = 30
 )
 

@@ -10,7 +10,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/net/budget"
 )
 
 const (
@@ -66,6 +66,9 @@ type conn struct {
 	frames []byte
 	// backlog holds the flushed bytes that the socket has not accepted. They precede frames.
 	backlog bytes.Buffer
+	// lease is nil for an outbound connection, and without Limits.Clients.
+	lease  *budget.Lease
+	client clientState
 
 	// closeError is the failure that the handler is yet to receive.
 	closeError error
@@ -85,6 +88,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		return
 	}
 	var err error
+	oldCapacity := cap(c.frames)
 	if c.frames, err = appendFrame(c.frames, message, &c.set.pool); err == nil && c.BufferedBytes() > maxBufferedBytes {
 		err = fmt.Errorf("%d unsent bytes exceed the limit of %d bytes", c.BufferedBytes(), maxBufferedBytes)
 	}
@@ -93,12 +97,18 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 		c.fail(err)
 		return
 	}
+	if cap(c.frames) != oldCapacity {
+		c.chargeBuffers()
+	}
 	c.set.counts.sentMessages++
 	c.needsStream = c.needsStream || !message.MayBeLost
 	if delay > 0 && len(c.frames) < maxHeldBytes {
 		c.set.scheduleFlush(c, delay)
 	} else {
 		c.set.markDirty(c)
+	}
+	if len(c.frames) >= maxClientBatchBytes && c.isClient() {
+		c.flush()
 	}
 }
 
@@ -141,6 +151,7 @@ func (c *conn) fail(err error) {
 
 func (c *conn) release() {
 	c.isClosed = true
+	c.lease.Close()
 	if c.socket != noSocket {
 		c.closeDatagramSocket()
 		c.set.remove(c)
@@ -153,7 +164,7 @@ func (c *conn) release() {
 // receive reads the socket once. The poller is level-triggered, so it reports any remainder.
 func (c *conn) receive() {
 	buffer := c.set.readBuffer
-	if c.role == event.RoleClient {
+	if c.isClient() {
 		buffer = buffer[:maxClientReadBytes]
 	}
 	count, err := c.socket.receive(buffer)
@@ -168,6 +179,7 @@ func (c *conn) receive() {
 	default:
 		c.deliverMessages(&c.decoder, buffer[:count])
 	}
+	c.chargeBuffers()
 }
 
 func (c *conn) decryptInput(ciphertext []byte) {
@@ -197,16 +209,16 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 	for len(data) > 0 && !c.isClosed {
 		message, rest, err := decoder.decode(data, pool, &c.set.messages)
 		if err != nil {
-			c.set.loop.config.Metrics.invalidFrames.Inc()
-			c.Send(rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err))
-			c.flush()
-			c.fail(err)
+			c.refuseFrame(err)
 		}
 		if message == nil {
 			return
 		}
 		data = rest
 		c.set.counts.receivedMessages++
+		if c.isClient() {
+			c.recordClientMessage(decoder.lastFrameBytes)
+		}
 		c.handler.HandleMessage(c, message)
 	}
 }
@@ -233,12 +245,13 @@ func (c *conn) flush() {
 	if err != nil {
 		c.fail(err)
 	}
+	c.chargeBuffers()
 }
 
 func (c *conn) writeOutput() (err error) {
 	data := c.frames
 	c.frames, c.needsStream = c.frames[:0], false
-	if cap(data) >= minPooledBytes {
+	if cap(data) >= minPooledBytes || c.isClient() && c.lease.IsBudgetLow() {
 		// Thousands of connections that each kept a large buffer would hold gigabytes.
 		c.frames = nil
 		defer c.set.pool.put(data)
@@ -277,7 +290,11 @@ func (c *conn) writeOutput() (err error) {
 }
 
 func (c *conn) isReading() bool {
-	return !c.blocked.inbound && (!c.isInbound || c.backlog.Len() < readPauseBytes)
+	pauseBytes := readPauseBytes
+	if c.isClient() {
+		pauseBytes = clientReadPauseBytes
+	}
+	return !c.blocked.inbound && (!c.isInbound || c.backlog.Len() < pauseBytes)
 }
 
 func (c *conn) computeInterest() (mask uint32) {

@@ -20,6 +20,9 @@ type connSet struct {
 	// dirty lists the connections to flush at the end of the iteration.
 	dirty  []*conn
 	counts trafficCounts
+	// clientWorkBytes is what clients have delivered in this iteration.
+	clientWorkBytes   int
+	firstInboundIndex int
 
 	readBuffer       []byte
 	plaintextBuffer  []byte
@@ -124,7 +127,7 @@ func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
 		if socketEvent.Events != unix.EPOLLIN {
 			s.markDirty(c)
 		}
-		if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound {
+		if socketEvent.Events != unix.EPOLLOUT && !c.blocked.inbound && (!c.isClient() || s.hasClientWorkLeft()) {
 			c.receive()
 		}
 	}

@@ -211,7 +211,7 @@ func (c *conn) receiveDatagram(datagram []byte, source *socketAddress) {
 			c.sendProbe()
 		}
 	}
-	var decoder frameDecoder
+	decoder := frameDecoder{policy: c.decoder.policy}
 	if c.deliverMessages(&decoder, frames); decoder.headerLength > 0 {
 		c.fail(errPartialDatagram)
 	}
@@ -236,7 +236,7 @@ func (s *connSet) receiveDatagrams(source socket, owner *conn) {
 				c.receiveDatagram(datagram, address)
 			}
 		}
-		if count < datagramBatchSize || owner != nil && owner.isClosed {
+		if count < datagramBatchSize || owner != nil && owner.isClosed || owner == nil && !s.hasClientWorkLeft() {
 			return
 		}
 	}

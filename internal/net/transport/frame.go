@@ -39,6 +39,17 @@ type frameDecoder struct {
 	// payload is what has arrived of the current message. Unless it is recycled, its capacity is
 	// at most growthFactor times its length, so a peer cannot reserve memory by announcing a large frame.
 	payload []byte
+	// policy is nil if the sender may send any message.
+	policy *rpc.FramePolicy
+	// lastFrameBytes is the size of the last message returned.
+	lastFrameBytes int
+}
+
+func (d *frameDecoder) getMaxBytes() int {
+	if d.policy != nil {
+		return d.policy.MaxBytes
+	}
+	return MaxMessageBytes
 }
 
 // decode consumes data up to the end of the next frame, and returns its message and the rest of
@@ -50,8 +61,8 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decod
 		return nil, nil, nil
 	}
 	size := binary.BigEndian.Uint32(d.header[:])
-	if size > MaxMessageBytes {
-		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, MaxMessageBytes)
+	if maxBytes := d.getMaxBytes(); int(size) > maxBytes {
+		return nil, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d bytes", size, maxBytes)
 	}
 	data = data[copied:]
 	length := min(int(size), len(d.payload)+len(data))
@@ -68,8 +79,13 @@ func (d *frameDecoder) decode(data []byte, pool *bufferPool, messages *rpc.Decod
 	if length < int(size) {
 		return nil, nil, nil
 	}
-	message, err = messages.Decode(d.payload)
-	if *d = (frameDecoder{}); err != nil {
+	if d.policy != nil {
+		err = d.policy.Check(d.payload)
+	}
+	if err == nil {
+		message, err = messages.Decode(d.payload)
+	}
+	if d.headerLength, d.payload, d.lastFrameBytes = 0, nil, length; err != nil {
 		return nil, nil, fmt.Errorf("malformed frame of %d bytes: %w", size, err)
 	}
 	return message, data[consumed:], nil

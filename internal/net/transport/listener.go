@@ -13,14 +13,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
-	// maxConcurrentHandshakes bounds the accepted connections that are not yet authenticated.
-	// Further ones wait in the kernel's accept queue.
-	maxConcurrentHandshakes = 1024
+	// The budget for handshakes of a listener without SetLimits.
+	defaultHandshakeBytes, defaultHandshakeCount = 64 << 20, 1024
 	// acceptRetryDelay is the pause after a failed accept, such as one without a free descriptor.
 	acceptRetryDelay = 50 * time.Millisecond
 	// minWarningInterval keeps a misconfigured peer from flooding the log.
@@ -31,6 +33,7 @@ const (
 type Listener struct {
 	tcp       *net.TCPListener
 	tlsConfig *tls.Config // nil for plaintext
+	limits    Limits
 
 	// ctx ends when Close is called, which aborts the handshakes in progress.
 	ctx        context.Context
@@ -49,12 +52,16 @@ func Listen(address string, credentials *certs.Credentials) (*Listener, error) {
 		return nil, err
 	}
 	l := &Listener{tcp: tcp.(*net.TCPListener), tlsConfig: credentials.ServerConfig()}
+	l.limits.Handshakes = budget.NewForHandshakes(defaultHandshakeBytes, defaultHandshakeCount)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }
 
 // Addr returns the bound address.
 func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
+
+// SetLimits replaces the default limits, which bound only handshakes. It precedes Serve.
+func (l *Listener) SetLimits(limits Limits) { l.limits = limits }
 
 // OfferDatagrams binds the listener's port for UDP too, and gives later connections a datagram path.
 // It precedes Serve, and takes the same loops. Only the first 256 receive datagrams. Without TLS it
@@ -82,10 +89,9 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 		panic("Serve needs at least one loop, and one handler for each")
 	}
 	l.goroutines.Go(func() {
-		slots := make(chan struct{}, maxConcurrentHandshakes)
 		for index := 0; ; index = (index + 1) % len(loops) {
 			loop, handler := loops[index], handlers[index]
-			tcp, err := l.tcp.AcceptTCP()
+			tcp, lease, err := l.limits.Handshakes.Accept(l.ctx, l.tcp)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			} else if err != nil {
@@ -93,10 +99,9 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 				time.Sleep(acceptRetryDelay)
 				continue
 			}
-			slots <- struct{}{}
 			l.goroutines.Go(func() {
 				l.acceptConnection(tcp, index, loop, handler)
-				<-slots
+				lease.Close()
 			})
 		}
 	})
@@ -126,7 +131,11 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, loopIndex int, loop *Loop,
 		set: loop.conns, handler: handler, socket: noSocket,
 		peerAddress: result.peerAddress, role: result.role, isInbound: true,
 	}
-	if !loop.inbox.push(func() { c.attach(result) }) {
+	if refusal := l.limits.admit(c, result.socket); refusal != nil {
+		l.logWarning(loop, "refused a connection", "remote", tcp.RemoteAddr().String(), "error", refusal)
+		result.refuse(rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "%v", refusal))
+	} else if !loop.inbox.push(func() { c.attach(result) }) {
+		c.lease.Close()
 		result.socket.close()
 	}
 }

@@ -220,9 +220,7 @@ func (l *Loop) runIteration() bool {
 	for _, socketEvent := range l.outboundEvents {
 		l.conns.handleEvent(socketEvent)
 	}
-	for _, socketEvent := range l.inboundEvents {
-		l.conns.handleEvent(socketEvent)
-	}
+	l.conns.handleInboundEvents(l.inboundEvents)
 	l.timers.runExpired(l.now)
 	for i := 0; i < len(l.deferred); i++ { //nolint:intrange // A callback may append.
 		l.deferred[i]()

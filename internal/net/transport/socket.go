@@ -81,4 +81,9 @@ func (s socket) getMinRoundTrip() time.Duration {
 	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
+// discardOutputOnClose makes close reset the connection, so that the kernel frees its unsent output.
+func (s socket) discardOutputOnClose() {
+	_ = unix.SetsockoptLinger(int(s), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+}
+
 func (s socket) close() { _ = unix.Close(int(s)) }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"slices"
 )
@@ -11,7 +12,12 @@ const (
 	maxRecordBytes = 16 << 10
 	// recordOverheadBytes is the header, content type and tag of a TLS 1.3 record.
 	recordOverheadBytes = 5 + 1 + 16
+	// maxOpaqueBytes bounds the input that yields no plaintext, such as a handshake. crypto/tls would
+	// buffer a certificate chain of 256 KiB.
+	maxOpaqueBytes = 2 * maxRecordBytes
 )
+
+var errOpaqueInput = fmt.Errorf("more than %d bytes of TLS records without application data", maxOpaqueBytes)
 
 // tlsSession encrypts and decrypts in memory, so that the loop does all socket I/O itself.
 type tlsSession struct {
@@ -43,6 +49,9 @@ func (s *tlsSession) setInput(ciphertext []byte) { s.stream.input = ciphertext }
 // decrypt returns the plaintext of the next record in buffer, or none once the input is used up.
 func (s *tlsSession) decrypt(buffer []byte) ([]byte, error) {
 	count, err := s.conn.Read(buffer)
+	if count > 0 {
+		s.stream.opaqueBytes = 0
+	}
 	if count > 0 || err == error(wouldBlockError{}) { //nolint:errorlint // crypto/tls does not wrap it.
 		return buffer[:count], nil // The next call repeats a permanent error.
 	}
@@ -55,9 +64,23 @@ type recordStream struct {
 	isDetached bool
 	input      []byte
 	output     []byte
+	// opaqueBytes is the input since the last plaintext.
+	opaqueBytes int
+	// bufferBytes estimates the input buffers of the tls.Conn, which never shrink.
+	bufferBytes int
 }
 
 func (s *recordStream) Read(buffer []byte) (int, error) {
+	if s.opaqueBytes > maxOpaqueBytes {
+		return 0, errOpaqueInput
+	}
+	s.bufferBytes = max(s.bufferBytes, len(buffer), s.opaqueBytes)
+	count, err := s.readInput(buffer)
+	s.opaqueBytes += count
+	return count, err
+}
+
+func (s *recordStream) readInput(buffer []byte) (int, error) {
 	if !s.isDetached {
 		return s.Conn.Read(buffer)
 	}

@@ -11,6 +11,14 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	// metadataEntryBytes is what a decoded map entry takes beyond its name and value.
+	metadataEntryBytes = 64
+	// A reply is held as the backend's message, and in the codec's buffer, which is up to twice as large.
+	replyCopyCount = 3
 )
 
 // service implements zephyrv1connect.MetadataServiceHandler.
@@ -85,6 +93,11 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		request.TimeoutMilliseconds = uint32(min(max(1, time.Until(deadline).Milliseconds()), math.MaxUint32))
 	}
+	reservation := getReservation(ctx)
+	replyBytes := estimateReplyBytes(request)
+	if !reservation.tryGrow(metadataEntryBytes*len(request.GetPut().GetUserMetadata()) + replyBytes) {
+		return nil, newMemoryError()
+	}
 	replies := make(chan *wire.Message, 1)
 	s.backend.Submit(request, func(reply *wire.Message) { replies <- reply })
 	select {
@@ -92,10 +105,25 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 		if failure := reply.GetError(); failure != nil {
 			return nil, convertError(failure)
 		}
+		// Only a read may still be refused.
+		reservation.shrink(replyBytes)
+		if heldBytes := replyCopyCount * reply.SizeVT(); reply.GetWriteReply() != nil {
+			reservation.grow(heldBytes)
+		} else if !reservation.tryGrow(heldBytes) {
+			return nil, newMemoryError()
+		}
 		return reply, nil
 	case <-ctx.Done():
 		return nil, ctx.Err() // becomes unavailable or deadline_exceeded
 	}
+}
+
+// estimateReplyBytes returns the memory that the backend may use for the reply to request.
+func estimateReplyBytes(request *wire.Message) int {
+	if list := request.GetList(); list != nil {
+		return keys.EstimatePageBytes(list)
+	}
+	return keys.MaxObjectBytes
 }
 
 // decodeObject returns nil for the empty value of a missing key.

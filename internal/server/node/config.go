@@ -178,10 +178,6 @@ func (c *Config) describeNode() *wire.Node {
 	}
 }
 
-// getTableBytes returns the size of a cache's or witness's table. The rest of the memory is for
-// connections, requests in flight and garbage.
-func (c *Config) getTableBytes() int64 { return c.MemoryBytes / 4 * 3 }
-
 func (c *Config) getAdvertisedAddress() string { return cmp.Or(c.AdvertisedAddress, c.ListenAddress) }
 
 func (c *Config) isLoopbackOnly() bool { return c.CertificateDirectory == "" && !c.IsInsecure }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/url"
@@ -20,6 +21,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/transport"
+	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 	writeTimeout     = 10 * time.Minute
 	idleTimeout      = 2 * time.Minute
 	readinessTimeout = time.Second
-	maxHeaderBytes   = 64 << 10
+	maxHeaderBytes   = 16 << 10
 	maxPartitionSize = 1 << 20
 )
 
@@ -58,7 +60,7 @@ func (n *Node) startHTTPServer() {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
-	listener := n.httpListener
+	listener := httpapi.LimitServer(n.httpServer, n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes, n.budgets.clients)
 	if n.credentials != nil {
 		config := n.credentials.ServerConfig()
 		config.NextProtos = []string{"h2", "http/1.1"}

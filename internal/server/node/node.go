@@ -78,6 +78,7 @@ type Node struct {
 	credentials *certs.Credentials
 	faults      *transport.Faults
 
+	budgets      budgets
 	listener     *transport.Listener
 	httpListener net.Listener
 	httpServer   *http.Server
@@ -103,8 +104,11 @@ func Start(config Config) (*Node, error) {
 		backHeapWithHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
 	}
 	paceGarbageCollection(config.MemoryBytes)
+	if config.servesClients() {
+		limitRuntimeMemory(config.getRuntimeBytes())
+	}
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
-	for _, step := range []func() error{n.openPorts, n.startLoops, n.offerDatagrams, n.openService} {
+	for _, step := range []func() error{n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {
 		if err := step(); err != nil {
 			n.closeTransport()
 			return nil, err

@@ -83,6 +83,11 @@ func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != ni
 
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
 
+// TryReserve implements event.Conn. A simulated process has no memory budget.
+func (c *conn) TryReserve(int) bool { return true }
+
+func (c *conn) Release(int) {}
+
 func (c *conn) Role() event.Role { return event.RoleAny }
 
 func (c *conn) Close() {

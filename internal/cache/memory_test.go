@@ -1,0 +1,82 @@
+package cache
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// limitedConn is a client's connection with freeBytes of budget.
+type limitedConn struct {
+	event.Conn
+	freeBytes int
+	sent      []*wire.Message
+}
+
+func (c *limitedConn) Send(message *wire.Message) { c.sent = append(c.sent, message.CloneVT()) }
+
+func (c *limitedConn) SendWithin(message *wire.Message, _ time.Duration) { c.Send(message) }
+
+func (c *limitedConn) BufferedBytes() int { return 0 }
+
+func (c *limitedConn) TryReserve(byteCount int) bool {
+	if byteCount > c.freeBytes {
+		return false
+	}
+	c.freeBytes -= byteCount
+	return true
+}
+
+func (c *limitedConn) Release(byteCount int) { c.freeBytes += byteCount }
+
+func (h *harness) deliver(conn event.Conn, message *wire.Message) {
+	w := h.cache.workers[0]
+	w.loop.Post(func() { w.HandleMessage(conn, message) })
+	h.world.RunFor(time.Second)
+}
+
+func TestRequestBeyondItsConnectionsBudgetIsRefused(t *testing.T) {
+	h := newHarness(t, Config{})
+	metadata := map[string]string{"m": strings.Repeat("v", 8000)}
+	h.requireSuccess(h.submitTo(h.cache, newPut(&zephyrv1.PutRequest{Key: "large", UserMetadata: metadata})))
+	for name, request := range map[string]*wire.Message{
+		"get":             newGet("large"),
+		"put":             newPut(&zephyrv1.PutRequest{Key: "other", UserMetadata: metadata}),
+		"return_previous": newPut(&zephyrv1.PutRequest{Key: "other", ReturnPrevious: true}),
+		"list":            {Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: testBucket}}},
+	} {
+		request.CallId = 1
+		for freeBytes, expected := range map[int]wire.Code{4 << 10: wire.Code_CODE_RESOURCE_EXHAUSTED, 1 << 20: wire.Code_CODE_UNSPECIFIED} {
+			conn := &limitedConn{freeBytes: freeBytes}
+			h.deliver(conn, request.CloneVT())
+			require.Len(t, conn.sent, 1, name)
+			require.Equal(t, expected, conn.sent[0].GetError().GetCode(), name)
+			require.Equal(t, freeBytes, conn.freeBytes, name)
+		}
+	}
+}
+
+func TestRoutingExportWaitsForBudgetAndIsNotMultiplied(t *testing.T) {
+	h := newHarness(t, Config{})
+	conn, watch := &limitedConn{}, &wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}}
+	h.deliver(conn, watch)
+	require.Empty(t, conn.sent)
+	conn.freeBytes = 1 << 20
+	h.world.RunFor(time.Second)
+	require.Len(t, conn.sent, 1)
+
+	w := h.cache.workers[0]
+	w.loop.Post(func() {
+		for range 1000 {
+			w.HandleMessage(conn, watch)
+		}
+	})
+	h.world.RunFor(time.Second)
+	require.Len(t, conn.sent, 2)
+}

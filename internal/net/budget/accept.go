@@ -1,0 +1,73 @@
+package budget
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// handshakeBytes is the goroutine and the TLS state of a connection that is not yet established.
+	handshakeBytes = 32 << 10
+	// handshakeStallTimeout is above the round trip between any two machines of a cluster.
+	handshakeStallTimeout = 250 * time.Millisecond
+	admissionRetryDelay   = 2 * time.Millisecond
+	// maxUnsentBytes lets the kernel accept a full LIST page at once.
+	maxUnsentBytes = 256 << 10
+)
+
+// NewForHandshakes returns a budget for the connections of one port that are not yet established.
+func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
+	slotCount := min(maxConnectionCount, capacityBytes/4*3/handshakeBytes)
+	return New(Config{
+		CapacityBytes: capacityBytes, MaxConnectionCount: slotCount, StallTimeout: handshakeStallTimeout, ProtectedCount: slotCount / 4,
+	})
+}
+
+// Accept returns the next connection of listener, once the budget has room for its handshake. Later
+// ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
+// connection's reads and writes, after which the caller closes it and the lease.
+func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
+	tcp, err := listener.AcceptTCP()
+	if err != nil {
+		return nil, nil, err
+	}
+	for ; ctx.Err() == nil; time.Sleep(admissionRetryDelay) {
+		if lease, err := b.Open(handshakeBytes, func() { Interrupt(tcp) }); err == nil {
+			// A queue full of silent connections must not take a StallTimeout for each.
+			lease.RecordActivity(time.Now().Add(-getInitialSilence(tcp)))
+			return tcp, lease, nil
+		}
+	}
+	_ = tcp.Close()
+	return nil, nil, net.ErrClosed
+}
+
+// Interrupt fails the pending and later reads and writes of tcp. Unlike Close it does not wait for
+// them, and unlike a deadline it cannot be undone.
+func Interrupt(tcp *net.TCPConn) {
+	// These fail only if the connection has already ended. Without lingering, closing frees the unsent output.
+	_ = tcp.SetLinger(0)
+	_ = tcp.CloseRead()
+	_ = tcp.CloseWrite()
+}
+
+// LimitUnsentOutput keeps the kernel from buffering megabytes for a client that does not read. Those
+// count against the node's cgroup, and would hide the client from the budget.
+func LimitUnsentOutput(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // Without it the budget still holds.
+}
+
+// getInitialSilence returns the age of a connection that has received nothing, and otherwise 0.
+func getInitialSilence(tcp *net.TCPConn) (silence time.Duration) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
+				silence = time.Duration(info.Last_data_recv) * time.Millisecond
+			}
+		})
+	}
+	return silence
+}

@@ -1,0 +1,190 @@
+// Package budget bounds the memory and the file descriptors that connections make a node hold.
+//
+// Each connection has a [Lease] on a [Budget]. Memory that waits for the node, such as a request in
+// flight, is reserved before it is used, and the request is refused if it does not fit. Memory that
+// waits for the remote end, such as an unread reply or half a frame, cannot be refused. It is
+// charged, and when the budget runs low it is taken back by closing its connection.
+//
+// All types are safe for concurrent use. journal/client-limits.md has the measurements.
+package budget
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reclaimInterval is how often a budget that is low looks for connections to close.
+const reclaimInterval = 10 * time.Millisecond
+
+// Config configures a Budget.
+type Config struct {
+	// CapacityBytes can be exceeded by an eighth before connections that have not stalled are closed.
+	CapacityBytes      int
+	MaxConnectionCount int
+	// StallTimeout is how long a connection may be idle or blocked before others can displace it.
+	StallTimeout time.Duration
+	// ProtectedCount connections are never displaced for being idle. If every connection takes longer
+	// than StallTimeout, some therefore still finish.
+	ProtectedCount int
+}
+
+// Budget is the memory and the number of connections that its leases share.
+type Budget struct {
+	config Config
+	// origin is the zero point of the leases' times. It is in the past, so that they are positive.
+	origin             time.Time
+	isReclaimScheduled atomic.Bool
+	// usedBytes is the sum of the leases' fixed bytes, buffers and whole request units.
+	usedBytes                   atomic.Int64
+	refusalCount, evictionCount atomic.Int64
+
+	mutex sync.Mutex
+	// leases holds the open leases, including evicted ones whose owner has yet to close them.
+	leases map[*Lease]struct{}
+	// These sum over the leases that are neither evicted nor closed.
+	connectionCount, protectedCount, fixedBytes int
+}
+
+// New returns a budget without leases.
+func New(config Config) *Budget {
+	return &Budget{config: config, origin: time.Now().Add(-time.Hour), leases: map[*Lease]struct{}{}}
+}
+
+// Open admits a connection that needs fixedBytes for as long as it is open. If the budget has no
+// room, it evicts the connections that have stalled longest, and fails if there are none. Fixed
+// bytes may take three quarters of the capacity, which leaves the rest to requests.
+//
+// evict must close the connection, and soon the lease. It must neither block nor call the budget.
+func (b *Budget) Open(fixedBytes int, evict func()) (*Lease, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.connectionCount >= b.config.MaxConnectionCount || b.fixedBytes+fixedBytes > b.config.CapacityBytes/4*3 {
+		victim := b.findLongestStalled()
+		if victim == nil {
+			b.refusalCount.Add(1)
+			return nil, fmt.Errorf("the node has reached its limit with %d active connections", b.connectionCount)
+		}
+		b.evict(victim)
+	}
+	l := &Lease{budget: b, fixedBytes: fixedBytes, evict: evict, isProtected: b.protectedCount < b.config.ProtectedCount}
+	l.RecordActivity(time.Now())
+	b.leases[l] = struct{}{}
+	b.countLease(l, 1)
+	b.addBytes(fixedBytes)
+	return l, nil
+}
+
+// NewPeerLease returns a lease for the requests of another node. It counts as no connection, is
+// never evicted, and need not be closed.
+func (b *Budget) NewPeerLease() *Lease { return &Lease{budget: b} }
+
+// Usage is the state of a budget.
+type Usage struct {
+	UsedBytes, CapacityBytes, ConnectionCount int
+	// RefusalCount counts connections and reservations. Like EvictionCount, it only rises.
+	RefusalCount, EvictionCount int
+}
+
+// GetUsage returns the current state.
+func (b *Budget) GetUsage() Usage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return Usage{
+		UsedBytes: int(b.usedBytes.Load()), CapacityBytes: b.config.CapacityBytes, ConnectionCount: b.connectionCount,
+		RefusalCount: int(b.refusalCount.Load()), EvictionCount: int(b.evictionCount.Load()),
+	}
+}
+
+func (b *Budget) getFreeBytes() int { return b.config.CapacityBytes - int(b.usedBytes.Load()) }
+
+func (b *Budget) getLowBytes() int { return b.config.CapacityBytes / 4 }
+
+func (b *Budget) isLow() bool { return b.getFreeBytes() < b.getLowBytes() }
+
+func (b *Budget) addBytes(byteCount int) {
+	if b.usedBytes.Add(int64(byteCount)); byteCount > 0 {
+		b.scheduleReclaim()
+	}
+}
+
+func (b *Budget) scheduleReclaim() {
+	if b.isLow() && !b.isReclaimScheduled.Load() && !b.isReclaimScheduled.Swap(true) {
+		time.AfterFunc(reclaimInterval, func() {
+			b.reclaimMemory()
+			b.isReclaimScheduled.Store(false)
+			b.scheduleReclaim()
+		})
+	}
+}
+
+// reclaimMemory evicts connections that have been blocked for StallTimeout, until the budget is no
+// longer low. It evicts others only if the capacity is exceeded, or if buffers leave no room for
+// requests. Blocked connections go first, and among equals the largest.
+func (b *Budget) reclaimMemory() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	type candidate struct {
+		lease                  *Lease
+		rank                   int
+		heldBytes, bufferBytes int
+	}
+	const stalledRank, blockedRank, otherRank = 0, 1, 2
+	var candidates []candidate
+	now, freeBytes, connectionBytes := time.Since(b.origin), b.getFreeBytes(), b.fixedBytes
+	for l := range b.leases {
+		c := candidate{l, otherRank, l.getHeldBytes(), int(l.bufferBytes.Load())}
+		if l.isEvicted {
+			freeBytes += l.fixedBytes + c.heldBytes
+			continue
+		}
+		if blockedAt := time.Duration(l.blockedAt.Load()); blockedAt != 0 {
+			if c.rank = blockedRank; now-blockedAt >= b.config.StallTimeout {
+				c.rank = stalledRank
+			}
+		}
+		candidates, connectionBytes = append(candidates, c), connectionBytes+c.bufferBytes
+	}
+	slackBytes := b.config.CapacityBytes / 8
+	isOverdrawn := func() bool { return freeBytes < -slackBytes || connectionBytes > b.config.CapacityBytes-slackBytes }
+	if !isOverdrawn() {
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.rank != stalledRank })
+	}
+	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Or(x.rank-y.rank, y.heldBytes-x.heldBytes) })
+	for _, c := range candidates {
+		if isOverdrawn() || c.rank == stalledRank && freeBytes < b.getLowBytes() {
+			b.evict(c.lease)
+			freeBytes += c.lease.fixedBytes + c.heldBytes
+			connectionBytes -= c.lease.fixedBytes + c.bufferBytes
+		}
+	}
+}
+
+// findLongestStalled returns nil if no connection has been idle or blocked for StallTimeout.
+func (b *Budget) findLongestStalled() (victim *Lease) {
+	earliest := time.Since(b.origin) - b.config.StallTimeout
+	for l := range b.leases {
+		if stalledAt := l.getStallStart(); !l.isEvicted && stalledAt != 0 && stalledAt <= earliest {
+			victim, earliest = l, stalledAt
+		}
+	}
+	return victim
+}
+
+func (b *Budget) evict(l *Lease) {
+	l.isEvicted = true
+	b.countLease(l, -1)
+	b.evictionCount.Add(1)
+	l.evict()
+}
+
+func (b *Budget) countLease(l *Lease, sign int) {
+	b.connectionCount += sign
+	b.fixedBytes += sign * l.fixedBytes
+	if l.isProtected {
+		b.protectedCount += sign
+	}
+}

@@ -1,0 +1,117 @@
+package budget
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Requests count in whole units, so that a connection with few in flight writes nothing that other
+	// threads share. A connection's fixed bytes cover the remainder.
+	requestUnitBytes = 2 << 10
+	// A reservation needs free memory of heldFactor times what its connection holds, and requestFactor
+	// times its own size. As the budget fills, the largest holders and the largest requests are
+	// therefore refused first, and one connection gets at most a third.
+	heldFactor, requestFactor = 2, 4
+)
+
+// Lease is one connection's part of a budget. A nil *Lease has no limit.
+type Lease struct {
+	budget      *Budget
+	fixedBytes  int
+	evict       func()
+	isProtected bool
+	// isEvicted is guarded by budget.mutex.
+	isEvicted bool
+
+	requestBytes, bufferBytes atomic.Int64
+	// These are durations since budget.origin. blockedAt is 0 unless the connection is blocked.
+	activeAt, blockedAt atomic.Int64
+}
+
+// TryReserve reports whether a request may use byteCount more bytes. If so, the caller must
+// Release them, even after Close.
+func (l *Lease) TryReserve(byteCount int) bool {
+	if l == nil {
+		return true
+	}
+	isPrepaid := int(l.requestBytes.Load())+byteCount < requestUnitBytes
+	if !isPrepaid && heldFactor*l.getHeldBytes()+requestFactor*byteCount > l.budget.getFreeBytes() {
+		l.budget.refusalCount.Add(1)
+		return false
+	}
+	l.Reserve(byteCount)
+	return true
+}
+
+// Reserve is like TryReserve for memory that is already in use.
+func (l *Lease) Reserve(byteCount int) {
+	if l == nil {
+		return
+	}
+	after := int(l.requestBytes.Add(int64(byteCount)))
+	if unitCount := after/requestUnitBytes - (after-byteCount)/requestUnitBytes; unitCount != 0 {
+		l.budget.addBytes(unitCount * requestUnitBytes)
+	}
+}
+
+// Release ends a reservation.
+func (l *Lease) Release(byteCount int) { l.Reserve(-byteCount) }
+
+// SetBufferBytes records the size of the connection's buffers. Its calls must not overlap each other,
+// or overlap or follow Close.
+func (l *Lease) SetBufferBytes(byteCount int) {
+	if l != nil && l.bufferBytes.Load() != int64(byteCount) {
+		l.budget.addBytes(byteCount - int(l.bufferBytes.Swap(int64(byteCount))))
+	}
+}
+
+// RecordActivity records when the connection last delivered a request.
+func (l *Lease) RecordActivity(at time.Time) {
+	if l != nil {
+		l.activeAt.Store(int64(max(1, at.Sub(l.budget.origin))))
+	}
+}
+
+// SetBlockedSince records since when the node has waited for the remote end to read its output or to
+// complete its input. The zero time means that it does not wait.
+func (l *Lease) SetBlockedSince(since time.Time) {
+	switch {
+	case l == nil:
+	case since.IsZero():
+		l.blockedAt.Store(0)
+	default:
+		l.blockedAt.Store(int64(max(1, since.Sub(l.budget.origin))))
+	}
+}
+
+// IsBudgetLow reports whether the connection should give up the buffers that it keeps for reuse.
+func (l *Lease) IsBudgetLow() bool { return l != nil && l.budget.isLow() }
+
+// Close returns the connection's fixed bytes and buffers. It may be called more than once.
+func (l *Lease) Close() {
+	if l == nil {
+		return
+	}
+	b := l.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if _, isOpen := b.leases[l]; !isOpen {
+		return
+	}
+	delete(b.leases, l)
+	if !l.isEvicted {
+		b.countLease(l, -1)
+	}
+	b.addBytes(-l.fixedBytes - int(l.bufferBytes.Swap(0)))
+}
+
+func (l *Lease) getHeldBytes() int { return int(l.requestBytes.Load() + l.bufferBytes.Load()) }
+
+// getStallStart returns since when the connection has been blocked or idle, or 0 if it is neither.
+func (l *Lease) getStallStart() time.Duration {
+	if blockedAt := l.blockedAt.Load(); blockedAt != 0 || l.isProtected || l.requestBytes.Load() > 0 {
+		return time.Duration(blockedAt)
+	}
+	return time.Duration(l.activeAt.Load())
+}

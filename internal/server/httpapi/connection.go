@@ -1,0 +1,166 @@
+package httpapi
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/net/budget"
+)
+
+const (
+	// connectionBytes is the goroutines and buffers of an idle HTTP/2 connection with TLS.
+	connectionBytes = 36 << 10
+	// Input that has reached no handler, such as incomplete headers, is charged from freeInputBytes on,
+	// at decodedInputFactor times its size. net/http and crypto/tls hold no more than maxPendingInputBytes.
+	freeInputBytes       = 4 << 10
+	maxPendingInputBytes = 256 << 10
+	decodedInputFactor   = 4
+
+	maxFrameBytes = 16 << 10
+	// receiveWindowBytes bounds the request bodies of one HTTP/2 connection that no handler has read.
+	receiveWindowBytes = 256 << 10
+)
+
+// LimitServer makes the connections and requests of server count against budgets, and returns the
+// listener to serve, with or without TLS around it. A connection moves from handshakes to clients
+// with its first request or its HTTP/2 preface.
+func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, clients *budget.Budget) net.Listener {
+	server.Handler = limitRequests(server.Handler)
+	server.HTTP2 = &http.HTTP2Config{
+		MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
+	}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateActive {
+			unwrapConnection(conn).establish(clients)
+		}
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &limitedListener{listener, handshakes, ctx, cancel}
+}
+
+type limitedListener struct {
+	*net.TCPListener
+	handshakes *budget.Budget
+	// ctx ends when Close is called.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	tcp, lease, err := l.handshakes.Accept(l.ctx, l.TCPListener)
+	if err != nil {
+		return nil, err
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { budget.LimitUnsentOutput(int(fd)) }) // It fails only after Close.
+	}
+	return &connection{TCPConn: tcp, lease: lease}, nil
+}
+
+func (l *limitedListener) Close() error {
+	l.cancel()
+	return l.TCPListener.Close()
+}
+
+type connectionKey struct{}
+
+// connection is an accepted connection and its lease.
+type connection struct {
+	*net.TCPConn
+
+	mutex sync.Mutex
+	// lease is on the budget for clients if isEstablished, and otherwise on that for handshakes.
+	lease                   *budget.Lease
+	isEstablished, isClosed bool
+	// refusal is why the connection could not be established.
+	refusal error
+	// pendingInputBytes is what has been read since a request last began or ended.
+	pendingInputBytes int
+	// waits holds the start time of each read or write that a handler is blocked in, oldest first.
+	waits list.List
+}
+
+func unwrapConnection(conn net.Conn) *connection {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return conn.(*connection)
+}
+
+func (c *connection) establish(clients *budget.Budget) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEstablished || c.isClosed {
+		return
+	}
+	var lease *budget.Lease
+	if lease, c.refusal = clients.Open(connectionBytes, func() { budget.Interrupt(c.TCPConn) }); c.refusal == nil {
+		c.lease.Close()
+		c.lease, c.isEstablished, c.pendingInputBytes = lease, true, 0
+	}
+}
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.TCPConn.Read(buffer)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setPendingInput(c.pendingInputBytes + count)
+	return count, err
+}
+
+func (c *connection) setPendingInput(byteCount int) {
+	if c.pendingInputBytes = min(byteCount, maxPendingInputBytes); !c.isClosed {
+		c.lease.SetBufferBytes(decodedInputFactor * max(0, c.pendingInputBytes-freeInputBytes))
+	}
+}
+
+func (c *connection) Close() error {
+	err := c.TCPConn.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.lease.Close()
+	return err
+}
+
+// recordActivity records that a request begins or ends. It returns the lease, and an error if the
+// connection may not be served.
+func (c *connection) recordActivity() (*budget.Lease, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setPendingInput(0)
+	c.lease.RecordActivity(time.Now())
+	return c.lease, c.refusal
+}
+
+// beginWait records that a handler waits for the client, until it passes the result to endWait.
+func (c *connection) beginWait() *list.Element {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wait := c.waits.PushBack(time.Now())
+	c.publishOldestWait()
+	return wait
+}
+
+func (c *connection) endWait(wait *list.Element) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.waits.Remove(wait)
+	c.publishOldestWait()
+}
+
+func (c *connection) publishOldestWait() {
+	var since time.Time
+	if oldest := c.waits.Front(); oldest != nil {
+		since = oldest.Value.(time.Time)
+	}
+	c.lease.SetBlockedSince(since)
+}

@@ -1,0 +1,157 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/budget"
+)
+
+const (
+	// requestBytes is the goroutine, the stream and the buffers of a small request.
+	requestBytes = 20 << 10
+	// headerEntryBytes is what a header takes beyond its name and value.
+	headerEntryBytes = 64
+	// retryAfterMilliseconds is the delay that a refusal suggests.
+	retryAfterMilliseconds = 20
+)
+
+func newRefusal(message string) *connect.Error {
+	return convertError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: retryAfterMilliseconds})
+}
+
+func newMemoryError() *connect.Error {
+	return newRefusal("the connection has its share of the node's memory in requests and unread replies")
+}
+
+// limitRequests reserves the memory of each request until its response has left.
+func limitRequests(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		conn := request.Context().Value(connectionKey{}).(*connection)
+		lease, refusal := conn.recordActivity()
+		reserved := &reservation{lease: lease}
+		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
+		defer func() {
+			reserved.shrink(int(reserved.byteCount.Load()))
+			_, _ = conn.recordActivity()
+		}()
+
+		if byteCount := estimateRequestBytes(request); refusal == nil && reserved.tryGrow(byteCount) {
+			request = request.WithContext(context.WithValue(request.Context(), reservationKey{}, reserved))
+			request.Body = &limitedBody{request.Body, conn, reserved}
+			next.ServeHTTP(limited, request)
+		} else {
+			reserved.grow(requestBytes) // The client may not read the refusal either.
+			failure := newMemoryError()
+			if refusal != nil {
+				failure = newRefusal(refusal.Error())
+				writer.Header().Set("Connection", "close")
+			}
+			_ = errorWriter.Write(limited, request, failure) // fails only if the client is gone
+		}
+		// HTTP/2 would otherwise send the rest after the handler, where each stream can wait uncounted.
+		if request.ProtoMajor == 2 && !limited.isFlushed {
+			limited.Flush()
+		}
+	})
+}
+
+// estimateRequestBytes returns the memory of request before its body is read.
+func estimateRequestBytes(request *http.Request) int {
+	byteCount := requestBytes + len(request.RequestURI)
+	for name, values := range request.Header {
+		for _, value := range values {
+			byteCount += headerEntryBytes + len(name) + len(value)
+			isEncoding := name == "Content-Encoding" || name == "Grpc-Encoding" || name == "Connect-Content-Encoding"
+			if isEncoding && value != "identity" {
+				byteCount += maxRequestBytes // A few bytes can expand to the limit.
+			}
+		}
+	}
+	return byteCount
+}
+
+type reservationKey struct{}
+
+// reservation is the memory of one request. A nil *reservation has no limit.
+type reservation struct {
+	lease     *budget.Lease
+	byteCount atomic.Int64
+}
+
+// getReservation returns nil for a server without LimitServer.
+func getReservation(ctx context.Context) *reservation {
+	reserved, _ := ctx.Value(reservationKey{}).(*reservation)
+	return reserved
+}
+
+func (r *reservation) tryGrow(byteCount int) bool {
+	if r == nil {
+		return true
+	}
+	isReserved := r.lease.TryReserve(byteCount)
+	if isReserved {
+		r.byteCount.Add(int64(byteCount))
+	}
+	return isReserved
+}
+
+func (r *reservation) grow(byteCount int) {
+	if r != nil {
+		r.lease.Reserve(byteCount)
+		r.byteCount.Add(int64(byteCount))
+	}
+}
+
+func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
+
+// limitedBody reserves memory for what it reads.
+type limitedBody struct {
+	io.ReadCloser
+	conn        *connection
+	reservation *reservation
+}
+
+func (b *limitedBody) Read(buffer []byte) (int, error) {
+	wait := b.conn.beginWait()
+	count, err := b.ReadCloser.Read(buffer)
+	b.conn.endWait(wait)
+	if count > 0 && !b.reservation.tryGrow(decodedInputFactor*count) {
+		return 0, newMemoryError()
+	}
+	return count, err
+}
+
+// limitedWriter records how long the client takes to accept a response.
+type limitedWriter struct {
+	http.ResponseWriter
+	conn        *connection
+	reservation *reservation
+	isFlushed   bool
+}
+
+func (w *limitedWriter) Write(data []byte) (int, error) {
+	// JSON escapes can make a response larger than all that was reserved for it.
+	if missingBytes := len(data) - int(w.reservation.byteCount.Load()); missingBytes > 0 {
+		w.reservation.grow(missingBytes)
+	}
+	defer w.conn.endWait(w.conn.beginWait())
+	w.isFlushed = false
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush implements http.Flusher, which gRPC needs.
+func (w *limitedWriter) Flush() {
+	defer w.conn.endWait(w.conn.beginWait())
+	w.isFlushed = true
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+// Unwrap serves http.ResponseController.
+func (w *limitedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/transport"
+)
+
+const (
+	// codeBytes is the resident part of the binary, and baseRuntimeBytes the Go memory of a node
+	// without clients.
+	codeBytes, baseRuntimeBytes = 32 << 20, 8 << 20
+	// clientStallTimeout is how long a client may leave a reply unread, a request incomplete or its
+	// connection idle before it can be closed in favour of others.
+	clientStallTimeout = time.Second
+)
+
+// budgets divides what senders other than established nodes can make a node hold. Each port has its
+// own for handshakes, so that neither clients nor a flood of the HTTP port keep nodes from connecting.
+type budgets struct{ nativeHandshakes, httpHandshakes, clients *budget.Budget }
+
+// budgetShares holds one quantity for each of the budgets.
+type budgetShares struct{ nativeHandshakes, httpHandshakes, clients int }
+
+func (c *Config) servesClients() bool { return c.Role == wire.NodeRole_NODE_ROLE_CACHE }
+
+func (c *Config) getBudgetBytes() budgetShares {
+	memoryBytes := int(c.MemoryBytes)
+	if c.servesClients() {
+		// Thousands of clients need as much on a small cache as on a large one.
+		clientBytes := max(16<<20, min(memoryBytes/4, 64<<20), memoryBytes/10)
+		return budgetShares{clientBytes / 8, clientBytes / 16, clientBytes}
+	}
+	handshakeBytes := min(max(4<<20, memoryBytes/16), 64<<20)
+	return budgetShares{handshakeBytes, handshakeBytes / 4, handshakeBytes / 2}
+}
+
+// getBudgetDescriptors leaves the rest of descriptorLimit to files and other nodes. A native handshake
+// briefly has two descriptors.
+func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
+	if c.servesClients() {
+		return budgetShares{descriptorLimit / 16, descriptorLimit / 16, descriptorLimit / 8 * 5}
+	}
+	return budgetShares{descriptorLimit / 8, descriptorLimit / 16, descriptorLimit / 16}
+}
+
+// getRuntimeBytes returns the memory of the Go runtime of a cache: its budgets and their
+// garbage, or more if the table leaves more.
+func (c *Config) getRuntimeBytes() int64 {
+	shares := c.getBudgetBytes()
+	budgetBytes := int64(shares.nativeHandshakes + shares.httpHandshakes + shares.clients)
+	return max(baseRuntimeBytes+budgetBytes*(100+minGCPercent)/100, c.MemoryBytes/4-codeBytes)
+}
+
+// getTableBytes returns the size of a cache's or witness's table.
+func (c *Config) getTableBytes() int64 {
+	if !c.servesClients() {
+		return c.MemoryBytes / 4 * 3
+	}
+	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), c.MemoryBytes/4)
+}
+
+func (n *Node) applyBudgets() error {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	byteCounts, descriptorCounts := n.config.getBudgetBytes(), n.config.getBudgetDescriptors(int(min(limit.Cur, math.MaxInt32)))
+	n.budgets = budgets{
+		nativeHandshakes: budget.NewForHandshakes(byteCounts.nativeHandshakes, descriptorCounts.nativeHandshakes),
+		httpHandshakes:   budget.NewForHandshakes(byteCounts.httpHandshakes, descriptorCounts.httpHandshakes),
+		clients: budget.New(budget.Config{
+			CapacityBytes: byteCounts.clients, MaxConnectionCount: descriptorCounts.clients, StallTimeout: clientStallTimeout,
+		}),
+	}
+	n.listener.SetLimits(transport.Limits{
+		Handshakes: n.budgets.nativeHandshakes, Clients: n.budgets.clients, ServesClients: n.config.servesClients(),
+	})
+	registerBudgetMetrics(n.metrics, "native_handshakes", n.budgets.nativeHandshakes)
+	registerBudgetMetrics(n.metrics, "http_handshakes", n.budgets.httpHandshakes)
+	registerBudgetMetrics(n.metrics, "clients", n.budgets.clients)
+	return nil
+}
+
+func registerBudgetMetrics(registerer prometheus.Registerer, name string, source *budget.Budget) {
+	factory := promauto.With(registerer)
+	describe := func(metric, help string) prometheus.Opts {
+		return prometheus.Opts{Name: "zephyr_budget_" + metric, Help: help, ConstLabels: prometheus.Labels{"budget": name}}
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("used_bytes", "Memory of connections, requests and unread replies.")),
+		func() float64 { return float64(source.GetUsage().UsedBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("capacity_bytes", "The limit on that memory.")),
+		func() float64 { return float64(source.GetUsage().CapacityBytes) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("connections", "Open connections.")),
+		func() float64 { return float64(source.GetUsage().ConnectionCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts(describe("refusals_total", "Attempts to admit a connection or request that found no room.")),
+		func() float64 { return float64(source.GetUsage().RefusalCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts(describe("evictions_total", "Connections closed to make room.")),
+		func() float64 { return float64(source.GetUsage().EvictionCount) })
+}

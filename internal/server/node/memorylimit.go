@@ -1,0 +1,52 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"slices"
+)
+
+// A fixed limit below the live heap would make the runtime collect without pause. So the limit leaves
+// 1/minGarbageDivisor of the live heap for garbage. That heap is the lowest of liveSampleCount cycles,
+// because a cycle also counts as live whatever was allocated while it ran.
+const (
+	minGarbageDivisor = 8
+	liveSampleCount   = 8
+)
+
+// memoryLimiter sets the runtime's memory limit after each garbage collection.
+type memoryLimiter struct {
+	maxBytes   int64
+	liveBytes  [liveSampleCount]int64
+	cycleCount int
+}
+
+// limitRuntimeMemory makes the runtime collect earlier and return free pages as its memory nears
+// maxBytes, unless GOMEMLIMIT is set. Garbage thereby uses what the budgets leave unused.
+func limitRuntimeMemory(maxBytes int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		(&memoryLimiter{maxBytes: maxBytes}).adjustLimit()
+	}
+}
+
+func (l *memoryLimiter) adjustLimit() {
+	readBytes := func(name string) int64 {
+		samples := []metrics.Sample{{Name: name + ":bytes"}}
+		metrics.Read(samples)
+		return int64(samples[0].Value.Uint64())
+	}
+	overheadBytes := readBytes("/memory/classes/total") -
+		readBytes("/memory/classes/heap/objects") - readBytes("/memory/classes/heap/free") - readBytes("/memory/classes/heap/released")
+	debug.SetMemoryLimit(l.recordCycle(readBytes("/gc/heap/live"), overheadBytes))
+	runtime.AddCleanup(new(*byte), (*memoryLimiter).adjustLimit, l) // after the next cycle, as in adjustGCPercent
+}
+
+// recordCycle returns the limit. overheadBytes is the runtime's memory outside heap objects.
+func (l *memoryLimiter) recordCycle(liveBytes, overheadBytes int64) int64 {
+	l.liveBytes[l.cycleCount%liveSampleCount] = liveBytes
+	l.cycleCount++
+	lowestBytes := slices.Min(l.liveBytes[:])
+	return max(l.maxBytes, overheadBytes+lowestBytes+lowestBytes/minGarbageDivisor)
+}
