@@ -47,7 +47,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 	}
 	maxItems := min(cmp.Or(int(body.GetMaxKeys()), keys.MaxListKeys), keys.MaxListKeys)
 	account, cost := keys.HashAccount(body.Account, body.Bucket), listBaseCost+maxItems/listItemsPerCost
-	if !w.admitRequest(&r, account, cost, keys.EstimatePageBytes(body)) {
+	if !w.admitRequest(&r, account, cost, 2*keys.EstimatePageBytes(body)) { // The reply is a second copy.
 		return
 	}
 	l := &list{body: body}

@@ -55,6 +55,7 @@ type reader struct {
 	store        *Store
 	limiter      *admission.FairLimiter
 	trigger      *event.Trigger
+	scans        *scanGate
 	queue        []*read
 	jobCount     int
 	waitingCount int
@@ -69,6 +70,7 @@ func newReader(s *Store) *reader {
 		reader.runLoopReads()
 		reader.startJobs()
 	})
+	reader.scans = newScanGate(s.loop, s.config.MemoryBytes, reader.trigger.Schedule)
 	return reader
 }
 
@@ -252,11 +254,19 @@ func (i *read) forEachPending(visit func(index int)) {
 func (r *reader) startJobs() {
 	jobCost := max(minReadJobCost, r.limiter.GetTotalCost()/r.store.config.WorkerCount)
 	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
+		firstIndex := slices.IndexFunc(r.queue, r.canStart)
+		if firstIndex < 0 {
+			r.scans.scheduleRetry()
+			return
+		}
 		// A scan takes as long as dozens of lookups, so the two never share a job.
-		isScan, cost := r.queue[0].request.Scan != nil, 0
+		isScan, cost := r.queue[firstIndex].request.Scan != nil, 0
 		var job []*read
 		r.queue = slices.DeleteFunc(r.queue, func(item *read) bool {
-			isTaken := cost < jobCost && (item.request.Scan != nil) == isScan
+			isTaken := cost < jobCost && (item.request.Scan != nil) == isScan && r.canStart(item)
+			if isTaken && isScan {
+				r.scans.acquire()
+			}
 			if isTaken {
 				job, cost = append(job, item), cost+item.cost
 			}
@@ -264,6 +274,11 @@ func (r *reader) startJobs() {
 		})
 		r.startJob(job)
 	}
+}
+
+// canStart lets an expired scan pass a full connection, because it builds no page.
+func (r *reader) canStart(item *read) bool {
+	return item.request.Scan == nil || r.scans.canStart(item.call.conn) || item.call.deadline <= r.store.loop.Now()
 }
 
 func (r *reader) startJob(job []*read) {
@@ -286,7 +301,9 @@ func (r *reader) startJob(job []*read) {
 		r.jobCount--
 		for _, item := range job {
 			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.getUnitCost()) })
-			r.finish(item, err)
+			if r.finish(item, err); item.request.Scan != nil {
+				r.scans.release()
+			}
 		}
 		if len(r.queue) > 0 {
 			r.trigger.Schedule()

@@ -25,6 +25,9 @@ const (
 	maxClientReadBytes = 32 << 10
 	// maxHeldBytes is the output from which a write costs mostly by the byte, so waiting saves little.
 	maxHeldBytes = 16 << 10
+	// Replies are written from maxReplyBatchBytes on, without waiting for the end of the iteration.
+	// A larger batch would save nothing, and outgrow the buffers that the loop reuses.
+	maxReplyBatchBytes = 256 << 10
 	// Linux delays acknowledgements by itself only after a write that follows a read within 40 ms.
 	// maxInteractiveGap is below that by the time for which input may have waited.
 	maxInteractiveGap = 30 * time.Millisecond
@@ -107,7 +110,7 @@ func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
 	} else {
 		c.set.markDirty(c)
 	}
-	if len(c.frames) >= maxClientBatchBytes && c.isClient() {
+	if len(c.frames) >= maxReplyBatchBytes && c.isInbound {
 		c.flush()
 	}
 }

@@ -17,9 +17,6 @@ const (
 	clientConnectionBytes = 8 << 10
 	// clientReadPauseBytes is readPauseBytes for a client.
 	clientReadPauseBytes = 64 << 10
-	// Replies to a client are written from maxClientBatchBytes on, without waiting for the end of the
-	// iteration. A larger batch would save nothing, and outgrow the buffers that the loop reuses.
-	maxClientBatchBytes = 256 << 10
 	// An iteration stops reading clients once they have delivered maxClientWorkBytes, where each message
 	// counts as its size and messageWorkBytes. Timers and peers then wait tens of milliseconds at most.
 	maxClientWorkBytes = 2 << 20

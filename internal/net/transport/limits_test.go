@@ -65,7 +65,8 @@ func TestClientDatagramIsRefusedBeforeItIsDecoded(t *testing.T) {
 	node, client := createCredentials(t)
 	requests := newRecorder(nil)
 	_, address := startLimitedServer(t, node, newAmpleLimits(), requests)
-	c := dialEchoServer(t, address, client)
+	c := &datagramClient{recorder: newRecorder(nil), t: t, loop: startLoop(t, LoopConfig{Credentials: client})}
+	c.conn = dialAndSend(c.loop, address, c.recorder).(*conn)
 	c.waitForPath(true)
 	require.EqualValues(t, 1, c.sendOnPath(c.newCall(1, true)))
 	require.Equal(t, wire.Code_CODE_PERMISSION_DENIED, receiveValue(t, c.messages).GetError().GetCode())
