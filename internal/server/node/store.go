@@ -30,6 +30,7 @@ func openStoreService(env *environment) (service, error) {
 	if err != nil {
 		return nil, err
 	}
+	env.metrics.MustRegister(deviceCollector{env.config.DataDirectory})
 	s := &storeService{environment: env}
 	settings := env.config.Store
 	s.storeConfig = store.Config{

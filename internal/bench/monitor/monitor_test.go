@@ -1,0 +1,45 @@
+package monitor
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/bench/report"
+	"github.com/zephyrline/zephyr/internal/bench/workload"
+)
+
+func scrapeCounters(t *testing.T, device string, count int) metrics {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, "%s{device=%q} %d\n%s %d\n", metricDeviceReads, device, count, metricReceivedBytes, count)
+		fmt.Fprintf(writer, "%s{checksum=\"\",version=\"v1.2.3\"} 1\n", metricBuildInfo)
+	}))
+	defer server.Close()
+	scraped, err := scrapeMetrics(t.Context(), server.Client(), server.URL)
+	require.NoError(t, err)
+	return scraped
+}
+
+func TestSecondCountsEachDeviceOnceAndOnlyBytesIntoCaches(t *testing.T) {
+	m, server := &Monitor{}, &report.Server{CPUSecondsByRole: map[string]float64{}}
+	var previous []metrics
+	for _, node := range []struct {
+		role, address, device string
+		increase              int
+	}{
+		{"store", "first:1", "8:0", 1}, {"store", "first:2", "8:0", 1}, {"store", "first:3", "8:16", 10},
+		{"store", "second:1", "8:0", 100}, {"cache", "third:1", "", 1000},
+	} {
+		m.nodes = append(m.nodes, Node{Role: node.role, HTTPAddress: node.address})
+		previous = append(previous, scrapeCounters(t, node.device, 5000))
+		m.latest = append(m.latest, scrapeCounters(t, node.device, 5000+node.increase))
+	}
+	m.addSecond(server, &workload.Workload{}, previous)
+	m.describeCluster(server)
+	require.Equal(t, 111.0, server.DiskReadCount)
+	require.Equal(t, 1000.0, server.CacheReceivedBytes)
+	require.Equal(t, []string{"v1.2.3"}, server.Cluster.Versions)
+}
