@@ -3,8 +3,8 @@ GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto prot
 # Every module that holds code. The tools module only pins versions.
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
 SEEDS ?= 100000
-# These packages run on one goroutine, or are the slow seeded tests of code that does.
-SEQUENTIAL_PACKAGES := /internal/control/placement$$|/internal/control/splitpolicy$$|/test/simulation$$|/test/scenarios$$
+# The race detector skips these packages, whose tests are slow and run on one goroutine.
+SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|test/simulation|test/scenarios)$$
 
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done

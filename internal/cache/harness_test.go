@@ -65,8 +65,12 @@ func (h *harness) serveHeartbeat(conn event.Conn, message *wire.Message) {
 
 // grantLease answers the heartbeat of a cache with a roster that revokes no witness.
 func grantLease(conn event.Conn, message *wire.Message) {
+	heartbeat := message.GetControl().GetHeartbeat()
+	if heartbeat == nil { // A cache pings a controller that is slow to answer.
+		return
+	}
 	granted := &wire.HeartbeatResponse{ClusterId: 1}
-	if heartbeat := message.GetControl().GetHeartbeat(); !heartbeat.ReleasesRegistration {
+	if !heartbeat.ReleasesRegistration {
 		granted.RegistrationId, granted.LeaseMilliseconds = 1, 10_000
 		granted.Roster = &wire.Roster{Cell: heartbeat.Node.Cell, Version: 1}
 	}

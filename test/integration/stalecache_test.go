@@ -46,6 +46,7 @@ func runMainOnEveryInterface(t *testing.T, serverBinary string, check func(t *te
 }
 
 func TestBenchFailsCacheThatIgnoresWitnesses(t *testing.T) {
+	t.Parallel()
 	mutantPath := filepath.Join(t.TempDir(), "zephyr")
 	require.NoError(t, mutation.BuildBinary(t.Context(), mutantPath, ignoredWitnesses))
 	runMainOnEveryInterface(t, mutantPath, func(t *testing.T, exitCode int, result report.Result) {
@@ -60,6 +61,7 @@ func TestBenchFailsCacheThatIgnoresWitnesses(t *testing.T) {
 }
 
 func TestBenchPassesCorrectCache(t *testing.T) {
+	t.Parallel()
 	runMainOnEveryInterface(t, binaryPath, func(t *testing.T, exitCode int, result report.Result) {
 		require.Empty(t, result.ViolationExamples)
 		require.Zero(t, exitCode)
