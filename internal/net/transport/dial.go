@@ -25,7 +25,7 @@ func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.
 		result, err := l.connect(ctx, address, expected)
 		if err != nil {
 			l.Post(func() { c.fail(err) })
-		} else if !l.inbox.push(func() { c.attach(result) }) {
+		} else if !l.inbox.push(func() { c.attach(result); l.watchName(c, address, result) }) {
 			result.socket.close()
 		}
 	})

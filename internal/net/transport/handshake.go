@@ -26,6 +26,7 @@ type handshakeResult struct {
 	binding   event.Binding
 	// peerAddress is the address that the peer advertised. It is empty for a client.
 	peerAddress string
+	remoteIP    net.IP
 }
 
 // handshake is one end's part in establishing a connection. After the TLS handshake, the dialer and
@@ -48,7 +49,7 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 	if h.isDialer {
 		wrap, exchangePreambles = tls.Client, offerPreamble
 	}
-	result := &handshakeResult{role: event.RoleAny}
+	result := &handshakeResult{role: event.RoleAny, remoteIP: tcp.RemoteAddr().(*net.TCPAddr).IP}
 	var stream io.ReadWriter = tcp
 	if h.tlsConfig != nil {
 		result.tls = newTLSSession(tcp, h.tlsConfig, wrap)
