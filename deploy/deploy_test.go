@@ -44,12 +44,7 @@ func TestEveryAlertHasOperationsSection(t *testing.T) {
 // addresses in place of machines and the units' command lines in place of systemd.
 func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	require.True(t, json.Valid([]byte(readFile(t, dashboardPath))))
-	d := deployment{t: t, directory: t.TempDir()}
-	build, err := exec.Command("go", "build", "-o", d.getPath("zephyr"), "../cmd/zephyr").CombinedOutput()
-	require.NoError(t, err, "%s", build)
-
-	// The units' ports are fixed, so a random subnet keeps concurrent runs apart.
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	d, subnet := newDeployment(t), newSubnet()
 	hosts := []string{subnet + "1", subnet + "2", subnet + "3"}
 	stores := strings.Join(hosts, ":7411,") + ":7411"
 	d.runCommand("certs", "--dir=authority", "--roles=admin,client", "--out=operator")
@@ -88,6 +83,16 @@ type deployment struct {
 	t         *testing.T
 	directory string
 }
+
+func newDeployment(t *testing.T) deployment {
+	d := deployment{t: t, directory: t.TempDir()}
+	build, err := exec.Command("go", "build", "-o", d.getPath("zephyr"), "../cmd/zephyr").CombinedOutput()
+	require.NoError(t, err, "%s", build)
+	return d
+}
+
+// newSubnet returns a random loopback prefix, which keeps concurrent runs apart although the ports are fixed.
+func newSubnet() string { return fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)) }
 
 func (d deployment) getPath(name string) string { return filepath.Join(d.directory, name) }
 

@@ -41,6 +41,10 @@ Roles: "node" for stores, witnesses and caches; "client" for the metadata API;
 				return newUsageError("--roles has %q, expected node, client or admin", role)
 			}
 		}
+		if len(*hosts) > 0 && !slices.Contains(*roles, certs.RoleNode) {
+			return newUsageError("--hosts applies only to the node certificate, but --roles is %q", *roles)
+		}
+		hostsByRole := map[string][]string{certs.RoleNode: *hosts}
 		if err := certs.CreateAuthority(*authorityDirectory); err == nil {
 			fmt.Fprintln(command.OutOrStdout(), "created the authority", filepath.Join(*authorityDirectory, "ca.crt"))
 		} else if !errors.Is(err, certs.ErrAuthorityExists) {
@@ -48,7 +52,7 @@ Roles: "node" for stores, witnesses and caches; "client" for the metadata API;
 		}
 		directory := cmp.Or(*outputDirectory, *authorityDirectory)
 		for _, role := range *roles {
-			if err := certs.IssueInto(*authorityDirectory, directory, role, *hosts...); err != nil {
+			if err := certs.IssueInto(*authorityDirectory, directory, role, hostsByRole[role]...); err != nil {
 				return err
 			}
 			fmt.Fprintln(command.OutOrStdout(), "issued", filepath.Join(directory, role+".crt"))

@@ -40,6 +40,7 @@ func TestBadUsageNamesTheCause(t *testing.T) {
 		"dev --caches 0":                       "positive integer",
 		"dev --port 70000":                     "port is 70000",
 		"init --stores a:1,b:1":                "3 or 5 stores",
+		"certs --roles client --hosts h":       "--hosts applies only to the node certificate",
 		"certs --roles root":                   "expected node, client or admin",
 		"store":                                "--data-dir is required",
 		"store --data-dir d --cell 0":          "--cell is 0",

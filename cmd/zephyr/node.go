@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,10 @@ import (
 const signalHelp = `
 
 SIGTERM or SIGINT hands off the node's work and stops it; a second signal skips
-the hand-off. SIGHUP reloads the certificates.`
+the hand-off. SIGHUP reloads the certificates, as does a change of their files.`
+
+// certificatePollInterval is how often a node looks for renewed certificates. In a container, nothing sends SIGHUP.
+const certificatePollInterval = 10 * time.Second
 
 func newStoreCommand() *cobra.Command {
 	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_STORE, 7410)
@@ -140,10 +144,12 @@ func runNode(ctx context.Context, config node.Config) error {
 	case <-ctx.Done():
 		return nil // a store may be waiting for disk space, and has nothing to hand off yet
 	}
-	for {
+	for polls := time.Tick(certificatePollInterval); ; {
 		select {
 		case <-reloadSignals:
 			running.ReloadCertificates()
+		case <-polls:
+			running.ReloadChangedCertificates()
 		case err := <-running.FatalErrors():
 			return err
 		case <-ctx.Done():

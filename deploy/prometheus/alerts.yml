@@ -120,3 +120,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.role }} at {{ $labels.instance }} refuses connections during the handshake."
+
+      - alert: ZephyrCertificateExpiring
+        expr: zephyr_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: ZephyrVersionsDiffer
+        expr: count(count by (version) (zephyr_go_build_info)) > 1
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes have run {{ $value }} different versions for 6 hours."

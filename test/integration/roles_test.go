@@ -106,8 +106,9 @@ func TestCertificateRoles(t *testing.T) {
 		foreign.GetClientCertificate = loadCredentials(t, foreignDirectory, certs.RoleAdmin).ClientConfig().GetClientCertificate
 
 		for _, node := range []localcluster.Node{store, witness, cache} {
-			for _, config := range []*tls.Config{anonymous, foreign} {
-				for _, address := range []string{node.Address, node.HTTPAddress} {
+			// TestOperationsUnderTLS covers the HTTP port without a certificate.
+			for config, addresses := range map[*tls.Config][]string{anonymous: {node.Address}, foreign: {node.Address, node.HTTPAddress}} {
+				for _, address := range addresses {
 					// In TLS 1.3 the client learns of the refusal with its first read.
 					connection, err := (&tls.Dialer{Config: config}).DialContext(newContext(t), "tcp", address)
 					if err == nil {

@@ -28,7 +28,7 @@ const (
 
 // LimitServer makes the connections and requests of server count against budgets, and returns the
 // listener to serve, with or without TLS around it. A connection moves from handshakes to clients
-// with its first request or its HTTP/2 preface.
+// with its first request or its HTTP/2 preface, unless it is a TLS connection without a certificate.
 func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, clients *budget.Budget) net.Listener {
 	server.Handler = limitRequests(server.Handler)
 	server.HTTP2 = &http.HTTP2Config{
@@ -38,7 +38,7 @@ func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, cli
 		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateActive {
+		if state == http.StateActive && !isAnonymous(conn) {
 			unwrapConnection(conn).establish(clients)
 		}
 	}
@@ -93,6 +93,11 @@ func unwrapConnection(conn net.Conn) *connection {
 		conn = secured.NetConn()
 	}
 	return conn.(*connection)
+}
+
+func isAnonymous(conn net.Conn) bool {
+	secured, isTLS := conn.(*tls.Conn)
+	return isTLS && len(secured.ConnectionState().PeerCertificates) == 0
 }
 
 func (c *connection) establish(clients *budget.Budget) {

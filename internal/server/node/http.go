@@ -48,10 +48,10 @@ func (n *Node) startHTTPServer() {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(n.credentials == nil)
 	n.httpServer = &http.Server{
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		Handler: n.restrictAnonymous(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set(adminclient.AddressHeader, n.description.Address)
 			handler.ServeHTTP(writer, request)
-		}),
+		})),
 		Protocols:         &protocols,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
@@ -62,7 +62,7 @@ func (n *Node) startHTTPServer() {
 	}
 	listener := httpapi.LimitServer(n.httpServer, n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes, n.budgets.clients)
 	if n.credentials != nil {
-		config := n.credentials.ServerConfig()
+		config := n.credentials.AnonymousServerConfig()
 		config.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, config)
 	}
@@ -75,9 +75,7 @@ func (n *Node) startHTTPServer() {
 
 func (n *Node) registerRoutes() {
 	n.routes.HandleFunc("GET "+adminclient.MetricsPath, n.handleMetrics)
-	n.routes.HandleFunc("GET "+adminclient.HealthPath, func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(writer, "ok")
-	})
+	n.routes.HandleFunc("GET "+adminclient.HealthPath, handleHealth)
 	n.routes.HandleFunc("GET "+adminclient.ReadinessPath, n.handleReadiness)
 
 	n.adminRoutes.HandleFunc("/debug/pprof/", pprof.Index)
@@ -96,6 +94,8 @@ func (n *Node) handleMetrics(writer http.ResponseWriter, request *http.Request) 
 	}
 	promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 }
+
+func handleHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
 
 func (n *Node) handleReadiness(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithTimeout(request.Context(), readinessTimeout)

@@ -17,7 +17,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -108,7 +107,7 @@ func Start(config Config) (*Node, error) {
 		limitRuntimeMemory(config.getRuntimeBytes())
 	}
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
-	for _, step := range []func() error{n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {
+	for _, step := range []func() error{n.loadCertificates, n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {
 		if err := step(); err != nil {
 			n.closeTransport()
 			return nil, err
@@ -128,19 +127,6 @@ func Start(config Config) (*Node, error) {
 
 // FatalErrors delivers an error after which the process must exit.
 func (n *Node) FatalErrors() <-chan error { return n.fatalErrors }
-
-// ReloadCertificates reads the certificates again, for new connections. If they are invalid, it
-// logs the cause and keeps the old ones.
-func (n *Node) ReloadCertificates() {
-	if n.credentials == nil {
-		return
-	}
-	if err := n.credentials.Reload(); err != nil {
-		n.logger.Error("cannot reload the certificates; the previous ones stay in use", "error", err)
-		return
-	}
-	n.logger.Info("reloaded the certificates")
-}
 
 // Shutdown hands off the node's work and then closes it. The end of ctx cuts the hand-off short.
 func (n *Node) Shutdown(ctx context.Context) error {
@@ -177,9 +163,6 @@ func (n *Node) waitOnLoop(ctx context.Context, operation func(done func())) erro
 }
 
 func (n *Node) openPorts() (err error) {
-	if n.credentials, err = adminclient.LoadCredentials(n.config.CertificateDirectory, certs.RoleNode); err != nil {
-		return err
-	}
 	if n.listener, err = transport.Listen(n.config.ListenAddress, n.credentials); err != nil {
 		return fmt.Errorf("open the native port: %w", err)
 	}
@@ -248,10 +231,10 @@ func (n *Node) closeTransport() {
 	}
 }
 
-// newRegistry returns a registry with the metrics of the process and the Go runtime.
+// newRegistry returns a registry with the metrics of the process, the Go runtime and the build.
 func newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	prometheus.WrapRegistererWithPrefix("zephyr_", registry).MustRegister(
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), collectors.NewBuildInfoCollector())
 	return registry
 }
