@@ -19,7 +19,8 @@ const (
 )
 
 // degradationMonitor notices that this store passes every failure detector and still makes a bad
-// leader: its wall clock or its round trip times set it apart from a majority of the stores.
+// leader: its wall clock or its round trip times set it apart from a majority of the stores, or it has
+// a corrupt file. It may then be unable to send the snapshots for which its own rebuild waits.
 //
 // Degradation is only a preference among stores that can lead, so a wrong verdict costs a transfer,
 // and a cell in which all stores are degraded works as if none were.
@@ -41,7 +42,8 @@ func (m *degradationMonitor) tick() {
 	}
 	hasWrongClock := m.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
 	isSlow := m.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
-	if !hasWrongClock && !isSlow {
+	isCorrupt := s.engine.IsCorrupt()
+	if !hasWrongClock && !isSlow && !isCorrupt {
 		m.score = max(0, m.score-1)
 		return
 	}
@@ -49,7 +51,8 @@ func (m *degradationMonitor) tick() {
 	if m.score >= handOffScore && s.tickCount >= m.retryTick {
 		m.retryTick = s.tickCount + handOffRetryTicks
 		if count := m.handOffLeaderships(); count > 0 {
-			s.logger.Warn("handing leaderships to other stores", "range_count", count, "has_wrong_clock", hasWrongClock, "is_slow", isSlow)
+			s.logger.Warn("handing leaderships to other stores",
+				"range_count", count, "has_wrong_clock", hasWrongClock, "is_slow", isSlow, "is_corrupt", isCorrupt)
 		}
 	}
 }
