@@ -42,7 +42,33 @@ the same preload ran at 29,000 keys/s in under 400 MB per store. That run had a 
 The first version lowered the capacity to 32 writes, and 256 sequential writers then got errors. Now it refuses nothing below 1,024
 writes in flight, and lengthens the pause between rounds instead.
 
-The budget counts 72 bytes per record, plus its previous value. The throttle never goes below about 6,500 writes/s.
+The budget counts 72 bytes per record, plus its previous value. That throttle never went below about 6,500 writes/s.
+
+## A throttle per account
+That throttle paused the rounds of the whole store, so one tenant's previous values delayed all others. Now each account gets a share of the
+record rate, and the share follows the error between the admitted and the sustainable rate.
+
+| Option | Verdict |
+| --- | --- |
+| Delay a throttled write on the store | A request has one reply for the writes of many accounts, so the others would wait too. Used only for a request whose writes are all throttled. |
+| Refuse every throttled write | A few sequential callers get errors, as in the first version above. Used for mixed requests. |
+| A map of accounts | Unbounded, and a flood from ever new accounts is never throttled. Not built. |
+| **Two rows of 1,024 counters** | 16 KiB. A quiet account shares both slots with a given heavy one with a chance of one in a million. |
+| Lower the share while the store's *total* is too high | A store that only follows the heavy range would throttle its own quiet tenants. Not built: led ranges always keep a third of the rate. |
+
+`zephyr dev` with stores of `--memory 1GiB`, on a shared 32-core guest. One client offered 2,000 overwrites of 8 KiB per second with `return_previous`, and
+another 50 small puts per second to another bucket. The figures are of seconds 10 to 25, in three alternating runs:
+
+| | Store-wide | Per account |
+| --- | --- | --- |
+| Quiet median in ms, alone | 2.2, 1.9, 2.5 | 2.1, 3.7, 2.4 |
+| Quiet median in ms | 85, 92, 83 | 2.4, 3.0, 3.4 |
+| Quiet p99 in ms | 156, 177, 155 | 9, 14, 15 |
+| Heavy puts per second | 734, 716, 734 | 915, 918, 917 |
+| Anonymous memory of a store in MiB | 543 to 564 | 556 to 572 |
+
+It has one cost. A preload of a million keys into stores of 256 MiB took 25 s instead of 17 s, in one run each. The budget allows 310,000 records
+and then 26,000 per second, so the old throttle had admitted more than the budget.
 
 ## Spilling
 The throttle is no bound. A boot loads every stored record and keeps it for another 35 s, a follower takes what its leaders send, and previous values
@@ -82,4 +108,4 @@ retries would wait in normal operation. It was not tried. With every closed buck
   snapshot of a hot, nearly empty tail carry the records of its whole bucket. Their length now grows
   with the record count.
 - Waiting for the wall clock without a limit lets a clock that is an hour behind exhaust the memory.
-  Eviction after 2 minutes is safe, because it raises the horizon.
+  Eviction is safe at any time, because the [history](wrong-clocks.md) then refuses the write.
