@@ -80,8 +80,9 @@ func (e httpEndpoint) sendGet(ctx context.Context, bucket, key string) call {
 }
 
 func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
-	method, fields := "Delete", map[string]any{
-		"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "request_id": r.requestID,
+	method, fields := "Delete", map[string]any{"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious}
+	if r.requestID != "" {
+		fields["request_id"] = r.requestID
 	}
 	if r.ifVersion != 0 {
 		fields["if_version"] = strconv.FormatUint(r.ifVersion, 10)

@@ -35,7 +35,8 @@ func runClockError(c *Cluster) error {
 		e.workload.keys = append(e.workload.keys, fmt.Sprint("key", index))
 	}
 	e.workload.thinkTime.Max, e.workload.burstPercent, e.workload.writePercent = 3*time.Second, 0, 80
-	e.offset = pick(random, 20*time.Second, 50*time.Second, 3*time.Minute, 8*time.Hour) * pick[time.Duration](random, 1, 1, -1)
+	e.offset = pick(random, 20*time.Second, 50*time.Second, 3*time.Minute, 8*time.Hour)
+	e.offset = pick(random, e.offset, e.offset, -e.offset)
 	e.nodes = pick(random, c.Nodes, c.Nodes, c.GetNodes(0, RoleStore), sample(random, c.Nodes, len(c.Nodes)/2), nil)
 	e.clients = pick(random, e.workload.clients, e.workload.clients, e.workload.clients[:1])
 	duration := pick(random, time.Second, 45*time.Second)

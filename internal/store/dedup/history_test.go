@@ -93,8 +93,8 @@ func TestFutureWriteInABatchPinsNoMemoryAndRefusesNoOther(t *testing.T) {
 
 func TestSpanNeverGrowsIntoTheFutureInSteps(t *testing.T) {
 	c := newLoadedTable(t)
-	for step := range time.Duration(10) {
-		c.applyWrites(c.getWallTime().Add(step * 25 * time.Second))
+	for step := range 10 {
+		c.applyWrites(c.getWallTime().Add(time.Duration(step) * 25 * time.Second))
 		c.advanceOneSecond()
 	}
 	c.runLoad(5*time.Minute, 1)
