@@ -123,7 +123,20 @@ func (a *applier) tick() {
 	if a.jobCount > 0 {
 		a.stallTicks++
 	}
+	if a.isDeadlocked() {
+		a.store.retire(fmt.Sprintf("the disk is an old one: range %d merges a frozen replica that the store has confirmed and now lacks",
+			a.blocked[0].getRangeID()))
+		return
+	}
 	a.unblock()
+}
+
+// isDeadlocked reports whether a merge waits for a right replica that nothing is about to advance.
+// Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
+func (a *applier) isDeadlocked() bool {
+	return len(a.blocked) > 0 && a.jobCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
+		!slices.ContainsFunc(a.blocked, func(r *replica) bool { return r.apply.commitWrite > a.store.log.syncedNumber }) &&
+		!slices.ContainsFunc(a.store.replicas.list(), func(r *replica) bool { return r.isStopped })
 }
 
 func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
@@ -166,11 +179,7 @@ func (a *applier) takeTask(r *replica) *applyTask {
 			a.blocked = append(a.blocked, r)
 			return nil
 		}
-		command, err := decodeCommand(entries[0])
-		if err != nil {
-			a.store.fail(fmt.Errorf("decode entry %s of range %d: %w", getEntryPosition(entries[0]), r.getRangeID(), err))
-			return nil
-		}
+		command := mustDecodeCommand(entries[0])
 		var isReady bool
 		if task.absorbed, isReady = r.claimAbsorbed(command.Change); !isReady {
 			a.blocked = append(a.blocked, r)

@@ -7,6 +7,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 // A system range has the ID of its cell plus 1. IDs from a split are at least 2^32.
@@ -63,7 +64,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 // openReplicas starts the replicas that were found on disk.
 func (s *Store) openReplicas(ranges []*wire.RangeState) {
 	for _, rangeState := range ranges {
-		s.addReplica(rangeState, nil).destroyIfRemoved()
+		s.addReplica(rangeState, nil, recovery.Fence{}).destroyIfRemoved()
 	}
 	s.createFoundingRanges()
 }
@@ -84,7 +85,7 @@ func (s *Store) createFoundingRanges() {
 			s.fail(fmt.Errorf("create range %d: %w", d.RangeId, err))
 			return
 		}
-		s.addReplica(rangeState, nil)
+		s.addReplica(rangeState, nil, recovery.Fence{})
 	}
 }
 

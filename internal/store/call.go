@@ -80,6 +80,10 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		s.handleDescribe(c, operation.Describe)
 	case *wire.StoreRequest_Bootstrap:
 		s.handleBootstrap(c, operation.Bootstrap)
+	case *wire.StoreRequest_DeclareLost:
+		s.handleDeclareLost(c, operation.DeclareLost.GetStoreId())
+	case *wire.StoreRequest_GetRecoveryStatus:
+		c.reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:
 		s.receiver.handleOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:

@@ -77,6 +77,7 @@ func (r *replica) adoptDescriptor(previous *wire.Descriptor, children []*wire.Ra
 	}
 	if r.leader != nil {
 		s.load.markResized(r.leader)
+		r.leader.repeatAcknowledgements() // An absent voter may count again.
 		for _, member := range previous.Replicas {
 			if routing.FindReplica(d, member.Id) == nil {
 				s.sendRemovalNotice(member.Store.Id, member.Id, d)

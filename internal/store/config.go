@@ -16,6 +16,8 @@ import (
 // Timeouts count ticks and not clock time, so a store that was paused suspects nobody.
 const tickInterval = 50 * time.Millisecond
 
+func countTicks(duration time.Duration) int { return max(1, int(duration/tickInterval)) }
+
 // Config configures a store. A zero value means the default.
 type Config struct {
 	Node     *wire.Node
@@ -42,6 +44,11 @@ type Config struct {
 	CheckpointBytes int
 	// MaxLogMemoryBytes bounds the applied entries that are kept for lagging replicas.
 	MaxLogMemoryBytes int
+	// DeadTimeout is the silence after which a restarted replica stops waiting for a voter's evidence.
+	DeadTimeout time.Duration
+	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
+	// restarts do not wait for it. The default is a sixth of DeadTimeout.
+	AbsenceDelay time.Duration
 	// IsDeterministic turns off the database's background work, for a simulation.
 	IsDeterministic bool
 
@@ -58,6 +65,8 @@ func (c Config) applyDefaults() Config {
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
+	c.DeadTimeout = cmp.Or(c.DeadTimeout, member.DefaultDeadTimeout)
+	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, c.DeadTimeout/6)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.FS == nil {
 		c.FS = vfs.Default

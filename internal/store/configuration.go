@@ -24,23 +24,6 @@ func isJoint(d *wire.Descriptor) bool {
 	})
 }
 
-// hasQuorum reports whether the voters that satisfy isCounted form a quorum of d.
-func hasQuorum(d *wire.Descriptor, isCounted func(member *wire.Replica) bool) bool {
-	hasMajority := func(role wire.ReplicaRole) bool {
-		total, counted := 0, 0
-		for _, member := range d.Replicas {
-			if member.Role == roleVoter || member.Role == role {
-				total++
-				if isCounted(member) {
-					counted++
-				}
-			}
-		}
-		return 2*counted > total
-	}
-	return hasMajority(roleIncoming) && hasMajority(roleOutgoing)
-}
-
 func getConfState(d *wire.Descriptor) *raftpb.ConfState {
 	state := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, member := range d.Replicas {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // parseRoles returns a descriptor with one replica per letter: v(oter), l(earner), i(ncoming) or
@@ -35,7 +36,7 @@ func TestQuorumNeedsMajorityOfEachHalf(t *testing.T) {
 		{"oooiii", "xxxx--", false}, {"oooiii", "xx-xx-", true},
 	} {
 		isCounted := func(member *wire.Replica) bool { return test.counted[member.Id-1] == 'x' }
-		require.Equal(t, test.expected, hasQuorum(parseRoles(test.roles), isCounted), "%+v", test)
+		require.Equal(t, test.expected, routing.HasQuorum(parseRoles(test.roles), isCounted), "%+v", test)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // Followers never tick Raft, whose timeouts come from a random source that a simulation cannot
@@ -59,7 +60,7 @@ func (r *replica) tickElection() {
 func (r *replica) campaign() {
 	s := r.store
 	r.forgetLeader()
-	if s.scheduler.campaignBudget == 0 || s.isStopping || !s.isHealthy() || !r.isActive() {
+	if s.scheduler.campaignBudget == 0 || s.isStopping || !s.isHealthy() || !r.canCampaign() {
 		r.election.ticksLeft = 1
 		return
 	}
@@ -67,6 +68,15 @@ func (r *replica) campaign() {
 	_ = r.raft.Campaign() // a local message cannot be refused
 	r.election.failureCount++
 	r.expectElection()
+}
+
+// canCampaign reports whether the replica may vote for its own log.
+func (r *replica) canCampaign() bool { return r.isActive() && r.log.getLastPosition() >= r.fence.Floor }
+
+// isVoteFenced reports whether granting a request could contradict what the replica has forgotten.
+func (r *replica) isVoteFenced(request *wire.RaftMessage) bool {
+	return routing.NewPosition(request.LogTerm, request.Index) < r.fence.Floor ||
+		raftpb.MessageType(request.Type) == raftpb.MsgVote && request.Term <= r.fence.Term
 }
 
 // forgetLeader lets the replica grant votes, which it refuses while it has a leader.
@@ -117,12 +127,12 @@ func (r *replica) isFirstCandidate() bool {
 }
 
 func (r *replica) hasLiveQuorum() bool {
-	return hasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
+	return routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
 }
 
 // acceptTransfer steps a waiting MsgTimeoutNow once Raft would act on it.
 func (r *replica) acceptTransfer() {
-	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex {
+	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex && r.canCampaign() {
 		r.election.transfer, r.election.isPlanned, r.election.isTransferVote = nil, true, true
 		r.step(transfer)
 	}

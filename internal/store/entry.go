@@ -42,6 +42,15 @@ func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
 	return decodeCommandInto(&wire.Command{}, entry)
 }
 
+// mustDecodeCommand is decodeCommand for the loop. A checksum has covered entry since a leader encoded it.
+func mustDecodeCommand(entry *raftpb.Entry) *wire.Command {
+	command, err := decodeCommand(entry)
+	if err != nil {
+		panic(fmt.Sprintf("decode entry %s: %v", getEntryPosition(entry), err))
+	}
+	return command
+}
+
 // decodeCommandInto is like decodeCommand, but fills the empty command instead of a new one.
 func decodeCommandInto(command *wire.Command, entry *raftpb.Entry) (*wire.Command, error) {
 	data := entry.Data

@@ -141,10 +141,7 @@ func (l *leadership) announceNewEntries() {
 	for _, entry := range r.log.getEntriesAfter(max(l.announcedIndex, r.log.base.Index())) {
 		command := l.writes.findCommand(entry.GetIndex())
 		if command == nil {
-			var err error
-			if command, err = decodeCommand(entry); err != nil {
-				panic(fmt.Sprintf("decode entry %s of range %d: %v", getEntryPosition(entry), r.getRangeID(), err))
-			}
+			command = mustDecodeCommand(entry)
 		}
 		announcement := newAnnouncement(r.getRangeID(), getEntryPosition(entry), command)
 		r.store.announcer.Announce(r.getRangeID(), l.gate, entry.GetIndex(), announcement, command.GetWitnesses())
@@ -178,6 +175,7 @@ func (l *leadership) tick() {
 	l.expireWrites()
 	r.store.reporter.markBlocking(l.gateMonitor.Tick(l.gate))
 	l.transferIfGateIsBlocked()
+	l.updateAbsences()
 	l.advanceReconfiguration()
 	l.resumeAbandonedMerge()
 	if l.hasEnded {

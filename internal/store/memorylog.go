@@ -1,11 +1,13 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
@@ -21,6 +23,13 @@ type memoryLog struct {
 	base      routing.Position
 	entries   []*raftpb.Entry
 	byteCount int
+	// changes holds the descriptor changes among entries.
+	changes []loggedChange
+}
+
+type loggedChange struct {
+	index uint64
+	*wire.Change
 }
 
 // newMemoryLog reconciles a recovered log, which may be nil, with the applied position. It keeps
@@ -72,9 +81,48 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	if overwritten := l.getEntriesAfter(entries[0].GetIndex() - 1); len(overwritten) > 0 {
 		l.byteCount -= countEntryBytes(overwritten)
 		l.entries = l.entries[:len(l.entries)-len(overwritten)]
+		l.changes = slices.DeleteFunc(l.changes, func(c loggedChange) bool { return c.index >= entries[0].GetIndex() })
+	}
+	for _, entry := range entries {
+		if !isAdminEntry(entry) {
+			continue
+		}
+		if change := mustDecodeCommand(entry).GetChange(); change != nil {
+			l.changes = append(l.changes, loggedChange{entry.GetIndex(), change})
+		}
 	}
 	l.entries = append(l.entries, entries...)
 	l.byteCount += countEntryBytes(entries)
+}
+
+// listDescriptors yields applied, and then the descriptors that will replace it if the whole log
+// commits. With each comes whether it is committed.
+func (l *memoryLog) listDescriptors(applied *wire.Descriptor) iter.Seq2[*wire.Descriptor, bool] {
+	return func(yield func(*wire.Descriptor, bool) bool) {
+		current, isRunning := applied, yield(applied, true)
+		for _, change := range l.changes {
+			if isRunning && change.BaseGeneration == current.Generation {
+				current = change.Range
+				isRunning = yield(current, change.index <= l.commit)
+			}
+		}
+	}
+}
+
+// isCommitContradicted reports whether an append has another entry than this log at a committed
+// index. Raft rules that out, unless a quorum has lost entries.
+func (l *memoryLog) isCommitContradicted(message *wire.RaftMessage) bool {
+	if raftpb.MessageType(message.Type) != raftpb.MsgApp || message.Index > l.commit {
+		return false
+	}
+	index, term := message.Index, message.LogTerm
+	if count := min(uint64(len(message.Entries)), l.commit-index); count > 0 {
+		index, term = index+count, message.Entries[count-1].Term
+	}
+	if index < l.base.Index() {
+		return term > l.base.Term()
+	}
+	return !l.contains(routing.NewPosition(term, index))
 }
 
 // truncate forgets the entries up to index.
@@ -86,6 +134,7 @@ func (l *memoryLog) truncate(index uint64) {
 	l.base = getEntryPosition(dropped[len(dropped)-1])
 	l.byteCount -= countEntryBytes(dropped)
 	clear(dropped)
+	l.changes = slices.DeleteFunc(l.changes, func(c loggedChange) bool { return c.index <= index })
 	if l.entries = l.entries[len(dropped):]; len(l.entries) == 0 {
 		l.entries = nil
 	}

@@ -10,6 +10,7 @@ type metrics struct {
 	elections, splits, merges             prometheus.Counter
 	snapshots, snapshotBytes              prometheus.Counter
 	replicas, leaders, awakeReplicas      prometheus.Gauge
+	recoveringReplicas, divergedReplicas  prometheus.Gauge
 	diskCapacityBytes, diskAvailableBytes prometheus.Gauge
 	logSyncSeconds                        prometheus.Histogram
 
@@ -38,6 +39,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		replicas:           newGauge("replicas", "Replicas on this store."),
 		leaders:            newGauge("leaders", "Ranges that this store leads."),
 		awakeReplicas:      newGauge("awake_replicas", "Replicas that are not quiescent."),
+		recoveringReplicas: newGauge("recovering_replicas", "Replicas that wait for evidence from other voters, or catch up after it."),
+		divergedReplicas:   newGauge("diverged_replicas", "Stopped replicas with committed entries that their range has lost."),
 		diskCapacityBytes:  newGauge("disk_capacity_bytes", "Size of the data directory's file system."),
 		diskAvailableBytes: newGauge("disk_available_bytes", "Free space of the data directory's file system."),
 		logSyncSeconds: factory.NewHistogram(prometheus.HistogramOpts{

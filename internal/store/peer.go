@@ -34,8 +34,13 @@ type peer struct {
 	lag time.Duration
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
-	// hasConfirmed means that the peer has seen no mark of this store that the disk lacks. Until
-	// then it gets no new mark, which would replace the evidence of a rollback.
+	// downTicks counts the ticks since the peer was last live.
+	downTicks int
+	// bootEpoch is the newest one of the peer. Batches of earlier ones are ignored.
+	bootEpoch uint64
+	// hasConfirmed means that the peer has seen no mark of this store that the disk lacks, and will
+	// accept none from before this boot. Until then it gets neither Raft messages nor a new mark,
+	// which would replace the proof of a rollback.
 	hasConfirmed bool
 
 	outbox         []*wire.RaftMessage

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -22,9 +21,6 @@ const (
 	peerRedialTicks = 40
 	// peerLingerTicks is how long a peer is kept after the last shared range.
 	peerLingerTicks = 200
-	// confirmationGraceTicks is how long after boot a replica needs every voter's confirmation.
-	// Afterwards a quorum is enough, or one dead store would block a range for good.
-	confirmationGraceTicks = 20
 )
 
 // peerSet carries Raft messages to other stores, detects their failures, and exchanges the marks
@@ -128,32 +124,6 @@ func (s *peerSet) learnRoster(roster *wire.Roster) {
 	}
 }
 
-// hasConfirmedDisk reports whether enough replicas of r's range have found this store's disk current.
-func (s *peerSet) hasConfirmedDisk(r *replica) bool {
-	hasConfirmed := func(storeID uint32) bool {
-		p := s.byID[storeID]
-		return storeID == s.store.self.Id || p != nil && p.hasConfirmed
-	}
-	members := r.descriptor().Replicas
-	if s.store.tickCount < confirmationGraceTicks {
-		return !slices.ContainsFunc(members, func(member *wire.Replica) bool {
-			return member.Role != roleLearner && !hasConfirmed(member.Store.Id)
-		})
-	}
-	// The applied descriptor may be outdated, and most of its voters gone for good. So the replicas
-	// that have joined the range since count too, or a live majority could never elect a leader.
-	storeIDs, voterCount := slices.Collect(maps.Values(r.unlistedSenders)), 0
-	for _, member := range members {
-		storeIDs = append(storeIDs, member.Store.Id)
-		if member.Role == roleVoter || member.Role == roleOutgoing {
-			voterCount++
-		}
-	}
-	storeIDs = slices.DeleteFunc(storeIDs, func(id uint32) bool { return !hasConfirmed(id) })
-	slices.Sort(storeIDs)
-	return 2*len(slices.Compact(storeIDs)) > voterCount
-}
-
 func (s *peerSet) hasUnsavedMarks() bool { return len(s.unsavedMarks) > 0 }
 
 func (s *peerSet) saveMarks(batch *raftlog.Batch) {
@@ -165,7 +135,7 @@ func (s *peerSet) saveMarks(batch *raftlog.Batch) {
 
 func (s *peerSet) recordMark(storeID uint32, mark *wire.Mark) {
 	known := s.marks[storeID]
-	if mark.BootEpoch > known.GetBootEpoch() || mark.BootEpoch == known.GetBootEpoch() && mark.Sequence > known.GetSequence() {
+	if routing.IsMarkAfter(mark, known) {
 		s.marks[storeID], s.unsavedMarks[storeID] = mark, true
 	}
 }
@@ -196,7 +166,9 @@ func (s *peerSet) flush() {
 	store := s.store
 	for _, p := range s.ordered {
 		for !store.isHalted && (p.isHeartbeatDue || len(p.outbox) > 0) {
-			batch := &wire.StoreBatch{From: store.self, ToStoreId: p.member.Id, ClusterId: store.clusterID, Messages: p.takeMessages()}
+			batch := &wire.StoreBatch{
+				From: store.self, ToStoreId: p.member.Id, ClusterId: store.clusterID, BootEpoch: store.log.mark.BootEpoch, Messages: p.takeMessages(),
+			}
 			if p.hasConfirmed {
 				batch.Mark = store.log.mark
 			}
@@ -210,7 +182,7 @@ func (s *peerSet) flush() {
 
 func (s *peerSet) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 	return &wire.StoreHeartbeat{
-		BootEpoch: s.store.log.mark.BootEpoch, ReceiverMark: s.marks[p.member.Id],
+		ReceiverBootEpoch: p.bootEpoch, ReceiverMark: s.marks[p.member.Id],
 		IsHealthy: s.store.isHealthy(), IsStopping: s.store.isStopping, IsDegraded: s.store.degradation.isDegraded(),
 		UnixNanoseconds: s.store.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0,
@@ -222,6 +194,9 @@ func (s *peerSet) tick() {
 	for _, p := range s.ordered {
 		if p.silentTicks++; p.silentTicks == peerTimeoutTicks {
 			s.markSilent(p)
+		}
+		if !p.isLive {
+			s.countDownTick(p)
 		}
 		if !p.heartbeat.GetHearsReceiver() && s.store.tickCount%peerRedialTicks == 0 {
 			p.outbound.Close()
@@ -243,6 +218,24 @@ func (s *peerSet) tick() {
 	}
 }
 
+// countDownTick wakes the leaders that may now record the absence of p.
+func (s *peerSet) countDownTick(p *peer) {
+	if p.downTicks++; p.downTicks != countTicks(s.store.config.AbsenceDelay) {
+		return
+	}
+	for _, r := range s.store.replicas.list() {
+		if r.leader != nil && routing.FindReplicaOnStore(r.descriptor(), p.member.Id) != nil {
+			r.wake()
+		}
+	}
+}
+
+// isLongDown reports whether another store has not been live for the absence delay.
+func (s *peerSet) isLongDown(storeID uint32) bool {
+	p := s.byID[storeID]
+	return p != nil && p.downTicks >= countTicks(s.store.config.AbsenceDelay)
+}
+
 func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	store := s.store
 	if store.self.Id == 0 || batch.ToStoreId != store.self.Id || batch.ClusterId != store.clusterID || batch.From.GetId() == 0 {
@@ -253,6 +246,13 @@ func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 		return
 	}
 	p := s.getOrAdd(batch.From)
+	if batch.BootEpoch < p.bootEpoch {
+		return // A late acknowledgement could promise more than the peer's disk now has.
+	}
+	if batch.BootEpoch > p.bootEpoch {
+		p.bootEpoch = batch.BootEpoch
+		s.markSilent(p)
+	}
 	p.inbound, p.silentTicks = conn, 0
 	if isNeeded {
 		p.unneededTicks = 0
@@ -272,21 +272,18 @@ func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 }
 
 func (s *peerSet) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
-	if mark := heartbeat.ReceiverMark; mark != nil && !s.store.log.file.HasReached(mark) {
-		s.store.retire(fmt.Sprintf("the disk is an old or damaged one: store %s has seen it at boot epoch %d, sequence %d",
-			p.member.Address, mark.BootEpoch, mark.Sequence))
+	if !s.store.checkMark(heartbeat.ReceiverMark, p.member.Address) ||
+		!s.store.checkMark(&wire.Mark{BootEpoch: heartbeat.ReceiverBootEpoch}, p.member.Address) {
 		return
 	}
-	if p.heartbeat != nil && p.heartbeat.BootEpoch != heartbeat.BootEpoch {
-		s.markSilent(p)
-	}
+	hasSeenBoot := heartbeat.ReceiverBootEpoch == s.store.log.mark.BootEpoch
 	if p.heartbeat == nil {
 		s.sendHeartbeat(p)
 	}
-	p.heartbeat, p.hasConfirmed = heartbeat, true
+	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
 	p.lag = time.Duration(s.store.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
 	s.learnRoster(heartbeat.Roster)
-	s.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver)
+	s.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver && hasSeenBoot)
 }
 
 func (s *peerSet) handleInboundClose(conn event.Conn) {
@@ -308,7 +305,9 @@ func (s *peerSet) setLive(p *peer, isLive bool) {
 	if p.isLive == isLive || s.store.isHalted {
 		return
 	}
-	p.isLive = isLive
+	if p.isLive, p.downTicks = isLive, 0; isLive {
+		s.store.withdrawDeclaredLoss(p.member.Id)
+	}
 	s.store.logger.Info("a peer's liveness changed", "peer", p.member.Address, "is_live", isLive)
 	s.sendHeartbeat(p)
 	for _, r := range s.store.replicas.list() {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -67,7 +69,10 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 		r.destroyWhenIdle(r.id)
 	default:
 		r.recordUnlistedSender(fromStoreID, message.From)
-		if r.isActive() {
+		if !r.canCampaign() {
+			s.recovery.AddContact(message.RangeId, s.peers.byID[fromStoreID].member)
+		}
+		if r.isActive() || message.RemovedBy != nil {
 			r.receive(fromStoreID, message)
 		}
 	}
@@ -139,6 +144,9 @@ func (r *replica) receiveFromMember(message *wire.RaftMessage) {
 			r.election.isTransferVote = true // Raft sets the context of no other vote request
 		}
 		r.wake() // a leader answers with heartbeats, and a follower starts to expect them
+		if r.isVoteFenced(message) {
+			return
+		}
 		r.step(decoded)
 		if r.leaderID == 0 && decoded.GetType() == raftpb.MsgVote {
 			r.expectElection() // leave the candidate time to win
@@ -162,6 +170,15 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage, decoded *raftpb.M
 		r.step(decoded) // the response deposes the sender
 		return
 	}
+	if r.hasForgottenAcknowledgement(message) {
+		r.store.retire(fmt.Sprintf("the disk is an old one: the leader of range %d has its acknowledgement of entry %d, and the log ends at %s",
+			r.getRangeID(), message.Commit, r.log.getLastPosition()))
+		return
+	}
+	if r.log.isCommitContradicted(message) {
+		r.isolateDivergedLog(message)
+		return
+	}
 	r.step(decoded)
 	r.replicatedIndex = max(r.replicatedIndex, message.ReplicatedIndex)
 	r.truncateLog()
@@ -173,4 +190,10 @@ func (r *replica) receiveFromLeader(message *wire.RaftMessage, decoded *raftpb.M
 	if message.Quiesce && r.leaderID == message.From && r.log.getLastIndex() == message.Commit && len(r.waitingReads) == 0 {
 		r.isAwake = false
 	}
+}
+
+// hasForgottenAcknowledgement catches a rollback that no mark has revealed, at which Raft would
+// panic. A heartbeat commits only entries that its receiver has acknowledged.
+func (r *replica) hasForgottenAcknowledgement(message *wire.RaftMessage) bool {
+	return raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat && message.Commit > r.log.getLastIndex()
 }

@@ -55,15 +55,11 @@ func isPlacementValid(d *wire.Descriptor, stores, witnesses []*wire.Member) bool
 
 func areDistinct(members []*wire.Member) bool {
 	for index, member := range members {
-		if member.GetId() == 0 || containsMember(members[:index], member) {
+		if member.GetId() == 0 || routing.ContainsMember(members[:index], member.Id) {
 			return false
 		}
 	}
 	return true
-}
-
-func containsMember(members []*wire.Member, member *wire.Member) bool {
-	return slices.ContainsFunc(members, func(other *wire.Member) bool { return other.Id == member.Id })
 }
 
 // advanceReconfiguration takes the next step toward the target, or toward a settled state.
@@ -102,7 +98,7 @@ func (l *leadership) changeLearner(next *wire.Descriptor) (isChanged bool) {
 		stores = l.reconfiguration.stores
 	}
 	for index, member := range next.Replicas {
-		if member.Role == roleLearner && !containsMember(stores, member.Store) {
+		if member.Role == roleLearner && !routing.ContainsMember(stores, member.Store.Id) {
 			next.Replicas = slices.Delete(next.Replicas, index, index+1)
 			return true
 		}
@@ -123,11 +119,11 @@ func (g *reconfiguration) applyPlacement(next *wire.Descriptor) (isChanged bool)
 	for _, member := range next.Replicas {
 		if member.Role == roleLearner {
 			member.Role = roleIncoming
-		} else if !containsMember(g.stores, member.Store) {
+		} else if !routing.ContainsMember(g.stores, member.Store.Id) {
 			member.Role = roleOutgoing
 		}
 	}
-	hasNewWitness := slices.ContainsFunc(g.witnesses, func(witness *wire.Member) bool { return !containsMember(next.Witnesses, witness) })
+	hasNewWitness := slices.ContainsFunc(g.witnesses, func(witness *wire.Member) bool { return !routing.ContainsMember(next.Witnesses, witness.Id) })
 	if hasNewWitness {
 		next.Witnesses = g.witnesses
 		next.WitnessEpoch++

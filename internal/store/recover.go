@@ -6,6 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 // A recovered range skips this many generations and versions, so that it outranks whatever the
@@ -35,7 +36,7 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 	s, old := r.store, r.descriptor()
 	stores := request.GetStores()
 	switch {
-	case !isPlacementValid(old, stores, request.GetWitnesses()) || !containsMember(stores, s.self):
+	case !isPlacementValid(old, stores, request.GetWitnesses()) || !routing.ContainsMember(stores, s.self.Id):
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", minReplicaCount)
 		return
 	case r.leaderID != 0 || r.hasLiveQuorum():
@@ -64,6 +65,6 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 	}, func() {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
 		s.forgetReplica(r, math.MaxUint32)
-		c.replyWithRoute(s.addReplica(recovered, nil))
+		c.replyWithRoute(s.addReplica(recovered, nil, recovery.Fence{IsAdmitted: true}))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 const (
@@ -55,9 +56,8 @@ type replica struct {
 	waitingReads []*read
 	checksum     *checksumResult
 
-	// isConfirmed means that enough voters have confirmed that this store's disk is not an old
-	// one. Until then the replica neither takes part in Raft nor answers reads.
-	isConfirmed bool
+	// fence covers what the replica may have forgotten, if the store's disk is an old one.
+	fence recovery.Fence
 	// isStopped means that the replica only occupies its keys until it is removed.
 	isStopped bool
 	// isScheduled and isAwake record membership in the scheduler's lists, and isTicking too.
@@ -65,13 +65,13 @@ type replica struct {
 }
 
 // addReplica starts a replica from its applied state. It continues previous, or else the log
-// that was recovered for it at boot.
-func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recovered) *replica {
+// that was recovered for it at boot. Unless fence admits it, it starts by collecting evidence.
+func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recovered, fence recovery.Fence) *replica {
 	groupID := getGroupID(rangeState.Range, s.self.Id)
 	if previous == nil {
 		previous = s.replicas.claimRecoveredLog(groupID)
 	}
-	r := &replica{store: s, id: groupID.ReplicaID, state: rangeState, createdAt: s.loop.Now()}
+	r := &replica{store: s, id: groupID.ReplicaID, state: rangeState, fence: fence, createdAt: s.loop.Now()}
 	s.replicas.add(r)
 	s.retainMembers(rangeState.Range)
 	if r.id == 0 {
@@ -98,6 +98,7 @@ func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recove
 		panic(fmt.Sprintf("start replica %d of range %d: %v", r.id, r.getRangeID(), err))
 	}
 	r.expectElection()
+	s.recovery.Start(r.getRangeID(), r)
 	s.scheduler.schedule(r)
 	s.reporter.markChanged(r.getRangeID())
 	return r
@@ -106,6 +107,7 @@ func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recove
 // stop ends the replica's part in Raft and fails the requests that wait for it.
 func (r *replica) stop() {
 	r.isStopped = true
+	r.store.recovery.Stop(r.getRangeID())
 	if r.leader != nil {
 		r.leader.end()
 	}
@@ -156,10 +158,7 @@ func (r *replica) getStoreID(replicaID uint32) uint32 {
 }
 
 // isActive reports whether the replica may vote and answer.
-func (r *replica) isActive() bool {
-	r.isConfirmed = r.isConfirmed || r.store.peers.hasConfirmedDisk(r)
-	return r.isConfirmed && !r.isStopped
-}
+func (r *replica) isActive() bool { return r.fence.IsAdmitted && !r.isStopped }
 
 // isIdle reports whether the replica has applied all that it knows to be committed, so that no
 // worker has its state or is about to.

@@ -104,6 +104,16 @@ func (s *replicaSet) claimRecoveredLog(id raftlog.GroupID) *raftlog.Recovered {
 	return recovered
 }
 
+// mayReplay reports whether the replay of a split may yet create a replica of the range with a log.
+func (s *replicaSet) mayReplay(rangeID uint64) bool {
+	for id := range s.recoveredLogs {
+		if id.RangeID == rangeID && id.ReplicaID > s.tombstones[rangeID] {
+			return s.isReplaying()
+		}
+	}
+	return false
+}
+
 // isReplaying reports whether a recovered log may still be claimed. Once every replica has
 // applied what it had committed before the boot, the remaining logs are those of dead replicas.
 func (s *replicaSet) isReplaying() bool {

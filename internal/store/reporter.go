@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/queue"
 )
 
 // maxReportedRanges bounds each list of one heartbeat. The rest follows in the next.
@@ -14,7 +15,7 @@ const maxReportedRanges = 2000
 // reporter keeps the cell controller informed about the local replicas, by deltas.
 type reporter struct {
 	store                       *Store
-	changedRanges, changedLoads rangeIDQueue
+	changedRanges, changedLoads queue.Unique[uint64]
 	blockingWitnessIDs          []uint32
 
 	hasReachedController bool
@@ -23,39 +24,13 @@ type reporter struct {
 	lastShedCount        int
 }
 
-// rangeIDQueue is a queue without duplicates. The zero value is empty.
-type rangeIDQueue struct {
-	ids      []uint64
-	isQueued map[uint64]bool
-}
-
-func (q *rangeIDQueue) push(rangeID uint64) {
-	if q.isQueued == nil {
-		q.isQueued = map[uint64]bool{}
-	}
-	if !q.isQueued[rangeID] {
-		q.isQueued[rangeID], q.ids = true, append(q.ids, rangeID)
-	}
-}
-
-func (q *rangeIDQueue) pop(limit int) []uint64 {
-	ids := q.ids[:min(limit, len(q.ids))]
-	if q.ids = q.ids[len(ids):]; len(q.ids) == 0 {
-		*q = rangeIDQueue{}
-	}
-	for _, id := range ids {
-		delete(q.isQueued, id)
-	}
-	return ids
-}
-
 // markChanged reports a replica that is new, gone, or has another descriptor or leader.
 func (r *reporter) markChanged(rangeID uint64) {
-	r.changedRanges.push(rangeID)
+	r.changedRanges.Push(rangeID)
 	r.store.link.Expedite()
 }
 
-func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.push(rangeID) }
+func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.Push(rangeID) }
 
 // markBlocking reports witnesses for which a write is waiting, so that the controller probes them.
 func (r *reporter) markBlocking(witnessIDs []uint32) {
@@ -71,8 +46,8 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	s := r.store
 	if isFirst {
 		for _, replica := range s.replicas.list() {
-			r.changedRanges.push(replica.getRangeID())
-			r.changedLoads.push(replica.getRangeID())
+			r.changedRanges.Push(replica.getRangeID())
+			r.changedLoads.Push(replica.getRangeID())
 		}
 	}
 	report := &wire.StoreReport{
@@ -80,14 +55,14 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: s.receiver.refusesImports(),
 	}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
-	for _, rangeID := range r.changedRanges.pop(maxReportedRanges) {
+	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := s.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.getRoute())
 		} else {
 			report.RemovedRangeIds = append(report.RemovedRangeIds, rangeID)
 		}
 	}
-	for _, rangeID := range r.changedLoads.pop(maxReportedRanges) {
+	for _, rangeID := range r.changedLoads.Pop(maxReportedRanges) {
 		if replica := s.replicas.get(rangeID); replica != nil && replica.leader != nil {
 			load := &replica.leader.load
 			report.Loads = append(report.Loads, &wire.RangeLoad{
@@ -95,7 +70,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 			})
 		}
 	}
-	if report.IsComplete = len(r.changedRanges.ids) == 0; !report.IsComplete {
+	if report.IsComplete = r.changedRanges.Len() == 0; !report.IsComplete {
 		s.link.Expedite()
 	}
 	heartbeat.Store = report
@@ -112,7 +87,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 	s := r.store
 	if response.IsRetired {
 		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
-		if len(r.changedRanges.ids) == 0 {
+		if r.changedRanges.Len() == 0 {
 			s.retire("the cell's controller has replaced it")
 		}
 		return

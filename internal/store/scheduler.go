@@ -150,15 +150,22 @@ func (r *replica) deliverAfterSync(messages []*raftpb.Message) {
 }
 
 // step passes a message to Raft. Every message goes through here, the leader's own
-// acknowledgements too, so none passes the commit gate.
+// acknowledgements too, so none passes the commit gate or counts for an absent voter.
 func (r *replica) step(message *raftpb.Message) {
 	if r.isStopped {
+		return
+	}
+	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
+	if isVote && !message.GetReject() && r.isIgnored(uint32(message.GetFrom())) {
 		return
 	}
 	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
 		index := uint64(0)
 		if r.leader != nil && r.leader.term == message.GetTerm() {
 			index = r.leader.gate.Clamp(message.GetFrom(), message.GetIndex())
+		}
+		if r.isIgnored(uint32(message.GetFrom())) {
+			index = min(index, r.log.commit)
 		}
 		message.Index = &index
 	}

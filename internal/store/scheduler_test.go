@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -29,7 +30,7 @@ func TestOwnAcknowledgementStaysBehindTheGate(t *testing.T) {
 
 	s := &Store{loop: simloop.NewWorld(1).StartProcess("store")}
 	s.scheduler = newScheduler(s)
-	r := &replica{store: s, id: 1, raft: node, leader: &leadership{term: term, gate: witness.NewGate(baseIndex)}}
+	r := &replica{store: s, id: 1, raft: node, state: &wire.RangeState{Range: &wire.Descriptor{}}, leader: &leadership{term: term, gate: witness.NewGate(baseIndex)}}
 	acknowledgeEntry := func() (commitIndex uint64) {
 		r.step(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(1)), To: new(uint64(1)), Term: new(uint64(term)), Index: new(uint64(baseIndex + 1)),

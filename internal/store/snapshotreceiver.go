@@ -174,11 +174,12 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 	transfer.isInstalling = true
 	var descriptors []*wire.Descriptor
 	var previous *raftlog.Recovered
+	fence := store.getFenceOfNewReplica(d)
 	for _, r := range replaced {
 		r.stop()
 		descriptors = append(descriptors, r.descriptor())
 		if r.getGroupID() == getGroupID(d, store.self.Id) {
-			previous = &raftlog.Recovered{Term: r.log.term, Vote: r.log.vote}
+			previous, fence = &raftlog.Recovered{Term: r.log.term, Vote: r.log.vote}, r.fence
 		}
 	}
 	// If the install has to wait for disk space, the replaced replicas stay stopped and all others carry on.
@@ -192,7 +193,7 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 			}
 			store.forgetReplica(r, tombstone)
 		}
-		store.addReplica(transfer.state, previous).resetLeaderTimeout()
+		store.addReplica(transfer.state, previous, fence).resetLeaderTimeout()
 		store.metrics.snapshots.Inc()
 		c.reply(&wire.Message{})
 	})

@@ -126,8 +126,7 @@ func (r *replica) startChildren(children []*wire.RangeState) {
 		s.load.divide(r.leader, children)
 	}
 	for _, childState := range children {
-		child := s.addReplica(childState, nil)
-		child.isConfirmed = r.isConfirmed
+		child := s.addReplica(childState, nil, s.getFenceOfNewReplica(childState.Range))
 		if r.leader != nil {
 			child.election.isPlanned = true
 			child.campaign()

@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/state"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -34,7 +35,8 @@ type Store struct {
 	link      *member.Link
 	announcer *witness.Announcer
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
-	calls *rpc.Pool
+	calls    *rpc.Pool
+	recovery *recovery.Collector
 
 	replicas    *replicaSet
 	peers       *peerSet
@@ -59,6 +61,8 @@ type Store struct {
 	runningWorkCount int // calls of runOnWorker that have not finished
 	onDrained        func()
 	isStopping       bool
+	// hasRecovered is set once no replica has an inquiry, for the first time since the boot.
+	hasRecovered bool
 	// isHalted is set by a fatal error or by Close. No callback of the store runs afterwards.
 	isHalted bool
 	onIdle   func()
@@ -105,6 +109,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		FillHeartbeat: s.reporter.fillHeartbeat,
 		OnResponse:    s.reporter.handleResponse,
 	})
+	s.recovery = recovery.NewCollector(loop, recoveryHost{s}, countTicks(config.DeadTimeout))
 	s.openReplicas(disk.Ranges)
 	s.scheduleTicks()
 	return s, nil
@@ -131,6 +136,8 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 		s.proposer.handleRequest(s.newCall(conn, message), body.WriteRequest)
 	case *wire.Message_StoreRequest:
 		s.handleStoreRequest(s.newCall(conn, message), body.StoreRequest)
+	case *wire.Message_EvidenceRequest:
+		s.handleEvidenceRequest(s.newCall(conn, message), body.EvidenceRequest)
 	case *wire.Message_Control:
 		s.controllers.handleMessage(conn, message)
 	default:
@@ -148,10 +155,10 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 	}
 }
 
-// IsReady reports whether the store has joined, has reached its controller, has a working disk and
-// has indexed its SSTs.
+// IsReady reports whether the store has joined, has reached its controller, has a working disk,
+// has indexed its SSTs and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.isHealthy() && s.engine.IsWarm() && !s.isStopping && !s.isHalted
+	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && s.engine.IsWarm() && !s.isStopping && !s.isHalted
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
@@ -227,6 +234,7 @@ func (s *Store) halt() {
 	s.link.Close()
 	s.announcer.Close()
 	s.calls.Close()
+	s.recovery.Close()
 	s.peers.close()
 }
 

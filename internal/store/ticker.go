@@ -25,7 +25,7 @@ func (s *Store) scheduleTicks() {
 // isIdle reports whether no timeout is running. A peer that has missed a heartbeat starts one, so
 // sleeping does not delay the detection of its failure.
 func (s *Store) isIdle() bool {
-	return len(s.scheduler.ticking) == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
+	return len(s.scheduler.ticking) == 0 && s.recovery.CountInquiries() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
 		!slices.ContainsFunc(s.peers.ordered, func(p *peer) bool { return p.isLive && p.silentTicks > peerHeartbeatTicks })
 }
 
@@ -41,6 +41,7 @@ func (s *Store) tick(isCurrent bool) {
 	if isCurrent {
 		s.scheduler.tick()
 	}
+	s.tickRecovery()
 	s.proposer.tick()
 	s.checkpoints.tick()
 	s.load.tick()

@@ -49,6 +49,7 @@ type Node struct {
 	identity *member.IdentityFile
 	link     *member.Link
 	logger   *slog.Logger
+	marks    *markKeeper
 }
 
 // New starts a witness, which joins its cell and keeps renewing its lease.
@@ -60,6 +61,7 @@ func New(loop event.Loop, config Config) *Node {
 		identity: config.Identity,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
+	n.marks = newMarkKeeper(loop, n.identity, n.logger)
 	n.setID(n.identity.Get().NodeId)
 	n.link = member.NewLink(loop, member.LinkConfig{
 		Node:          config.Node,

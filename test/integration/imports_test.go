@@ -27,7 +27,7 @@ var layers = [][]string{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
 		"internal/net/budget", "internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/offheap",
 	},
-	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/prefetch", "internal/storage/diskerror"},
+	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror"},
 	{"gen"},
 }
 

@@ -89,9 +89,6 @@ func TestDamageToEveryFileOfAStore(t *testing.T) {
 				if s.damaged.Start(); s.damaged.GetID() == 0 {
 					s.requireQuarantine(s.damaged, remaining)
 				}
-				if name == "rollback" && strings.HasPrefix(path.Base(target), "data-") {
-					s.RunFor(settleDelay) // This is an old disk, which only the leader's mark reveals.
-				}
 				s.requireNoOlderAnswer()
 			})
 		}

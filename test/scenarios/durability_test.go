@@ -172,7 +172,7 @@ func TestOldDiskIsDetectedAfterRepeatedRestarts(t *testing.T) {
 	messages, bootEpochs := s.observeOldIdentity(restored), map[uint64]bool{}
 	s.observeMessages(func(p *simloop.Packet) bool {
 		if heartbeat := p.Message.GetStoreBatch().GetHeartbeat(); heartbeat != nil && p.From == restored.Address {
-			bootEpochs[heartbeat.BootEpoch] = true
+			bootEpochs[p.Message.GetStoreBatch().BootEpoch] = true
 		}
 		return false
 	})

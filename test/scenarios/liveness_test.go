@@ -49,7 +49,7 @@ func TestOnlyElectableFollowerWakesAfterRejectingVote(t *testing.T) {
 	leader, electable, outdated := s.getReplicas(leftKey)
 	rangeID := s.getRangeID(leftKey)
 	s.requireQuiescence(time.Second)
-	outdated.Kill()
+	s.SetIsolated(outdated, true) // After a restart it would wait for the leader's evidence.
 	s.putValue(leftKey)
 	s.requireQuiescence(time.Second)
 
@@ -60,8 +60,8 @@ func TestOnlyElectableFollowerWakesAfterRejectingVote(t *testing.T) {
 	s.holdRaftMessages(func(m raftMessage) bool {
 		return m.RangeId == rangeID && m.isFrom(electable) && m.hasType(raftpb.MsgPreVote) && !rejections.hasMatched()
 	})
+	s.SetIsolated(outdated, false)
 	s.SetIsolated(leader, true)
-	outdated.Start()
 	s.waitUntil("the outdated follower is rejected", rejections.hasMatched)
 
 	rejectedAt := s.Now()

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -111,7 +112,8 @@ func TestFrozenRangeUnfreezesWithoutController(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.freezeWithoutController()
 	rightID, stores := s.getRangeID(rightKey), s.GetNodes(1, simulation.RoleStore)
-	stores[1].Kill() // it cannot confirm the freeze, so the merge aborts
+	s.RunFor(500 * time.Millisecond) // for the exchange of evidence
+	stores[1].Kill()                 // it cannot confirm the freeze, so the merge aborts
 	s.putValue(rightKey)
 	right := s.inspectReplica(stores[0], rightID).GetRange()
 	require.NotNil(t, right)

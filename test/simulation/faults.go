@@ -4,16 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
-
-// markPersistenceDelay is ample time for stores without faults to persist each other's marks.
-const markPersistenceDelay = 1200 * time.Millisecond
 
 // injector injects random faults, each of which ends after a random time.
 type injector struct {
@@ -24,17 +19,12 @@ type injector struct {
 	gap       simloop.Interval
 	durations []time.Duration
 	// repairs end the active faults. A repair that has run is nil.
-	repairs []func()
-	// No fault starts before quietUntil.
-	quietUntil time.Duration
-	isStopped  bool
+	repairs   []func()
+	isStopped bool
 
 	suspensions []*suspension
 
-	network    *networkFaults
-	savedNode  *Node
-	savedID    uint32
-	savedImage *vfs.MemFS
+	network *networkFaults
 }
 
 type fault struct {
@@ -49,7 +39,7 @@ var allFaults = []fault{
 	{"crash during a sync", (*injector).crashDuringSync},
 	{"restart a store gracefully", func(i *injector) { i.restartGracefully(i.pickLeader()) }},
 	{"restart a cache gracefully", func(i *injector) { i.restartGracefully(i.pickNodeWithRole(RoleCache)) }},
-	{"pause a node", (*injector).pauseNode},
+	{"pause a node", func(i *injector) { i.pause(i.pickNode()) }},
 	{"suspend a node", (*injector).suspendNode},
 	{"suspend lease holders", (*injector).suspendLeaseHolders},
 	{"stall a disk", (*injector).stallDisk},
@@ -99,19 +89,21 @@ func (i *injector) scheduleFault() {
 		if i.isStopped {
 			return
 		}
-		if i.Now() >= i.quietUntil {
-			chosen := pick(i.Rand(), i.faults...)
-			i.logger.Info("fault: " + chosen.name)
-			chosen.inject(i)
-		}
+		chosen := pick(i.Rand(), i.faults...)
+		i.logger.Info("fault: " + chosen.name)
+		chosen.inject(i)
 		i.scheduleFault()
 	})
 }
 
 func (i *injector) scheduleRepair(repair func()) {
+	i.scheduleRepairAfter(i.Draw(simloop.Interval{Max: pick(i.Rand(), i.durations...)}), repair)
+}
+
+func (i *injector) scheduleRepairAfter(delay time.Duration, repair func()) {
 	index := len(i.repairs)
 	i.repairs = append(i.repairs, repair)
-	i.After(i.Draw(simloop.Interval{Max: pick(i.Rand(), i.durations...)}), func() { i.runRepair(index) })
+	i.After(delay, func() { i.runRepair(index) })
 }
 
 func (i *injector) runRepair(index int) {
@@ -193,8 +185,8 @@ func (i *injector) restartGracefully(node *Node) {
 	})
 }
 
-func (i *injector) pauseNode() {
-	process := i.pickNode().Process
+func (i *injector) pause(node *Node) {
+	process := node.Process
 	i.logger.Info("pause", "target", process.Address())
 	process.Pause()
 	i.scheduleRepair(process.Resume)
@@ -238,29 +230,9 @@ func (i *injector) destroySpareNode() {
 	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.canLoseStore():
 		i.losses.recordLoss(node.GetID())
 		node.Destroy()
-	case node.Role == RoleWitness && count > routing.WitnessCount:
+	case node.Role == RoleWitness && count > routing.WitnessCount && i.canLoseWitnessDisk():
 		node.Destroy()
 	}
-}
-
-// rollBackStore alternates between saving an image and restoring it. A rollback is detectable only
-// by peers that have persisted a later mark, so a period without faults precedes it.
-func (i *injector) rollBackStore() {
-	node, id, image := i.savedNode, i.savedID, i.savedImage
-	if i.savedNode = nil; node == nil {
-		i.savedNode = i.pickNodeWithRole(RoleStore)
-		i.savedID, i.savedImage = i.savedNode.GetID(), i.savedNode.SaveDisk()
-		return
-	}
-	i.repairAll()
-	i.quietUntil = i.Now() + markPersistenceDelay + 1
-	i.After(markPersistenceDelay, func() {
-		if !i.isStopped && i.losses.canLoseStore() && i.FindNode(id) == node {
-			i.losses.recordLoss(id)
-			node.RestoreDisk(image)
-			i.scheduleRepair(node.Start)
-		}
-	})
 }
 
 // restartWitnessesRepeatedly makes restarts overlap with announcements and initializations.
@@ -283,6 +255,9 @@ func (i *injector) restartWitnessesRepeatedly() {
 }
 
 func (i *injector) destroyWitnesses() {
+	if !i.canLoseWitnessDisk() {
+		return
+	}
 	witnesses := i.GetNodes(i.pickNode().Cell, RoleWitness)
 	for _, node := range sample(i.Rand(), witnesses, 1+i.Rand().IntN(routing.WitnessCount)) {
 		node.Wipe()

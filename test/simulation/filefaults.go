@@ -22,32 +22,22 @@ func (i *injector) damageFile() {
 		return
 	}
 	node.olderImages = append(node.olderImages, node.SaveDisk())
-	filePath, rollBack := pick(random, paths...), RollBackFile(pick(random, node.olderImages...))
-	damage := pick(random, LoseFile, TruncateFile(random.Float64()), FlipBit(random.Float64()), rollBack)
-	inject := func() {
-		if i.isStopped || i.FindNode(id) != node || node.hasDamagedFile() || node.Role == RoleStore && !i.losses.canLoseStore() {
-			return
-		}
-		if node.Role == RoleStore {
-			i.losses.recordLoss(id)
-		}
-		if isChosen(random, 70) {
-			i.crash(node)
-		}
-		node.DamageFile(filePath, damage)
-	}
-	if !holdsLogTail(filePath, paths) {
-		inject()
+	filePath := pick(random, paths...)
+	damage := pick(random, LoseFile, TruncateFile(random.Float64()), FlipBit(random.Float64()), RollBackFile(pick(random, node.olderImages...)))
+	// A log without its tail is an old disk, which nothing on the disk itself reveals.
+	switch isRollback := holdsLogTail(filePath, paths); {
+	case node.Role == RoleWitness && i.canLoseWitnessDisk():
+	case node.Role == RoleStore && isRollback && i.canRollBackStore(false):
+		i.losses.recordRollback(id)
+	case node.Role == RoleStore && !isRollback && i.losses.canLoseStore():
+		i.losses.recordLoss(id)
+	default:
 		return
 	}
-
-	// As in rollBackStore, the peers must have persisted a mark within the lost part of the log.
-	if damage = pick(random, LoseFile, rollBack); isLogSegment(filePath) {
-		filePath = path.Dir(filePath)
+	if isChosen(random, 70) {
+		i.crash(node)
 	}
-	i.repairAll()
-	i.quietUntil = i.Now() + markPersistenceDelay + 1
-	i.After(markPersistenceDelay, inject)
+	node.DamageFile(filePath, damage)
 }
 
 // holdsLogTail reports whether filePath, which is one of the sorted paths, is the newest segment of a

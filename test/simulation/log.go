@@ -43,6 +43,9 @@ func formatDescriptor(d *wire.Descriptor) string {
 	for _, replica := range d.Replicas {
 		role := strings.ToLower(strings.TrimPrefix(replica.Role.String(), "REPLICA_ROLE_"))
 		fmt.Fprintf(&text, " %d:%s#%d:%s", replica.Id, replica.Store.Address, replica.Store.Id, role)
+		if replica.IsAbsent {
+			text.WriteString(":absent")
+		}
 	}
 	for _, witness := range d.Witnesses {
 		fmt.Fprintf(&text, " %s#%d", witness.Address, witness.Id)

@@ -16,6 +16,8 @@ type lossTracker struct {
 	// lostStoreIDs are the stores whose data was destroyed and may not have been rebuilt yet.
 	lostStoreIDs []uint32
 	totalCount   int
+	// rolledBackIDs are the stores that have ever lost data which their own disks do not reveal.
+	rolledBackIDs []uint32
 
 	// applied holds the newest descriptor that each store has ever applied for a range. A store
 	// that restarts replays up to it, because it has synced the commit index of that entry.
@@ -36,6 +38,11 @@ func newLossTracker(c *Cluster) *lossTracker {
 func (t *lossTracker) recordLoss(storeID uint32) {
 	t.lostStoreIDs = append(t.lostStoreIDs, storeID)
 	t.totalCount++
+}
+
+func (t *lossTracker) recordRollback(storeID uint32) {
+	t.recordLoss(storeID)
+	t.rolledBackIDs = append(t.rolledBackIDs, storeID)
 }
 
 // recordAppliedState must be called before a store stops. It ignores other nodes.

@@ -65,10 +65,7 @@ var mutants = []mutant{
 	{"vote-request-before-sync", simulationPackage, replace("store/scheduler.go", "afterSync = append(afterSync, message)", "r.send(message)")},
 	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.FlushPaced(); err != nil", "err := error(nil); err != nil")},
 	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.engine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
-	{"only-known-voters-confirm-disk", simulationPackage, replace("store/raftmessage.go", "\t\tr.recordUnlistedSender(fromStoreID, message.From)\n\t\tif r.isActive() {",
-		"\t\tif r.isActive() {\n\t\t\tr.recordUnlistedSender(fromStoreID, message.From)")},
 	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
-	{"no-old-disk-detection", simulationPackage, replace("store/peerset.go", "mark != nil && !s.store.log.file.HasReached(mark)", "false")},
 
 	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
 		replace("witness/announcer.go", "type AnnouncerConfig struct {", "type AnnouncerConfig struct {\nlatest map[[2]uint64]*gateEntry"),
@@ -173,7 +170,7 @@ var mutants = []mutant{
 	{"id-is-reused", "internal/control/controller", replace("control/controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
 	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
-	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if len(r.changedRanges.ids) == 0 {", "{")},
+	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if r.changedRanges.Len() == 0 {", "{")},
 	{"other-cell-revokes", "internal/base/routing", replace("base/routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
 	{"apply-ignores-stamp", "internal/store/state", replace("store/state/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},

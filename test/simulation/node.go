@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -156,6 +157,7 @@ func (n *Node) startStore() error {
 	controllerConfig.Logger = n.logger
 	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
 	config.FS, config.Directory, config.IsDeterministic = n.disk.getFS(), dataDirectory, true
+	config.DeadTimeout = cmp.Or(config.DeadTimeout, controllerConfig.DeadTimeout)
 	config.StartController = controller.NewStarter(loop, controllerConfig)
 	config.OnFatal = func(err error) { n.handleFatalError(loop.Process, err) }
 	id := n.GetID()

@@ -72,6 +72,7 @@ func runFaultsAndRecover(c *Cluster) error {
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
 	c.RunUntil(func() bool { return c.Err() != nil }, duration)
 	faults.stop()
+	c.removeAwaitedStores()
 	c.barriers.stopProbing()
 	changes.isStopped = true
 	if err := changes.cancelDrains(); err != nil {
@@ -95,6 +96,8 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Store.CheckpointBytes = pick(random, 0, 4<<10, 32<<10)
 	options.Store.MaxRangeBytes = pick[uint64](random, 0, 0, 0, 2<<10)
 	options.Store.MaxLogMemoryBytes = pick(random, 0, 1, 8<<10)
+	options.Store.DeadTimeout = pick(random, longDeadTimeout, longDeadTimeout, shortDeadTimeout)
+	options.Store.AbsenceDelay = pick(random, 100*time.Millisecond, time.Second, 5*time.Second)
 	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)
 	options.Witness.MemoryBytes = pick[int64](random, 0, 4<<10)
 	options.Witness.TagIdleTimeout = pick(random, 0, 50*time.Millisecond)

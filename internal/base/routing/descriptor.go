@@ -67,6 +67,41 @@ func FindReplicaOnStore(d *wire.Descriptor, storeID uint32) *wire.Replica {
 	return nil
 }
 
+// ContainsMember reports whether members has the given node ID.
+func ContainsMember(members []*wire.Member, id uint32) bool {
+	return slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Id == id })
+}
+
+// IsVoter reports whether replica, which may be nil, votes in either half of its configuration.
+func IsVoter(replica *wire.Replica) bool {
+	return replica != nil && replica.Role != wire.ReplicaRole_REPLICA_ROLE_LEARNER
+}
+
+// HasQuorum reports whether the voters that satisfy isCounted form a quorum of d.
+func HasQuorum(d *wire.Descriptor, isCounted func(member *wire.Replica) bool) bool {
+	hasMajority := func(role wire.ReplicaRole) bool {
+		total, counted := 0, 0
+		for _, member := range d.Replicas {
+			if member.Role == wire.ReplicaRole_REPLICA_ROLE_VOTER || member.Role == role {
+				total++
+				if isCounted(member) {
+					counted++
+				}
+			}
+		}
+		return 2*counted > total
+	}
+	return hasMajority(wire.ReplicaRole_REPLICA_ROLE_INCOMING) && hasMajority(wire.ReplicaRole_REPLICA_ROLE_OUTGOING)
+}
+
+// HasLostVoter reports whether a voter of d that is not absent is lost. Absent voters then count
+// again, because there may be no quorum without them.
+func HasLostVoter(d *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
+	return slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+		return IsVoter(replica) && !replica.IsAbsent && isLost(replica.Store)
+	})
+}
+
 // IsSettled reports whether d is neither frozen nor in the middle of a move.
 func IsSettled(d *wire.Descriptor) bool {
 	return d.FrozenFor == nil && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {

@@ -2,7 +2,12 @@
 // to ranges and cells.
 package routing
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
 
 // Position is a Raft (term, index) pair, packed so that integer order is lexicographic order.
 // Every log starts at InitialPosition, so 0 is no position.
@@ -35,4 +40,9 @@ func (p Position) String() string { return fmt.Sprintf("%d/%d", p.Term(), p.Inde
 type Tag struct {
 	RangeID      uint64
 	WitnessEpoch uint32
+}
+
+// IsMarkAfter reports whether a store advertised mark later than other. Either may be nil.
+func IsMarkAfter(mark, other *wire.Mark) bool {
+	return cmp.Or(cmp.Compare(mark.GetBootEpoch(), other.GetBootEpoch()), cmp.Compare(mark.GetSequence(), other.GetSequence())) > 0
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
@@ -64,7 +65,7 @@ type Config struct {
 // the metrics, so a process calls it once.
 func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.SuspectTimeout = cmp.Or(config.SuspectTimeout, 3*time.Second)
-	config.DeadTimeout = cmp.Or(config.DeadTimeout, 30*time.Second)
+	config.DeadTimeout = cmp.Or(config.DeadTimeout, member.DefaultDeadTimeout)
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
 	config.ImportCooldown = cmp.Or(config.ImportCooldown, 10*time.Second)
 	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)

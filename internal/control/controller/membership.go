@@ -204,6 +204,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesImports: !c.isInService(),
+		WitnessAddresses: m.listWitnessAddresses(),
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime
@@ -212,6 +213,20 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 		response.IntervalMilliseconds = c.getIdleInterval()
 	}
 	c.replyToHeartbeat(r, response)
+}
+
+// listWitnessAddresses returns nil instead of an incomplete set, so that the stores keep their last one.
+func (m *membership) listWitnessAddresses() (addresses []string) {
+	for _, n := range m.nodes {
+		if !n.isStore() {
+			addresses = append(addresses, n.Node.Address)
+		}
+	}
+	slices.Sort(addresses)
+	if addresses = slices.Compact(addresses); len(addresses) < routing.WitnessCount {
+		return nil
+	}
+	return addresses
 }
 
 func (m *membership) handleClose(conn event.Conn) {

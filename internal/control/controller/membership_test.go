@@ -72,7 +72,16 @@ func TestShortOutagesChangeNoPlacement(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 4, WitnessCount: 4})
 	f.split(1, 3)
 	f.RunFor(10 * time.Second)
-	generations := f.sumGenerations()
+	// Absences change the generations. A move, even an abandoned one, uses up a replica ID or an epoch.
+	formatPlacements := func() (placements []string) {
+		for _, route := range f.ListRoutes() {
+			d := route.Range.CloneVT()
+			d.Generation = 0
+			placements = append(placements, d.String())
+		}
+		return placements
+	}
+	placements := formatPlacements()
 	for _, node := range slices.Concat(f.GetNodes(1, simulation.RoleStore)[:3], f.GetNodes(1, simulation.RoleWitness)[:2]) {
 		id := node.GetID()
 		node.CutPower()
@@ -82,7 +91,7 @@ func TestShortOutagesChangeNoPlacement(t *testing.T) {
 		f.waitUntil("the return of "+node.Name, func() bool { return f.getNodeState(node) == "live" })
 		require.Equal(t, id, node.GetID())
 	}
-	require.Equal(t, generations, f.sumGenerations())
+	require.Equal(t, placements, formatPlacements())
 }
 
 func TestRevocationWaitsOutTheLastLeaseAcrossAFailover(t *testing.T) {

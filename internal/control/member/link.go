@@ -16,7 +16,9 @@ const (
 	// HeartbeatInterval is the time from a response to the next heartbeat, unless it is expedited
 	// or the response names another.
 	HeartbeatInterval = 250 * time.Millisecond
-	heartbeatTimeout  = 1500 * time.Millisecond
+	// DefaultDeadTimeout is the silence after which a store is presumed never to return.
+	DefaultDeadTimeout = 30 * time.Second
+	heartbeatTimeout   = 1500 * time.Millisecond
 	// warningInterval is how long heartbeats fail before each warning in the log.
 	warningInterval = 5 * time.Second
 )
@@ -247,9 +249,14 @@ func (l *Link) handleFailure(failure *wire.Error) {
 func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse, done func()) {
 	// The stored addresses are sorted, so that a change of leader causes no write.
 	addresses := slices.Sorted(slices.Values(response.ControllerAddresses))
+	witnessAddresses := response.WitnessAddresses
+	if len(witnessAddresses) == 0 {
+		witnessAddresses = l.getIdentity().WitnessAddresses
+	}
 	modify := func(identity *wire.Identity) *wire.Identity {
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
+			identity.WitnessAddresses = witnessAddresses
 		}
 		return identity
 	}
@@ -257,7 +264,8 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		modify(l.cacheIdentity)
 	}
 	identity := l.getIdentity()
-	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) {
+	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
+		slices.Equal(identity.WitnessAddresses, witnessAddresses) {
 		done()
 		return
 	}

@@ -36,7 +36,7 @@ func openStoreService(env *environment) (service, error) {
 	s.storeConfig = store.Config{
 		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, MemoryBytes: env.config.MemoryBytes,
-		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits,
+		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,
 			SplitPinDuration: settings.SplitPinDuration, MergeMaxRate: float64(settings.MergeMaxRate),

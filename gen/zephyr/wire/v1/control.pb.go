@@ -680,7 +680,13 @@ type Identity struct {
 	// The last known stores of the cell's system range.
 	ControllerAddresses []string `protobuf:"bytes,8,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// Set on the founding stores of a cell.
-	Bootstrap     *Bootstrap `protobuf:"bytes,9,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	Bootstrap *Bootstrap `protobuf:"bytes,9,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
+	// On a store: the last known witnesses of the cell, which keep its marks.
+	WitnessAddresses []string `protobuf:"bytes,10,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	// On a store: the stores that an operator has declared lost.
+	LostStoreIds []uint32 `protobuf:"varint,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	// On a witness: the newest mark of each store, by ascending ID.
+	StoreMarks    []*StoreMark `protobuf:"bytes,12,rep,name=store_marks,json=storeMarks,proto3" json:"store_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +784,79 @@ func (x *Identity) GetBootstrap() *Bootstrap {
 	return nil
 }
 
+func (x *Identity) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
+	}
+	return nil
+}
+
+func (x *Identity) GetLostStoreIds() []uint32 {
+	if x != nil {
+		return x.LostStoreIds
+	}
+	return nil
+}
+
+func (x *Identity) GetStoreMarks() []*StoreMark {
+	if x != nil {
+		return x.StoreMarks
+	}
+	return nil
+}
+
+type StoreMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreMark) Reset() {
+	*x = StoreMark{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreMark) ProtoMessage() {}
+
+func (x *StoreMark) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
+func (*StoreMark) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreMark) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreMark) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 // Heartbeat registers a node, keeps it alive and, for a witness or cache, renews its lease.
 type Heartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -798,7 +877,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +889,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +902,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -891,7 +970,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +982,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +995,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 type HeartbeatResponse struct {
@@ -942,13 +1021,15 @@ type HeartbeatResponse struct {
 	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// For a witness.
 	Registrations *RegistrationList `protobuf:"bytes,11,opt,name=registrations,proto3" json:"registrations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
+	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1041,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1054,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1060,6 +1141,13 @@ func (x *HeartbeatResponse) GetRegistrations() *RegistrationList {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetWitnessAddresses() []string {
+	if x != nil {
+		return x.WitnessAddresses
+	}
+	return nil
+}
+
 // RegistrationList tells which registrations of caches have ended: those up to last_issued_id
 // that are absent from ids.
 type RegistrationList struct {
@@ -1072,7 +1160,7 @@ type RegistrationList struct {
 
 func (x *RegistrationList) Reset() {
 	*x = RegistrationList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1172,7 @@ func (x *RegistrationList) String() string {
 func (*RegistrationList) ProtoMessage() {}
 
 func (x *RegistrationList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1185,7 @@ func (x *RegistrationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
 func (*RegistrationList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistrationList) GetLastIssuedId() uint64 {
@@ -1141,7 +1229,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1241,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1254,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -1259,7 +1347,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1359,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1372,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1329,7 +1417,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1429,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1442,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -1403,7 +1491,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1503,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1516,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -1451,7 +1539,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1551,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1564,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -1512,7 +1600,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1612,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1625,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -1565,7 +1653,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1665,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1678,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -1618,7 +1706,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1718,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1731,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -1665,7 +1753,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1765,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1778,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -1728,7 +1816,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1828,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1841,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -1824,7 +1912,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1924,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1937,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -1920,7 +2008,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2020,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2033,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2012,7 +2100,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2112,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2125,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportRange) GetLoad() *RangeLoad {
@@ -2087,7 +2175,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2187,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2200,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2185,7 +2273,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2285,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2298,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -2248,7 +2336,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2348,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2361,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2318,7 +2406,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2418,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2431,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2392,7 +2480,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2492,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2505,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2438,7 +2526,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/store.proto\"\xe8\x05\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xe8\x05\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -2486,7 +2574,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\xd3\x02\n" +
+	"\amachine\x18\a \x01(\tR\amachine\"\xe2\x03\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -2497,7 +2585,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\a \x01(\rR\x06nodeId\x121\n" +
 	"\x14controller_addresses\x18\b \x03(\tR\x13controllerAddresses\x127\n" +
-	"\tbootstrap\x18\t \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\"\xe4\x02\n" +
+	"\tbootstrap\x18\t \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\x12+\n" +
+	"\x11witness_addresses\x18\n" +
+	" \x03(\tR\x10witnessAddresses\x12$\n" +
+	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12:\n" +
+	"\vstore_marks\x18\f \x03(\v2\x19.zephyr.wire.v1.StoreMarkR\n" +
+	"storeMarks\"P\n" +
+	"\tStoreMark\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
+	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\xe4\x02\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2508,7 +2604,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\x128\n" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\"\x0e\n" +
-	"\fRosterChange\"\xac\x04\n" +
+	"\fRosterChange\"\xd9\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2524,7 +2620,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
-	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\"J\n" +
+	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12+\n" +
+	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"J\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xdf\x03\n" +
@@ -2664,114 +2761,118 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
 	(*ControlResponse)(nil),      // 2: zephyr.wire.v1.ControlResponse
 	(*Node)(nil),                 // 3: zephyr.wire.v1.Node
 	(*Identity)(nil),             // 4: zephyr.wire.v1.Identity
-	(*Heartbeat)(nil),            // 5: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),         // 6: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),    // 7: zephyr.wire.v1.HeartbeatResponse
-	(*RegistrationList)(nil),     // 8: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),          // 9: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),            // 10: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),          // 11: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),            // 12: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),    // 13: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),           // 14: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),   // 15: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),           // 16: zephyr.wire.v1.RetireNode
-	(*LookupRange)(nil),          // 17: zephyr.wire.v1.LookupRange
-	(*CellReport)(nil),           // 18: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),   // 19: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),            // 20: zephyr.wire.v1.CellUsage
-	(*ImportRange)(nil),          // 21: zephyr.wire.v1.ImportRange
-	(*MembershipRecord)(nil),     // 22: zephyr.wire.v1.MembershipRecord
-	(*DrainOrder)(nil),           // 23: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 24: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 25: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 26: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 27: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 28: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 29: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 30: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 31: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 32: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 33: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 34: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 35: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 36: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 37: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 38: zephyr.wire.v1.Route
-	(*Bootstrap)(nil),            // 39: zephyr.wire.v1.Bootstrap
-	(*Roster)(nil),               // 40: zephyr.wire.v1.Roster
-	(*Cell)(nil),                 // 41: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 42: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 43: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 44: zephyr.wire.v1.RoutingUpdate
-	(*Descriptor)(nil),           // 45: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 46: zephyr.wire.v1.CellState
+	(*StoreMark)(nil),            // 5: zephyr.wire.v1.StoreMark
+	(*Heartbeat)(nil),            // 6: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),         // 7: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),    // 8: zephyr.wire.v1.HeartbeatResponse
+	(*RegistrationList)(nil),     // 9: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),          // 10: zephyr.wire.v1.StoreReport
+	(*RangeLoad)(nil),            // 11: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),          // 12: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),            // 13: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),    // 14: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),           // 15: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),   // 16: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),           // 17: zephyr.wire.v1.RetireNode
+	(*LookupRange)(nil),          // 18: zephyr.wire.v1.LookupRange
+	(*CellReport)(nil),           // 19: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),   // 20: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),            // 21: zephyr.wire.v1.CellUsage
+	(*ImportRange)(nil),          // 22: zephyr.wire.v1.ImportRange
+	(*MembershipRecord)(nil),     // 23: zephyr.wire.v1.MembershipRecord
+	(*DrainOrder)(nil),           // 24: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 25: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 26: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 27: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 28: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 29: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 30: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 31: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 32: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 33: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 34: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 35: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 36: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 37: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 38: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 39: zephyr.wire.v1.Route
+	(*Bootstrap)(nil),            // 40: zephyr.wire.v1.Bootstrap
+	(*Mark)(nil),                 // 41: zephyr.wire.v1.Mark
+	(*Roster)(nil),               // 42: zephyr.wire.v1.Roster
+	(*Cell)(nil),                 // 43: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 44: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 45: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 46: zephyr.wire.v1.RoutingUpdate
+	(*Descriptor)(nil),           // 47: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 48: zephyr.wire.v1.CellState
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	5,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	27, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	12, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	14, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	28, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	29, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	30, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	31, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	18, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	21, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
-	17, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	16, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	7,  // 12: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	32, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	13, // 14: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	15, // 15: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	33, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	34, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	35, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	36, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	19, // 20: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	37, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
-	38, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	6,  // 23: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	28, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	29, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	30, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	31, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	32, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	19, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	22, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	8,  // 12: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	33, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	14, // 14: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	16, // 15: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	34, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	35, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	36, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	37, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	20, // 20: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	38, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	39, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 23: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
 	0,  // 24: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
 	0,  // 25: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	39, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	3,  // 27: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	9,  // 28: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	11, // 29: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	40, // 30: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	20, // 31: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	8,  // 32: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	38, // 33: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	10, // 34: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	41, // 35: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	42, // 36: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	41, // 37: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	20, // 38: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	43, // 39: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	44, // 40: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	20, // 41: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	20, // 42: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	45, // 43: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	10, // 44: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	20, // 45: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	20, // 46: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	25, // 47: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	24, // 48: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	23, // 49: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	46, // 50: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	3,  // 51: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	5,  // 27: zephyr.wire.v1.Identity.store_marks:type_name -> zephyr.wire.v1.StoreMark
+	41, // 28: zephyr.wire.v1.StoreMark.mark:type_name -> zephyr.wire.v1.Mark
+	3,  // 29: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	10, // 30: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	12, // 31: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	42, // 32: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	21, // 33: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	9,  // 34: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	39, // 35: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	11, // 36: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	43, // 37: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	44, // 38: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	43, // 39: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	21, // 40: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	45, // 41: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	46, // 42: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	21, // 43: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	21, // 44: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	47, // 45: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 46: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	21, // 47: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	21, // 48: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	26, // 49: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	25, // 50: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	24, // 51: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	48, // 52: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	3,  // 53: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -2780,6 +2881,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		return
 	}
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_store_proto_init()
 	file_zephyr_wire_v1_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Control_Heartbeat)(nil),
@@ -2815,7 +2917,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

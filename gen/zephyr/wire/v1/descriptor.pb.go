@@ -187,9 +187,12 @@ func (x *Member) GetAddress() string {
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft node ID. Unique over the life of the range.
-	Id            uint32      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Store         *Member     `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
-	Role          ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=zephyr.wire.v1.ReplicaRole" json:"role,omitempty"`
+	Id    uint32      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Store *Member     `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	Role  ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=zephyr.wire.v1.ReplicaRole" json:"role,omitempty"`
+	// The voter's store was silent for long. Its votes and acknowledgements do not count, so a
+	// voter that restarts needs no evidence from it.
+	IsAbsent      bool `protobuf:"varint,4,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +246,13 @@ func (x *Replica) GetRole() ReplicaRole {
 		return x.Role
 	}
 	return ReplicaRole_REPLICA_ROLE_UNSPECIFIED
+}
+
+func (x *Replica) GetIsAbsent() bool {
+	if x != nil {
+		return x.IsAbsent
+	}
+	return false
 }
 
 // Descriptor defines a range. The copy in the range's own state is the truth, and every other
@@ -795,11 +805,12 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x1fzephyr/wire/v1/descriptor.proto\x12\x0ezephyr.wire.v1\"2\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"x\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x95\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\"\xa9\x03\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xa9\x03\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +

@@ -66,6 +66,8 @@ type Message struct {
 	//	*Message_VerifyResponse
 	//	*Message_ProbeResponse
 	//	*Message_RecoveryStatus
+	//	*Message_EvidenceRequest
+	//	*Message_EvidenceResponse
 	//	*Message_StoreDescription
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
@@ -396,6 +398,24 @@ func (x *Message) GetRecoveryStatus() *RecoveryStatus {
 	return nil
 }
 
+func (x *Message) GetEvidenceRequest() *EvidenceRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_EvidenceRequest); ok {
+			return x.EvidenceRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetEvidenceResponse() *EvidenceResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Message_EvidenceResponse); ok {
+			return x.EvidenceResponse
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetStoreDescription() *StoreDescription {
 	if x != nil {
 		if x, ok := x.Body.(*Message_StoreDescription); ok {
@@ -539,6 +559,14 @@ type Message_RecoveryStatus struct {
 	RecoveryStatus *RecoveryStatus `protobuf:"bytes,34,opt,name=recovery_status,json=recoveryStatus,proto3,oneof"`
 }
 
+type Message_EvidenceRequest struct {
+	EvidenceRequest *EvidenceRequest `protobuf:"bytes,35,opt,name=evidence_request,json=evidenceRequest,proto3,oneof"`
+}
+
+type Message_EvidenceResponse struct {
+	EvidenceResponse *EvidenceResponse `protobuf:"bytes,36,opt,name=evidence_response,json=evidenceResponse,proto3,oneof"`
+}
+
 type Message_StoreDescription struct {
 	StoreDescription *StoreDescription `protobuf:"bytes,40,opt,name=store_description,json=storeDescription,proto3,oneof"`
 }
@@ -601,6 +629,10 @@ func (*Message_ProbeResponse) isMessage_Body() {}
 
 func (*Message_RecoveryStatus) isMessage_Body() {}
 
+func (*Message_EvidenceRequest) isMessage_Body() {}
+
+func (*Message_EvidenceResponse) isMessage_Body() {}
+
 func (*Message_StoreDescription) isMessage_Body() {}
 
 // Ping is a call that any node acknowledges at once.
@@ -644,7 +676,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xae\x10\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xcd\x11\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12)\n" +
@@ -682,7 +714,9 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"rangeState\x12D\n" +
 	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12F\n" +
 	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12I\n" +
-	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12O\n" +
+	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12L\n" +
+	"\x10evidence_request\x18# \x01(\v2\x1f.zephyr.wire.v1.EvidenceRequestH\x00R\x0fevidenceRequest\x12O\n" +
+	"\x11evidence_response\x18$ \x01(\v2 .zephyr.wire.v1.EvidenceResponseH\x00R\x10evidenceResponse\x12O\n" +
 	"\x11store_description\x18( \x01(\v2 .zephyr.wire.v1.StoreDescriptionH\x00R\x10storeDescription\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLostB\x06\n" +
@@ -733,7 +767,9 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*v1.VerifyResponse)(nil), // 27: zephyr.v1.VerifyResponse
 	(*ProbeResponse)(nil),     // 28: zephyr.wire.v1.ProbeResponse
 	(*RecoveryStatus)(nil),    // 29: zephyr.wire.v1.RecoveryStatus
-	(*StoreDescription)(nil),  // 30: zephyr.wire.v1.StoreDescription
+	(*EvidenceRequest)(nil),   // 30: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 31: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),  // 32: zephyr.wire.v1.StoreDescription
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -765,12 +801,14 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	27, // 26: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
 	28, // 27: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
 	29, // 28: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	30, // 29: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 29: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	31, // 30: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	32, // 31: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -818,6 +856,8 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_VerifyResponse)(nil),
 		(*Message_ProbeResponse)(nil),
 		(*Message_RecoveryStatus)(nil),
+		(*Message_EvidenceRequest)(nil),
+		(*Message_EvidenceResponse)(nil),
 		(*Message_StoreDescription)(nil),
 	}
 	type x struct{}

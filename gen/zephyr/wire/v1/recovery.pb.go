@@ -21,6 +21,273 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Mark is a point that a store's log has fsynced.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BootEpoch     uint64                 `protobuf:"varint,1,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Mark) GetBootEpoch() uint64 {
+	if x != nil {
+		return x.BootEpoch
+	}
+	return 0
+}
+
+func (x *Mark) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// EvidenceRequest goes from a store to another store or to a witness, whichever ID that has.
+type EvidenceRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     *Member                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	RangeIds []uint64               `protobuf:"fixed64,2,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
+	// For a witness to keep. Absent until the sender has seen the mark that the witness holds.
+	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceRequest) Reset() {
+	*x = EvidenceRequest{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceRequest) ProtoMessage() {}
+
+func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
+func (*EvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EvidenceRequest) GetFrom() *Member {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *EvidenceRequest) GetRangeIds() []uint64 {
+	if x != nil {
+		return x.RangeIds
+	}
+	return nil
+}
+
+func (x *EvidenceRequest) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+type EvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 from a witness, and from a store whose directory is empty or quarantined.
+	StoreId uint32 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The newest mark of the asking store that the receiver had seen.
+	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// One per requested range, except those about which the receiver cannot tell yet.
+	Replicas      []*ReplicaEvidence `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvidenceResponse) Reset() {
+	*x = EvidenceResponse{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvidenceResponse) ProtoMessage() {}
+
+func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
+func (*EvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EvidenceResponse) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *EvidenceResponse) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *EvidenceResponse) GetReplicas() []*ReplicaEvidence {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReplicaEvidence is what a node knows about a range. A witness sets only last_position, and a
+// store without a replica only tombstone.
+type ReplicaEvidence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The end of the log, unsynced and uncommitted entries included.
+	LastPosition uint64 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// The newest descriptor that the replica knows to be committed, and the later ones in its log.
+	Committed   *Descriptor   `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Uncommitted []*Descriptor `protobuf:"bytes,5,rep,name=uncommitted,proto3" json:"uncommitted,omitempty"`
+	// The highest replica ID of the range that the store has destroyed.
+	Tombstone     uint32 `protobuf:"varint,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaEvidence) Reset() {
+	*x = ReplicaEvidence{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaEvidence) ProtoMessage() {}
+
+func (x *ReplicaEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaEvidence.ProtoReflect.Descriptor instead.
+func (*ReplicaEvidence) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaEvidence) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *ReplicaEvidence) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaEvidence) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *ReplicaEvidence) GetCommitted() *Descriptor {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *ReplicaEvidence) GetUncommitted() []*Descriptor {
+	if x != nil {
+		return x.Uncommitted
+	}
+	return nil
+}
+
+func (x *ReplicaEvidence) GetTombstone() uint32 {
+	if x != nil {
+		return x.Tombstone
+	}
+	return 0
+}
+
 // DeclareLost tells any store that another store never returns, so that its replicas stop waiting
 // for that store's evidence. It is acknowledged once the declaration is durable.
 type DeclareLost struct {
@@ -32,7 +299,7 @@ type DeclareLost struct {
 
 func (x *DeclareLost) Reset() {
 	*x = DeclareLost{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -44,7 +311,7 @@ func (x *DeclareLost) String() string {
 func (*DeclareLost) ProtoMessage() {}
 
 func (x *DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -57,7 +324,7 @@ func (x *DeclareLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLost.ProtoReflect.Descriptor instead.
 func (*DeclareLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{0}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeclareLost) GetStoreId() uint32 {
@@ -76,7 +343,7 @@ type GetRecoveryStatus struct {
 
 func (x *GetRecoveryStatus) Reset() {
 	*x = GetRecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -88,7 +355,7 @@ func (x *GetRecoveryStatus) String() string {
 func (*GetRecoveryStatus) ProtoMessage() {}
 
 func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -101,7 +368,7 @@ func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryStatus.ProtoReflect.Descriptor instead.
 func (*GetRecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 type RecoveryStatus struct {
@@ -114,7 +381,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -126,7 +393,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -139,7 +406,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryStatus) GetWaits() []*RecoveryWait {
@@ -164,7 +431,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +443,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +456,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryWait) GetStore() *Member {
@@ -224,7 +491,26 @@ var File_zephyr_wire_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"(\n" +
+	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"A\n" +
+	"\x04Mark\x12\x1d\n" +
+	"\n" +
+	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x01\n" +
+	"\x0fEvidenceRequest\x12*\n" +
+	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
+	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12(\n" +
+	"\x04mark\x18\x03 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\x94\x01\n" +
+	"\x10EvidenceResponse\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
+	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\x12;\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1f.zephyr.wire.v1.ReplicaEvidenceR\breplicas\"\xfb\x01\n" +
+	"\x0fReplicaEvidence\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x128\n" +
+	"\tcommitted\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tcommitted\x12<\n" +
+	"\vuncommitted\x18\x05 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\vuncommitted\x12\x1c\n" +
+	"\ttombstone\x18\x06 \x01(\rR\ttombstone\"(\n" +
 	"\vDeclareLost\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\"\x13\n" +
 	"\x11GetRecoveryStatus\"D\n" +
@@ -249,22 +535,33 @@ func file_zephyr_wire_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_recovery_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_zephyr_wire_v1_recovery_proto_goTypes = []any{
-	(*DeclareLost)(nil),       // 0: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil), // 1: zephyr.wire.v1.GetRecoveryStatus
-	(*RecoveryStatus)(nil),    // 2: zephyr.wire.v1.RecoveryStatus
-	(*RecoveryWait)(nil),      // 3: zephyr.wire.v1.RecoveryWait
-	(*Member)(nil),            // 4: zephyr.wire.v1.Member
+	(*Mark)(nil),              // 0: zephyr.wire.v1.Mark
+	(*EvidenceRequest)(nil),   // 1: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),  // 2: zephyr.wire.v1.EvidenceResponse
+	(*ReplicaEvidence)(nil),   // 3: zephyr.wire.v1.ReplicaEvidence
+	(*DeclareLost)(nil),       // 4: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil), // 5: zephyr.wire.v1.GetRecoveryStatus
+	(*RecoveryStatus)(nil),    // 6: zephyr.wire.v1.RecoveryStatus
+	(*RecoveryWait)(nil),      // 7: zephyr.wire.v1.RecoveryWait
+	(*Member)(nil),            // 8: zephyr.wire.v1.Member
+	(*Descriptor)(nil),        // 9: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
-	3, // 0: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
-	4, // 1: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	8, // 0: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
+	0, // 1: zephyr.wire.v1.EvidenceRequest.mark:type_name -> zephyr.wire.v1.Mark
+	0, // 2: zephyr.wire.v1.EvidenceResponse.mark:type_name -> zephyr.wire.v1.Mark
+	3, // 3: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
+	9, // 4: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
+	9, // 5: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
+	7, // 6: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
+	8, // 7: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_recovery_proto_init() }
@@ -279,7 +576,7 @@ func file_zephyr_wire_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_recovery_proto_rawDesc), len(file_zephyr_wire_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

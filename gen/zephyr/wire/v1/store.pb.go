@@ -21,59 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Mark is a point that a store's log has fsynced.
-type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BootEpoch     uint64                 `protobuf:"varint,1,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Mark) Reset() {
-	*x = Mark{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Mark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Mark) ProtoMessage() {}
-
-func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Mark) GetBootEpoch() uint64 {
-	if x != nil {
-		return x.BootEpoch
-	}
-	return 0
-}
-
-func (x *Mark) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // StoreBatch is everything that one store sends to another in one iteration of its loop.
 type StoreBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -84,13 +31,14 @@ type StoreBatch struct {
 	Heartbeat     *StoreHeartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Messages      []*RaftMessage  `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	ClusterId     uint64          `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	BootEpoch     uint64          `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreBatch) Reset() {
 	*x = StoreBatch{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -102,7 +50,7 @@ func (x *StoreBatch) String() string {
 func (*StoreBatch) ProtoMessage() {}
 
 func (x *StoreBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,7 +63,7 @@ func (x *StoreBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreBatch.ProtoReflect.Descriptor instead.
 func (*StoreBatch) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *StoreBatch) GetFrom() *Member {
@@ -160,9 +108,17 @@ func (x *StoreBatch) GetClusterId() uint64 {
 	return 0
 }
 
+func (x *StoreBatch) GetBootEpoch() uint64 {
+	if x != nil {
+		return x.BootEpoch
+	}
+	return 0
+}
+
 type StoreHeartbeat struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	BootEpoch uint64                 `protobuf:"varint,1,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest boot epoch of the receiver that the sender has seen. It ignores the earlier ones.
+	ReceiverBootEpoch uint64 `protobuf:"varint,1,opt,name=receiver_boot_epoch,json=receiverBootEpoch,proto3" json:"receiver_boot_epoch,omitempty"`
 	// The newest mark of the receiver that the sender has seen.
 	ReceiverMark *Mark `protobuf:"bytes,2,opt,name=receiver_mark,json=receiverMark,proto3" json:"receiver_mark,omitempty"`
 	// The sender's disk is not stalled.
@@ -190,7 +146,7 @@ type StoreHeartbeat struct {
 
 func (x *StoreHeartbeat) Reset() {
 	*x = StoreHeartbeat{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +158,7 @@ func (x *StoreHeartbeat) String() string {
 func (*StoreHeartbeat) ProtoMessage() {}
 
 func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,12 +171,12 @@ func (x *StoreHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHeartbeat.ProtoReflect.Descriptor instead.
 func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *StoreHeartbeat) GetBootEpoch() uint64 {
+func (x *StoreHeartbeat) GetReceiverBootEpoch() uint64 {
 	if x != nil {
-		return x.BootEpoch
+		return x.ReceiverBootEpoch
 	}
 	return 0
 }
@@ -329,7 +285,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +297,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +310,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetRangeId() uint64 {
@@ -495,7 +451,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +463,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +476,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -582,7 +538,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +550,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +563,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreRequest) GetRangeId() uint64 {
@@ -904,7 +860,7 @@ type Reconfigure struct {
 
 func (x *Reconfigure) Reset() {
 	*x = Reconfigure{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +872,7 @@ func (x *Reconfigure) String() string {
 func (*Reconfigure) ProtoMessage() {}
 
 func (x *Reconfigure) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +885,7 @@ func (x *Reconfigure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigure.ProtoReflect.Descriptor instead.
 func (*Reconfigure) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reconfigure) GetGeneration() uint64 {
@@ -979,7 +935,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +947,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +960,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Split) GetKeys() [][]byte {
@@ -1033,7 +989,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1001,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1014,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Freeze) GetGeneration() uint64 {
@@ -1087,7 +1043,7 @@ type CommitMerge struct {
 
 func (x *CommitMerge) Reset() {
 	*x = CommitMerge{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1055,7 @@ func (x *CommitMerge) String() string {
 func (*CommitMerge) ProtoMessage() {}
 
 func (x *CommitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1068,7 @@ func (x *CommitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMerge.ProtoReflect.Descriptor instead.
 func (*CommitMerge) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CommitMerge) GetRight() *Descriptor {
@@ -1133,7 +1089,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1101,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1114,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Unfreeze) GetEvidence() *Descriptor {
@@ -1180,7 +1136,7 @@ type RemoveReplica struct {
 
 func (x *RemoveReplica) Reset() {
 	*x = RemoveReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1148,7 @@ func (x *RemoveReplica) String() string {
 func (*RemoveReplica) ProtoMessage() {}
 
 func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1161,7 @@ func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReplica.ProtoReflect.Descriptor instead.
 func (*RemoveReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoveReplica) GetEvidence() *Descriptor {
@@ -1224,7 +1180,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1192,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1205,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 // Recover turns the receiver's replica, without consensus, into a new range with a new ID on the
@@ -1264,7 +1220,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1232,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1245,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recover) GetStores() []*Member {
@@ -1315,7 +1271,7 @@ type InspectReplica struct {
 
 func (x *InspectReplica) Reset() {
 	*x = InspectReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1283,7 @@ func (x *InspectReplica) String() string {
 func (*InspectReplica) ProtoMessage() {}
 
 func (x *InspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1296,7 @@ func (x *InspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplica.ProtoReflect.Descriptor instead.
 func (*InspectReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 // GetChecksum is answered with a VerifyResponse that has one replica.
@@ -1353,7 +1309,7 @@ type GetChecksum struct {
 
 func (x *GetChecksum) Reset() {
 	*x = GetChecksum{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1321,7 @@ func (x *GetChecksum) String() string {
 func (*GetChecksum) ProtoMessage() {}
 
 func (x *GetChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1334,7 @@ func (x *GetChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksum.ProtoReflect.Descriptor instead.
 func (*GetChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetChecksum) GetPosition() uint64 {
@@ -1400,7 +1356,7 @@ type OfferSnapshot struct {
 
 func (x *OfferSnapshot) Reset() {
 	*x = OfferSnapshot{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1368,7 @@ func (x *OfferSnapshot) String() string {
 func (*OfferSnapshot) ProtoMessage() {}
 
 func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1381,7 @@ func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSnapshot.ProtoReflect.Descriptor instead.
 func (*OfferSnapshot) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OfferSnapshot) GetToStoreId() uint32 {
@@ -1458,7 +1414,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1426,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1439,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 type ProbeResponse struct {
@@ -1501,7 +1457,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1469,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1482,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1582,7 +1538,7 @@ type Bootstrap struct {
 
 func (x *Bootstrap) Reset() {
 	*x = Bootstrap{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1550,7 @@ func (x *Bootstrap) String() string {
 func (*Bootstrap) ProtoMessage() {}
 
 func (x *Bootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1563,7 @@ func (x *Bootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
 func (*Bootstrap) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bootstrap) GetClusterId() uint64 {
@@ -1649,11 +1605,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"A\n" +
-	"\x04Mark\x12\x1d\n" +
-	"\n" +
-	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x98\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb7\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -1662,10 +1614,11 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\theartbeat\x18\x04 \x01(\v2\x1e.zephyr.wire.v1.StoreHeartbeatR\theartbeat\x127\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\"\xde\x03\n" +
-	"\x0eStoreHeartbeat\x12\x1d\n" +
+	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x1d\n" +
 	"\n" +
-	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x129\n" +
+	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\"\xef\x03\n" +
+	"\x0eStoreHeartbeat\x12.\n" +
+	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x129\n" +
 	"\rreceiver_mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\freceiverMark\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x12%\n" +
@@ -1792,29 +1745,29 @@ func file_zephyr_wire_v1_store_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_store_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_zephyr_wire_v1_store_proto_goTypes = []any{
-	(*Mark)(nil),              // 0: zephyr.wire.v1.Mark
-	(*StoreBatch)(nil),        // 1: zephyr.wire.v1.StoreBatch
-	(*StoreHeartbeat)(nil),    // 2: zephyr.wire.v1.StoreHeartbeat
-	(*RaftMessage)(nil),       // 3: zephyr.wire.v1.RaftMessage
-	(*RaftEntry)(nil),         // 4: zephyr.wire.v1.RaftEntry
-	(*StoreRequest)(nil),      // 5: zephyr.wire.v1.StoreRequest
-	(*Reconfigure)(nil),       // 6: zephyr.wire.v1.Reconfigure
-	(*Split)(nil),             // 7: zephyr.wire.v1.Split
-	(*Freeze)(nil),            // 8: zephyr.wire.v1.Freeze
-	(*CommitMerge)(nil),       // 9: zephyr.wire.v1.CommitMerge
-	(*Unfreeze)(nil),          // 10: zephyr.wire.v1.Unfreeze
-	(*RemoveReplica)(nil),     // 11: zephyr.wire.v1.RemoveReplica
-	(*Verify)(nil),            // 12: zephyr.wire.v1.Verify
-	(*Recover)(nil),           // 13: zephyr.wire.v1.Recover
-	(*InspectReplica)(nil),    // 14: zephyr.wire.v1.InspectReplica
-	(*GetChecksum)(nil),       // 15: zephyr.wire.v1.GetChecksum
-	(*OfferSnapshot)(nil),     // 16: zephyr.wire.v1.OfferSnapshot
-	(*Probe)(nil),             // 17: zephyr.wire.v1.Probe
-	(*ProbeResponse)(nil),     // 18: zephyr.wire.v1.ProbeResponse
-	(*Bootstrap)(nil),         // 19: zephyr.wire.v1.Bootstrap
-	(*Member)(nil),            // 20: zephyr.wire.v1.Member
+	(*StoreBatch)(nil),        // 0: zephyr.wire.v1.StoreBatch
+	(*StoreHeartbeat)(nil),    // 1: zephyr.wire.v1.StoreHeartbeat
+	(*RaftMessage)(nil),       // 2: zephyr.wire.v1.RaftMessage
+	(*RaftEntry)(nil),         // 3: zephyr.wire.v1.RaftEntry
+	(*StoreRequest)(nil),      // 4: zephyr.wire.v1.StoreRequest
+	(*Reconfigure)(nil),       // 5: zephyr.wire.v1.Reconfigure
+	(*Split)(nil),             // 6: zephyr.wire.v1.Split
+	(*Freeze)(nil),            // 7: zephyr.wire.v1.Freeze
+	(*CommitMerge)(nil),       // 8: zephyr.wire.v1.CommitMerge
+	(*Unfreeze)(nil),          // 9: zephyr.wire.v1.Unfreeze
+	(*RemoveReplica)(nil),     // 10: zephyr.wire.v1.RemoveReplica
+	(*Verify)(nil),            // 11: zephyr.wire.v1.Verify
+	(*Recover)(nil),           // 12: zephyr.wire.v1.Recover
+	(*InspectReplica)(nil),    // 13: zephyr.wire.v1.InspectReplica
+	(*GetChecksum)(nil),       // 14: zephyr.wire.v1.GetChecksum
+	(*OfferSnapshot)(nil),     // 15: zephyr.wire.v1.OfferSnapshot
+	(*Probe)(nil),             // 16: zephyr.wire.v1.Probe
+	(*ProbeResponse)(nil),     // 17: zephyr.wire.v1.ProbeResponse
+	(*Bootstrap)(nil),         // 18: zephyr.wire.v1.Bootstrap
+	(*Member)(nil),            // 19: zephyr.wire.v1.Member
+	(*Mark)(nil),              // 20: zephyr.wire.v1.Mark
 	(*Roster)(nil),            // 21: zephyr.wire.v1.Roster
 	(*Descriptor)(nil),        // 22: zephyr.wire.v1.Descriptor
 	(*SnapshotChunk)(nil),     // 23: zephyr.wire.v1.SnapshotChunk
@@ -1824,42 +1777,42 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*RangeState)(nil),        // 27: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
-	20, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
-	0,  // 1: zephyr.wire.v1.StoreBatch.mark:type_name -> zephyr.wire.v1.Mark
-	2,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
-	3,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
-	0,  // 4: zephyr.wire.v1.StoreHeartbeat.receiver_mark:type_name -> zephyr.wire.v1.Mark
+	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
+	20, // 1: zephyr.wire.v1.StoreBatch.mark:type_name -> zephyr.wire.v1.Mark
+	1,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
+	2,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
+	20, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_mark:type_name -> zephyr.wire.v1.Mark
 	21, // 5: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
-	4,  // 6: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
+	3,  // 6: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
 	22, // 7: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor
-	6,  // 8: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
-	7,  // 9: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
-	8,  // 10: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
-	9,  // 11: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
-	10, // 12: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
-	11, // 13: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
-	12, // 14: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
-	13, // 15: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
-	14, // 16: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
-	15, // 17: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
-	16, // 18: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
+	5,  // 8: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
+	6,  // 9: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
+	7,  // 10: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
+	8,  // 11: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
+	9,  // 12: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
+	10, // 13: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
+	11, // 14: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
+	12, // 15: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
+	13, // 16: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
+	14, // 17: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
+	15, // 18: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
 	23, // 19: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
-	17, // 20: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
-	19, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	16, // 20: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
+	18, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	24, // 22: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
 	25, // 23: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
 	26, // 24: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	20, // 25: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	20, // 26: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	19, // 25: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	19, // 26: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
 	22, // 27: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
 	22, // 28: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
 	22, // 29: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
 	22, // 30: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	20, // 31: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	20, // 32: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	19, // 31: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	19, // 32: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
 	27, // 33: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	19, // 34: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	20, // 35: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	18, // 34: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	19, // 35: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -1876,7 +1829,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
-	file_zephyr_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{
+	file_zephyr_wire_v1_store_proto_msgTypes[4].OneofWrappers = []any{
 		(*StoreRequest_Reconfigure)(nil),
 		(*StoreRequest_Split)(nil),
 		(*StoreRequest_Freeze)(nil),
@@ -1901,7 +1854,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_store_proto_rawDesc), len(file_zephyr_wire_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

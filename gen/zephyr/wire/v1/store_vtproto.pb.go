@@ -21,24 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Mark) CloneVT() *Mark {
-	if m == nil {
-		return (*Mark)(nil)
-	}
-	r := new(Mark)
-	r.BootEpoch = m.BootEpoch
-	r.Sequence = m.Sequence
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Mark) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *StoreBatch) CloneVT() *StoreBatch {
 	if m == nil {
 		return (*StoreBatch)(nil)
@@ -49,6 +31,7 @@ func (m *StoreBatch) CloneVT() *StoreBatch {
 	r.Mark = m.Mark.CloneVT()
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.ClusterId = m.ClusterId
+	r.BootEpoch = m.BootEpoch
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([]*RaftMessage, len(rhs))
 		for k, v := range rhs {
@@ -72,7 +55,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 		return (*StoreHeartbeat)(nil)
 	}
 	r := new(StoreHeartbeat)
-	r.BootEpoch = m.BootEpoch
+	r.ReceiverBootEpoch = m.ReceiverBootEpoch
 	r.ReceiverMark = m.ReceiverMark.CloneVT()
 	r.IsHealthy = m.IsHealthy
 	r.HearsReceiver = m.HearsReceiver
@@ -639,28 +622,6 @@ func (m *Bootstrap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *Mark) EqualVT(that *Mark) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.BootEpoch != that.BootEpoch {
-		return false
-	}
-	if this.Sequence != that.Sequence {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Mark) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Mark)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *StoreBatch) EqualVT(that *StoreBatch) bool {
 	if this == that {
 		return true
@@ -699,6 +660,9 @@ func (this *StoreBatch) EqualVT(that *StoreBatch) bool {
 	if this.ClusterId != that.ClusterId {
 		return false
 	}
+	if this.BootEpoch != that.BootEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -715,7 +679,7 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.BootEpoch != that.BootEpoch {
+	if this.ReceiverBootEpoch != that.ReceiverBootEpoch {
 		return false
 	}
 	if !this.ReceiverMark.EqualVT(that.ReceiverMark) {
@@ -1728,49 +1692,6 @@ func (this *Bootstrap) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *Mark) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Mark) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Sequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.BootEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *StoreBatch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1800,6 +1721,11 @@ func (m *StoreBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -1987,8 +1913,8 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.BootEpoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
+	if m.ReceiverBootEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverBootEpoch))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3281,22 +3207,6 @@ func (m *Bootstrap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Mark) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.BootEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
-	}
-	if m.Sequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *StoreBatch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3327,6 +3237,9 @@ func (m *StoreBatch) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
+	if m.BootEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3337,8 +3250,8 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.BootEpoch != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
+	if m.ReceiverBootEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiverBootEpoch))
 	}
 	if m.ReceiverMark != nil {
 		l = m.ReceiverMark.SizeVT()
@@ -3944,95 +3857,6 @@ func (m *Bootstrap) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mark) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
-			}
-			m.BootEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BootEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
-			}
-			m.Sequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *StoreBatch) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4233,6 +4057,25 @@ func (m *StoreBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4286,9 +4129,9 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverBootEpoch", wireType)
 			}
-			m.BootEpoch = 0
+			m.ReceiverBootEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4298,7 +4141,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BootEpoch |= uint64(b&0x7F) << shift
+				m.ReceiverBootEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7408,95 +7251,6 @@ func (m *Bootstrap) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
-			}
-			m.BootEpoch = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BootEpoch |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
-			}
-			m.Sequence = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Sequence |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *StoreBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -7697,6 +7451,25 @@ func (m *StoreBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7750,9 +7523,9 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverBootEpoch", wireType)
 			}
-			m.BootEpoch = 0
+			m.ReceiverBootEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7762,7 +7535,7 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.BootEpoch |= uint64(b&0x7F) << shift
+				m.ReceiverBootEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+)
+
+// This file connects the store and its replicas to package recovery.
+
+type recoveryHost struct{ store *Store }
+
+func (h recoveryHost) GetIdentity() *wire.Identity { return h.store.config.Identity.Get() }
+func (h recoveryHost) GetMark() *wire.Mark         { return h.store.log.mark }
+
+func (h recoveryHost) CheckMark(mark *wire.Mark, holderAddress string) bool {
+	return h.store.checkMark(mark, holderAddress)
+}
+
+// checkMark retires the store unless its disk has reached a mark that it once advertised.
+func (s *Store) checkMark(mark *wire.Mark, holderAddress string) (isReached bool) {
+	if isReached = s.log.file.HasReached(mark); !isReached {
+		s.retire(fmt.Sprintf("the disk is an old or damaged one: %s has seen it at boot epoch %d, sequence %d",
+			holderAddress, mark.BootEpoch, mark.Sequence))
+	}
+	return isReached
+}
+
+func (s *Store) tickRecovery() {
+	for _, store := range s.listBlockingVoters() {
+		s.recovery.Probe(store)
+	}
+	s.recovery.Tick()
+	s.hasRecovered = s.hasRecovered || s.recovery.CountInquiries() == 0
+	s.metrics.recoveringReplicas.Set(float64(s.recovery.CountInquiries()))
+}
+
+func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
+	response := &wire.EvidenceResponse{StoreId: s.loop.GetIdentity().NodeID, Mark: s.peers.marks[request.From.GetId()]}
+	for _, rangeID := range request.RangeIds {
+		r := s.replicas.get(rangeID)
+		switch {
+		case r != nil && r.raft != nil:
+			r.drainReady()
+			response.Replicas = append(response.Replicas, r.GetEvidence())
+			s.recovery.AddContact(rangeID, request.From)
+		case r == nil && !s.replicas.mayReplay(rangeID):
+			response.Replicas = append(response.Replicas, &wire.ReplicaEvidence{RangeId: rangeID, Tombstone: s.replicas.tombstones[rangeID]})
+		}
+	}
+	c.reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+}
+
+// getFenceOfNewReplica admits the replica of d at once if its range is younger than the boot.
+// Otherwise the store may have had it before, whether it now comes from a split or a snapshot.
+func (s *Store) getFenceOfNewReplica(d *wire.Descriptor) recovery.Fence {
+	if left := s.replicas.findBefore(d.StartKey); left != nil && bytes.Compare(d.StartKey, left.fence.EndKey) < 0 {
+		return recovery.Fence{IsAdmitted: true, EndKey: left.fence.EndKey}
+	}
+	return recovery.Fence{}
+}
+
+// GetEvidence implements recovery.Replica.
+func (r *replica) GetEvidence() *wire.ReplicaEvidence {
+	evidence := &wire.ReplicaEvidence{RangeId: r.getRangeID(), Term: r.log.term, LastPosition: uint64(r.log.getLastPosition())}
+	for d, isCommitted := range r.log.listDescriptors(r.descriptor()) {
+		if isCommitted {
+			evidence.Committed = d
+		} else {
+			evidence.Uncommitted = append(evidence.Uncommitted, d)
+		}
+	}
+	return evidence
+}
+
+// GetFence implements recovery.Replica.
+func (r *replica) GetFence() recovery.Fence { return r.fence }
+
+// SetFence implements recovery.Replica.
+func (r *replica) SetFence(fence recovery.Fence) {
+	r.fence = fence
+	if fence.Term > r.log.term {
+		// Raft adopts the term of any response, and a follower does nothing else with this one.
+		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.id)), To: new(uint64(r.id)), Term: new(fence.Term)})
+	}
+}
+
+// HasLeader implements recovery.Replica.
+func (r *replica) HasLeader() bool { return r.leaderID != 0 }
+
+// isolateDivergedLog stops a replica whose range went on without entries that it has committed.
+// Nothing replaces or removes a stopped replica, so its data stays for the operator.
+func (r *replica) isolateDivergedLog(message *wire.RaftMessage) {
+	r.store.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
+		"range", r.getRangeID(), "commit_index", r.log.commit, "leader_term", message.Term)
+	r.store.metrics.divergedReplicas.Inc()
+	r.stop()
+}
+
+func (s *Store) handleDeclareLost(c call, storeID uint32) {
+	if s.peers.isLive(storeID) {
+		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
+		return
+	}
+	s.saveDeclaredLoss(storeID, true, func(err error) {
+		if err != nil {
+			c.fail(wire.Code_CODE_UNAVAILABLE, "save the loss of store %d on %s: %v", storeID, s.self.Address, err)
+		} else {
+			c.reply(&wire.Message{})
+		}
+	})
+}
+
+// withdrawDeclaredLoss makes later restarts wait again for a store that has returned after all.
+func (s *Store) withdrawDeclaredLoss(storeID uint32) {
+	if slices.Contains(s.config.Identity.Get().LostStoreIds, storeID) {
+		s.saveDeclaredLoss(storeID, false, func(err error) {
+			s.logger.Warn("a store that was declared lost has returned", "store_id", storeID, "save_error", err)
+		})
+	}
+}
+
+func (s *Store) saveDeclaredLoss(storeID uint32, isLost bool, done func(err error)) {
+	s.runOnWorker(func() error {
+		return s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
+			identity.LostStoreIds = slices.DeleteFunc(identity.LostStoreIds, func(id uint32) bool { return id == storeID })
+			if isLost {
+				identity.LostStoreIds = append(identity.LostStoreIds, storeID)
+			}
+			return identity
+		})
+	}, done)
+}
+
+// getRecoveryStatus sums up, per store, the local replicas that wait for it.
+func (s *Store) getRecoveryStatus() *wire.RecoveryStatus {
+	waits := s.recovery.ListWaits()
+	for _, store := range s.listBlockingVoters() {
+		if !s.recovery.IsLost(store) {
+			waits = append(waits, recovery.Wait{Store: store, Veto: "it went down while another voter was absent"})
+		}
+	}
+	status := &wire.RecoveryStatus{}
+	for _, wait := range waits {
+		index := slices.IndexFunc(status.Waits, func(sum *wire.RecoveryWait) bool { return sum.Store.Id == wait.Store.Id })
+		if index < 0 {
+			index, status.Waits = len(status.Waits), append(status.Waits, &wire.RecoveryWait{Store: wait.Store})
+		}
+		sum := status.Waits[index]
+		sum.RangeCount++
+		sum.SkippedInMilliseconds = max(sum.SkippedInMilliseconds, uint32(int64(wait.TicksLeft)*tickInterval.Milliseconds()))
+		sum.Veto = max(sum.Veto, wait.Veto)
+	}
+	return status
+}

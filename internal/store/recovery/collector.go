@@ -1,0 +1,229 @@
+package recovery
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+const (
+	// pollTicks separates two rounds of questions, and two marks to a witness.
+	pollTicks = 5
+	// markRepeatTicks separates two copies of an unchanged mark, for a witness that has lost it.
+	markRepeatTicks  = 10 * pollTicks
+	maxRangesPerCall = 256
+	callTimeout      = 2 * time.Second
+)
+
+// Host is the store of a [Collector].
+type Host interface {
+	GetIdentity() *wire.Identity
+	// GetMark returns how far the store has synced its log.
+	GetMark() *wire.Mark
+	// CheckMark receives a mark of the store that the node at holderAddress has seen. It ends the
+	// store's ID and returns false if the disk has not reached it.
+	CheckMark(mark *wire.Mark, holderAddress string) bool
+}
+
+// Collector gathers evidence for the replicas of one store. It belongs to one loop.
+type Collector struct {
+	loop event.Loop
+	host Host
+	// skipTicks of silence let a voter be skipped.
+	skipTicks int
+	tickCount int
+	sender    *event.Trigger
+	isClosed  bool
+
+	inquiries map[uint64]*Inquiry
+	// ordered holds the values of inquiries, and closed ones until the next tick.
+	ordered []*Inquiry
+	// sources has a few elements: the cell's witnesses, and the stores that somebody waits for.
+	sources []*source
+
+	sentMark *wire.Mark
+	// hasAskedWitnesses is set once the reachable witnesses have had the chance to show a mark.
+	hasAskedWitnesses bool
+}
+
+// NewCollector returns a collector that skips a voter after skipTicks calls of Tick without an answer.
+func NewCollector(loop event.Loop, host Host, skipTicks int) *Collector {
+	c := &Collector{loop: loop, host: host, skipTicks: skipTicks, inquiries: map[uint64]*Inquiry{}}
+	c.sender = event.NewTrigger(loop, c.sendCalls)
+	c.offerMark()
+	return c
+}
+
+// Close closes all connections. No callback runs afterwards.
+func (c *Collector) Close() {
+	c.isClosed = true
+	for _, s := range c.sources {
+		s.peer.Close()
+	}
+}
+
+// CountInquiries returns the number of replicas that have yet to recover.
+func (c *Collector) CountInquiries() int { return len(c.inquiries) }
+
+// Tick repeats failed calls and open questions.
+func (c *Collector) Tick() {
+	c.tickCount++
+	isPoll := c.tickCount%pollTicks == 0
+	c.ordered = slices.DeleteFunc(c.ordered, func(i *Inquiry) bool { return i.isClosed })
+	for _, i := range c.ordered {
+		if i.closeIfRecovered(); isPoll && i.isWaiting() {
+			i.advance(true)
+		}
+	}
+	if isPoll {
+		c.offerMark()
+	}
+	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool {
+		isUnused := c.tickCount-s.neededAt > 2*pollTicks
+		if isUnused {
+			s.peer.Close()
+		}
+		return isUnused
+	})
+	for _, s := range c.sources {
+		c.sendCall(s)
+	}
+}
+
+// Probe finds out whether store is lost. The caller repeats it at every tick at which that matters.
+func (c *Collector) Probe(store *wire.Member) {
+	s := c.useSource(store)
+	s.isDue = s.isDue || c.tickCount%pollTicks == 0
+}
+
+// IsLost reports whether store is known never to return.
+func (c *Collector) IsLost(store *wire.Member) bool { return c.getStoreState(store) == storeLost }
+
+func (c *Collector) getStoreState(store *wire.Member) storeState {
+	switch s := c.findSource(store); {
+	case slices.Contains(c.host.GetIdentity().LostStoreIds, store.Id):
+		return storeLost
+	case s == nil:
+		return storeExpected
+	case s.isLost:
+		return storeLost
+	case s.isFailing && c.tickCount-s.answeredAt >= c.skipTicks:
+		return storeTimedOut
+	}
+	return storeExpected
+}
+
+func (c *Collector) findSource(node *wire.Member) *source {
+	for _, s := range c.sources {
+		if s.storeID == node.Id && s.peer.Address() == node.Address {
+			return s
+		}
+	}
+	return nil
+}
+
+// useSource returns the source for node, and keeps it for another round.
+func (c *Collector) useSource(node *wire.Member) *source {
+	s := c.findSource(node)
+	if s == nil {
+		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true, answeredAt: c.tickCount}
+		c.sources = append(c.sources, s)
+	}
+	s.neededAt = c.tickCount
+	c.sender.Schedule()
+	return s
+}
+
+func (c *Collector) offerMark() {
+	mark := c.host.GetMark()
+	for _, address := range c.host.GetIdentity().WitnessAddresses {
+		s := c.useSource(&wire.Member{Address: address})
+		s.isDue = s.isDue || mark != c.sentMark || c.tickCount%markRepeatTicks == 0
+	}
+	c.sentMark = mark
+	c.updateWitnessRound()
+}
+
+// updateWitnessRound lets the inquiries conclude once a quorum of witnesses has answered, or all
+// that are reachable.
+func (c *Collector) updateWitnessRound() {
+	if c.hasAskedWitnesses {
+		return
+	}
+	answerCount, pendingCount := 0, 0
+	for _, address := range c.host.GetIdentity().WitnessAddresses {
+		if s := c.useSource(&wire.Member{Address: address}); s.hasAnswered {
+			answerCount++
+		} else if !s.isFailing {
+			pendingCount++
+		}
+	}
+	if c.hasAskedWitnesses = answerCount >= routing.WitnessQuorum || pendingCount == 0; c.hasAskedWitnesses {
+		for _, i := range c.ordered {
+			i.advance(false)
+		}
+	}
+}
+
+// sendCalls leaves the failing sources to the next tick, so that a refused connection is no busy loop.
+func (c *Collector) sendCalls() {
+	for _, s := range c.sources {
+		if !s.isFailing {
+			c.sendCall(s)
+		}
+	}
+}
+
+func (c *Collector) sendCall(s *source) {
+	identity := c.host.GetIdentity()
+	if c.isClosed || identity.NodeId == 0 || s.isCalling || !s.isDue && s.rangeIDs.Len() == 0 {
+		return
+	}
+	request := &wire.EvidenceRequest{
+		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
+	}
+	if s.storeID == 0 && s.hasAnswered && !s.isFailing {
+		request.Mark = c.host.GetMark() // Sent any earlier, it would replace the proof of a rollback.
+	}
+	s.isCalling, s.isDue = true, false
+	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout, func(reply *wire.Message) {
+		s.isCalling = false
+		if !c.isClosed {
+			c.handleReply(s, request, reply.GetEvidenceResponse())
+		}
+	})
+}
+
+// handleReply takes a nil response for a failed call.
+func (c *Collector) handleReply(s *source, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
+	if s.isFailing = response == nil; s.isFailing {
+		s.isDue = true
+		for _, rangeID := range request.RangeIds {
+			s.rangeIDs.Push(rangeID)
+		}
+		c.updateWitnessRound()
+		return
+	}
+	if !c.host.CheckMark(response.Mark, s.peer.Address()) {
+		return
+	}
+	s.isDue = s.isDue || s.storeID == 0 && request.Mark == nil
+	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
+	for _, evidence := range response.Replicas {
+		if i := c.inquiries[evidence.RangeId]; i != nil && !s.isLost {
+			i.record(s, evidence)
+		}
+	}
+	c.updateWitnessRound()
+	for _, rangeID := range request.RangeIds {
+		if i := c.inquiries[rangeID]; i != nil {
+			i.advance(false)
+		}
+	}
+	c.sendCall(s)
+}

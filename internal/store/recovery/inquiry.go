@@ -1,0 +1,183 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// Replica is the subject of an [Inquiry].
+type Replica interface {
+	// GetEvidence returns what the replica would tell another voter.
+	GetEvidence() *wire.ReplicaEvidence
+	GetFence() Fence
+	// SetFence admits the replica, or lowers the floor of an admitted one.
+	SetFence(fence Fence)
+	HasLeader() bool
+}
+
+// Inquiry is the recovery of one replica. It lasts until the replica counts in its range's quorums
+// and has reached its floor: until then, the voter that set the floor may have to be skipped.
+type Inquiry struct {
+	collector *Collector
+	rangeID   uint64
+	replica   Replica
+	isClosed  bool
+
+	answers answerList
+	// witnessPositions holds, by address, the highest position that a witness has been told of.
+	witnessPositions map[string]routing.Position
+	// contacts are stores that have shown an interest in the range. They are asked as well, because
+	// they may be the only ones that can tell where it has moved.
+	contacts []*wire.Member
+	// asked holds the sources that have had the question at least once.
+	asked []*source
+
+	// voters and veto are from the last verdict.
+	voters []*wire.Member
+	veto   string
+}
+
+// Start begins the recovery of a replica, in place of any earlier one for its range.
+func (c *Collector) Start(rangeID uint64, replica Replica) {
+	c.Stop(rangeID)
+	i := &Inquiry{collector: c, rangeID: rangeID, replica: replica}
+	c.inquiries[rangeID], c.ordered = i, append(c.ordered, i)
+	if i.closeIfRecovered(); i.isWaiting() {
+		i.advance(false)
+	}
+}
+
+// Stop ends the recovery of a range's replica, if it has one.
+func (c *Collector) Stop(rangeID uint64) {
+	if i := c.inquiries[rangeID]; i != nil {
+		i.isClosed = true
+		delete(c.inquiries, rangeID)
+	}
+}
+
+// AddContact notes that store has sent a message about a range.
+func (c *Collector) AddContact(rangeID uint64, store *wire.Member) {
+	if i := c.inquiries[rangeID]; i != nil && i.isWaiting() && !routing.ContainsMember(i.contacts, store.Id) {
+		i.contacts = append(i.contacts, store.CloneVT())
+		i.ask(store, false)
+	}
+}
+
+// Wait says that a replica takes no part in its range for lack of an answer from Store.
+type Wait struct {
+	Store *wire.Member
+	// TicksLeft is the time until Store is skipped, unless Veto says why it never is.
+	TicksLeft int
+	Veto      string
+}
+
+// ListWaits returns one element per replica and silent voter.
+func (c *Collector) ListWaits() (waits []Wait) {
+	for _, i := range c.ordered {
+		for _, store := range i.voters {
+			if s := c.findSource(store); i.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) {
+				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.skipTicks-c.tickCount), Veto: i.veto})
+			}
+		}
+	}
+	return waits
+}
+
+// isWaiting reports whether the replica depends on answers. A leader brings it to its floor.
+func (i *Inquiry) isWaiting() bool {
+	return !i.isClosed && (!i.replica.GetFence().IsAdmitted || !i.replica.HasLeader())
+}
+
+func (i *Inquiry) closeIfRecovered() {
+	fence := i.replica.GetFence()
+	if i.isClosed || !fence.IsAdmitted {
+		return
+	}
+	own, selfID := i.replica.GetEvidence(), i.collector.host.GetIdentity().NodeId
+	isAbsent := func(d *wire.Descriptor) bool { return routing.FindReplicaOnStore(d, selfID).GetIsAbsent() }
+	if routing.Position(own.LastPosition) >= fence.Floor && !isAbsent(own.Committed) && !slices.ContainsFunc(own.Uncommitted, isAbsent) {
+		i.collector.Stop(i.rangeID)
+	}
+}
+
+func (i *Inquiry) record(s *source, evidence *wire.ReplicaEvidence) {
+	if s.storeID == 0 {
+		if i.witnessPositions == nil {
+			i.witnessPositions = map[string]routing.Position{}
+		}
+		i.witnessPositions[s.peer.Address()] = routing.Position(evidence.LastPosition)
+		return
+	}
+	i.answers = slices.DeleteFunc(i.answers, func(a answer) bool { return a.storeID == s.storeID })
+	i.answers = append(i.answers, answer{s.storeID, evidence})
+}
+
+// ask queues the question for node, if it is new or isRepeated.
+func (i *Inquiry) ask(node *wire.Member, isRepeated bool) {
+	s := i.collector.useSource(node)
+	isNew := !slices.Contains(i.asked, s)
+	if isNew {
+		i.asked = append(i.asked, s)
+	}
+	if isNew || isRepeated {
+		s.rangeIDs.Push(i.rangeID)
+	}
+}
+
+// advance evaluates the answers so far, and then admits the replica or asks further.
+func (i *Inquiry) advance(repeatsQuestions bool) {
+	if i.isClosed {
+		return
+	}
+	c := i.collector
+	answers := append(answerList{{c.host.GetIdentity().NodeId, i.replica.GetEvidence()}}, i.answers...)
+	v := evaluate(answers, c.getStoreState)
+	i.voters, i.veto = v.voters, ""
+	for _, store := range slices.Concat(v.voters, i.contacts) {
+		i.ask(store, repeatsQuestions)
+	}
+	if len(v.timedOut) > 0 {
+		i.veto = i.consultWitnesses(v, routing.Position(answers[0].LastPosition), repeatsQuestions)
+	}
+	if !v.fence.IsAdmitted || i.veto != "" || !c.hasAskedWitnesses {
+		return
+	}
+	if previous := i.replica.GetFence(); previous.IsAdmitted {
+		previous.Floor = min(previous.Floor, v.fence.Floor) // Every complete set of answers is valid.
+		v.fence = previous
+	}
+	i.replica.SetFence(v.fence)
+	i.closeIfRecovered()
+}
+
+// consultWitnesses returns why the timed-out voters of v must not be skipped, or "".
+//
+// Witnesses can only veto. They are never told of some entries, and forget the others.
+func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repeatsQuestions bool) (veto string) {
+	var rangeAddresses []string
+	for _, witness := range v.newest.Witnesses {
+		rangeAddresses = append(rangeAddresses, witness.Address)
+	}
+	reachable := max(ownPosition, v.fence.Floor)
+	// The cell's witnesses hold the store's marks, and the range's its positions. They differ during a move.
+	for _, addresses := range [][]string{i.collector.host.GetIdentity().WitnessAddresses, rangeAddresses} {
+		answerCount := 0
+		for _, address := range addresses {
+			i.ask(&wire.Member{Address: address}, repeatsQuestions)
+			position, hasAnswered := i.witnessPositions[address]
+			if hasAnswered {
+				answerCount++
+			}
+			if position > reachable {
+				veto = fmt.Sprintf("witness %s knows of entry %s of range %d, and the reachable logs end at %s", address, position, i.rangeID, reachable)
+			}
+		}
+		if veto == "" && answerCount < min(len(addresses), routing.WitnessQuorum) {
+			veto = fmt.Sprintf("only %d of %d witnesses answer, so an old disk could go unnoticed", answerCount, len(addresses))
+		}
+	}
+	return veto
+}

@@ -1,0 +1,28 @@
+package recovery
+
+import (
+	"github.com/zephyrline/zephyr/internal/base/queue"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// source is a node that the collector asks, with one call at a time.
+type source struct {
+	// storeID is the store that the answers should come from, or 0 for any witness. An address has one
+	// source per ID, so that an answer which is older than an ID says nothing about that ID.
+	storeID uint32
+	peer    *rpc.Peer
+	// rangeIDs are the ranges of the next calls. isDue asks for a call even without ranges.
+	rangeIDs         queue.Unique[uint64]
+	isDue, isCalling bool
+	// neededAt is the last tick at which somebody depended on the source.
+	neededAt int
+
+	// hasAnswered means that the store's disk has reached the mark that the source holds.
+	hasAnswered bool
+	// isLost means that the last answer came from another ID than storeID.
+	isLost bool
+	// isFailing means that the last call failed.
+	isFailing bool
+	// answeredAt is the tick of the last answer, or that of the source's creation.
+	answeredAt int
+}

@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"bytes"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// Fence stands in for everything that a replica may have forgotten. The zero value permits nothing.
+type Fence struct {
+	// IsAdmitted means that the replica may take part in Raft and answer reads.
+	IsAdmitted bool
+	// Term is the highest term in which the replica may have voted before the boot.
+	Term uint64
+	// Floor is at or above every committed entry that the replica acknowledged before the boot. The
+	// replica votes for no log below it, not even its own.
+	Floor routing.Position
+	// EndKey is where the range ended at some time after the boot. Any range that starts between
+	// the range's start and this key is younger than the boot, and needs no evidence.
+	EndKey []byte
+}
+
+// storeState is what is known about a store that has been asked.
+type storeState uint8
+
+const (
+	storeExpected storeState = iota
+	storeTimedOut
+	storeLost
+)
+
+// answer is one store's evidence about a range.
+type answer struct {
+	storeID uint32
+	*wire.ReplicaEvidence
+}
+
+type answerList []answer
+
+// find returns the evidence of a store, or nil.
+func (l answerList) find(storeID uint32) *wire.ReplicaEvidence {
+	for _, a := range l {
+		if a.storeID == storeID {
+			return a.ReplicaEvidence
+		}
+	}
+	return nil
+}
+
+// hasDestroyedVoter reports whether the range is known to have left the configuration d behind.
+func (l answerList) hasDestroyedVoter(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
+		return routing.IsVoter(replica) && l.find(replica.Store.Id).GetTombstone() >= replica.Id
+	})
+}
+
+// verdict is the conclusion from the answers so far.
+type verdict struct {
+	// fence is admitted if no further answer is needed, provided that timedOut may be skipped.
+	fence Fence
+	// newest is the newest committed descriptor in any answer.
+	newest *wire.Descriptor
+	// voters are the stores whose answers matter. timedOut is a subset.
+	voters, timedOut []*wire.Member
+}
+
+// evaluate applies the package's rule. The first of answers is that of the replica itself.
+func evaluate(answers answerList, getState func(store *wire.Member) storeState) verdict {
+	v := verdict{fence: Fence{IsAdmitted: true}}
+	for _, a := range answers {
+		if a.Committed.GetGeneration() > v.newest.GetGeneration() {
+			v.newest = a.Committed
+		}
+		v.fence.Term = max(v.fence.Term, a.Term)
+	}
+	v.fence.EndKey = v.newest.EndKey
+
+	// The replica may have committed and applied a change that the others only have in their logs.
+	// They may as well overwrite it, so such a change adds voters and removes none.
+	configurations := []*wire.Descriptor{v.newest}
+	for _, a := range answers {
+		for _, d := range a.Uncommitted {
+			if d.Generation > v.newest.Generation {
+				configurations = append(configurations, d)
+				v.fence.EndKey = slices.MinFunc([][]byte{v.fence.EndKey, d.EndKey}, bytes.Compare)
+			}
+		}
+	}
+	// A tombstone is not a position. It proves that there is a later configuration, which must be found.
+	if configurations = slices.DeleteFunc(configurations, answers.hasDestroyedVoter); len(configurations) == 0 {
+		configurations, v.fence.IsAdmitted = []*wire.Descriptor{v.newest}, false
+	}
+
+	// A promotion is committed by a quorum, so a replica that no quorum has seen promoted has never
+	// voted. That lets a move go on beside a dead voter.
+	isLearner := len(configurations) == 1 && v.fence.IsAdmitted && configurations[0] == v.newest &&
+		!routing.IsVoter(routing.FindReplicaOnStore(v.newest, answers[0].storeID))
+	if isLearner && routing.HasQuorum(v.newest, func(replica *wire.Replica) bool { return answers.find(replica.Store.Id).GetCommitted() != nil }) {
+		return v
+	}
+
+	require := func(store *wire.Member) *wire.ReplicaEvidence {
+		if store.Id == answers[0].storeID || routing.ContainsMember(v.voters, store.Id) {
+			return nil
+		}
+		v.voters = append(v.voters, store)
+		evidence := answers.find(store.Id)
+		switch getState(store) {
+		case storeLost:
+			return nil
+		case storeTimedOut:
+			v.timedOut = append(v.timedOut, store)
+			return nil
+		}
+		v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil
+		return evidence
+	}
+	isLost := func(store *wire.Member) bool { return getState(store) == storeLost }
+	needsAbsent := slices.ContainsFunc(configurations, func(d *wire.Descriptor) bool { return routing.HasLostVoter(d, isLost) })
+	var laggingViews []*wire.Descriptor
+	for _, d := range configurations {
+		for _, replica := range d.Replicas {
+			if !routing.IsVoter(replica) || replica.IsAbsent && !needsAbsent {
+				continue
+			}
+			// A replica that still takes itself for a learner could not win the election that its
+			// position would demand. What it has that is committed, a voter has too.
+			evidence := require(replica.Store)
+			if view := evidence.GetCommitted(); view != nil {
+				if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {
+					v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))
+				}
+				laggingViews = append(laggingViews, view)
+			}
+		}
+	}
+	// A removed voter may be a candidate that holds a forgotten vote. It can still win for as long
+	// as another voter has not learned of the removal, so its term matters.
+	for _, view := range laggingViews {
+		for _, replica := range view.Replicas {
+			if routing.IsVoter(replica) && !replica.IsAbsent && routing.FindReplicaOnStore(v.newest, replica.Store.Id) == nil {
+				require(replica.Store)
+			}
+		}
+	}
+	return v
+}

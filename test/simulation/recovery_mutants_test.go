@@ -1,0 +1,51 @@
+package simulation
+
+const (
+	recoveryPackage = "internal/store/recovery"
+
+	verdictFile, inquiryFile, collectorFile = "store/recovery/verdict.go", "store/recovery/inquiry.go", "store/recovery/collector.go"
+)
+
+func init() { mutants = append(mutants, recoveryMutants...) }
+
+// recoveryMutants remove the rules by which a restarted replica rejoins its range.
+var recoveryMutants = []mutant{
+	{"replica-needs-no-evidence", simulationPackage, replace(verdictFile, "v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil", "")},
+	{"no-floor", simulationPackage, replace(verdictFile, "v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))", "")},
+	{"campaign-below-floor", scenariosPackage, replace("store/election.go", " && r.log.getLastPosition() >= r.fence.Floor", "")},
+	{"vote-below-floor", scenariosPackage, replace("store/election.go", "routing.NewPosition(request.LogTerm, request.Index) < r.fence.Floor",
+		"routing.NewPosition(request.LogTerm, request.Index) == 0")},
+	{"vote-in-forgotten-term", scenariosPackage, replace("store/election.go", "request.Term <= r.fence.Term", "false")},
+	{"highest-term-is-not-adopted", scenariosPackage, replace("store/evidence.go", "fence.Term > r.log.term", "false")},
+	{"child-of-split-needs-no-evidence", scenariosPackage, replace("store/split.go", "s.getFenceOfNewReplica(childState.Range)", "r.fence")},
+	{"snapshot-needs-no-evidence", scenariosPackage, replace("store/snapshotreceiver.go", "fence := store.getFenceOfNewReplica(d)",
+		"fence := store.getFenceOfNewReplica(d)\nfence.IsAdmitted = true")},
+	{"uncommitted-configuration-is-ignored", recoveryPackage, replace(verdictFile, "configurations = append(configurations, d)", "")},
+	{"uncommitted-split-is-ignored", recoveryPackage, replace(verdictFile, "slices.MinFunc(", "slices.MaxFunc(")},
+	{"tombstone-is-a-position", recoveryPackage, replace(verdictFile, ".GetTombstone() >= replica.Id", ".GetTombstone() > replica.Id")},
+	{"removed-candidate-is-ignored", recoveryPackage, replace(verdictFile, "laggingViews = append(laggingViews, view)", "")},
+	{"learner-needs-no-quorum", recoveryPackage, replace(verdictFile, "if isLearner && ", "if isLearner || ")},
+	{"learner-sets-floor", recoveryPackage, replace(verdictFile, "if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {", "{")},
+	{"loss-keeps-absent-voter-skipped", recoveryPackage, replace(verdictFile, "replica.IsAbsent && !needsAbsent", "replica.IsAbsent && (needsAbsent || true)")},
+
+	{"silent-voter-is-skipped-at-once", simulationPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "true")},
+	{"silent-voter-is-never-skipped", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "false")},
+	{"empty-directory-is-not-a-loss", scenariosPackage, replace(collectorFile, "case s.isLost:", "case false:")},
+	{"skip-ignores-witness-positions", scenariosPackage, replace(inquiryFile, "position > reachable", "position > reachable && false")},
+	{"skip-without-witness-quorum", scenariosPackage, replace(inquiryFile, "answerCount < min(len(addresses), routing.WitnessQuorum)", "answerCount < 0")},
+	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.hasAskedWitnesses", "")},
+	{"witnesses-do-not-save-marks", scenariosPackage, replace("witness/marks.go", "identity.StoreMarks = marks", "")},
+	{"witness-marks-are-not-checked", scenariosPackage, replace(collectorFile, "!c.host.CheckMark(response.Mark, s.peer.Address())", "false")},
+	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(mark);", "isReached = true;")},
+	{"batch-from-before-boot-counts", scenariosPackage, replace("store/peerset.go", "batch.BootEpoch < p.bootEpoch", "false")},
+	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/raftmessage.go", "if r.hasForgottenAcknowledgement(message) {", "if false {")},
+	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applier.go", "if a.isDeadlocked() {", "if false {")},
+	{"diverged-replica-goes-on", scenariosPackage, replace("store/raftmessage.go", "if r.log.isCommitContradicted(message) {", "if false {")},
+	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peerset.go", "s.store.withdrawDeclaredLoss(p.member.Id)", "")},
+
+	{"no-voter-is-absent", scenariosPackage, replace("store/leadership.go", "\tl.updateAbsences()\n", "")},
+	{"absent-voter-acknowledges", scenariosPackage, replace("store/scheduler.go", "index = min(index, r.log.commit)", "")},
+	{"absent-voter-votes", scenariosPackage, replace("store/scheduler.go", "if isVote && ", "if false && isVote && ")},
+	{"absent-voter-never-counts", scenariosPackage, replace("store/absence.go", " && !r.hasLostVoter()", "")},
+	{"store-is-ready-while-absent", scenariosPackage, replace("store/store.go", " s.hasRecovered &&", "")},
+}
