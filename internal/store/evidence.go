@@ -36,7 +36,11 @@ func (s *Store) tickRecovery() {
 		s.recovery.Probe(store)
 	}
 	s.recovery.Tick()
-	s.hasRecovered = s.hasRecovered || s.recovery.CountInquiries() == 0
+	// A range that has lost its quorum must not keep the store from serving the others.
+	if !s.hasRecovered && (s.recovery.CountInquiries() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {
+		s.hasRecovered = true
+		s.link.Expedite()
+	}
 	s.metrics.recoveringReplicas.Set(float64(s.recovery.CountInquiries()))
 }
 

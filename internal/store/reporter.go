@@ -51,7 +51,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 		}
 	}
 	report := &wire.StoreReport{
-		IsFirst: isFirst, IsStopping: s.isStopping, ShedPerSecond: r.measureShedRate(),
+		IsFirst: isFirst, IsStopping: s.isStopping, IsRecovering: !s.hasRecovered, ShedPerSecond: r.measureShedRate(),
 		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: s.receiver.refusesImports(),
 	}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil

@@ -61,7 +61,7 @@ type Store struct {
 	runningWorkCount int // calls of runOnWorker that have not finished
 	onDrained        func()
 	isStopping       bool
-	// hasRecovered is set once no replica has an inquiry, for the first time since the boot.
+	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
 	hasRecovered bool
 	// isHalted is set by a fatal error or by Close. No callback of the store runs afterwards.
 	isHalted bool

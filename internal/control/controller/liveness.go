@@ -35,11 +35,11 @@ type node struct {
 	isProbing     bool
 
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
-	replicas                      map[uint64]*wire.Descriptor
-	hasReportedAll, isStopping    bool
-	capacityBytes, availableBytes uint64
-	shedPerSecond                 float64
-	catchUpEndsAt                 time.Duration
+	replicas                                 map[uint64]*wire.Descriptor
+	hasReportedAll, isStopping, isRecovering bool
+	capacityBytes, availableBytes            uint64
+	shedPerSecond                            float64
+	catchUpEndsAt                            time.Duration
 	// refusesImports means that no range of another cell can be added to replicas any more.
 	refusesImports bool
 	// lastActiveAt is when the store last reported a change.
@@ -72,7 +72,7 @@ func (n *node) recordReport(report *wire.StoreReport) {
 		n.replicas, n.hasReportedAll = map[uint64]*wire.Descriptor{}, false
 	}
 	n.hasReportedAll = n.hasReportedAll || report.IsComplete
-	n.isStopping, n.shedPerSecond = report.IsStopping, report.ShedPerSecond
+	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes = report.DiskCapacityBytes, report.DiskAvailableBytes
 }
 
@@ -84,7 +84,7 @@ func (m *membership) computeState(n *node) placement.State {
 		return placement.Dead
 	case n.conn == nil || silence >= config.SuspectTimeout:
 		return placement.Suspect
-	case n.isStore() && (!n.hasReportedAll || n.isStopping || now < n.catchUpEndsAt):
+	case n.isStore() && (!n.hasReportedAll || n.isStopping || n.isRecovering || now < n.catchUpEndsAt):
 		return placement.Suspect
 	case n.IsDraining:
 		return placement.Draining

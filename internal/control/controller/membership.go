@@ -203,7 +203,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
-		RefusesImports: !c.isInService(),
+		RefusesImports:   !c.isInService(),
 		WitnessAddresses: m.listWitnessAddresses(),
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {

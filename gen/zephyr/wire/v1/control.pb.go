@@ -1219,6 +1219,8 @@ type StoreReport struct {
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The store has booted and does not count in the quorums of all its ranges yet.
+	IsRecovering bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store takes no replica from another cell, and is not receiving one.
 	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
@@ -1316,6 +1318,13 @@ func (x *StoreReport) GetShedPerSecond() float64 {
 func (x *StoreReport) GetIsStopping() bool {
 	if x != nil {
 		return x.IsStopping
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
 	}
 	return false
 }
@@ -2624,7 +2633,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"J\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xdf\x03\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\x84\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2636,7 +2645,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12&\n" +
 	"\x0fshed_per_second\x18\b \x01(\x01R\rshedPerSecond\x12\x1f\n" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
-	"isStopping\x12'\n" +
+	"isStopping\x12#\n" +
+	"\ris_recovering\x18\n" +
+	" \x01(\bR\fisRecovering\x12'\n" +
 	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x120\n" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
 	"\tRangeLoad\x12\x19\n" +

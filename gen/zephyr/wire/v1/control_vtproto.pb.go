@@ -535,6 +535,7 @@ func (m *StoreReport) CloneVT() *StoreReport {
 	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.ShedPerSecond = m.ShedPerSecond
 	r.IsStopping = m.IsStopping
+	r.IsRecovering = m.IsRecovering
 	r.RefusesImports = m.RefusesImports
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
@@ -2058,6 +2059,9 @@ func (this *StoreReport) EqualVT(that *StoreReport) bool {
 		return false
 	}
 	if this.IsStopping != that.IsStopping {
+		return false
+	}
+	if this.IsRecovering != that.IsRecovering {
 		return false
 	}
 	if len(this.BlockingWitnessIds) != len(that.BlockingWitnessIds) {
@@ -3995,6 +3999,16 @@ func (m *StoreReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsStopping {
 		i--
 		if m.IsStopping {
@@ -5832,6 +5846,9 @@ func (m *StoreReport) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsStopping {
+		n += 2
+	}
+	if m.IsRecovering {
 		n += 2
 	}
 	if len(m.BlockingWitnessIds) > 0 {
@@ -9346,6 +9363,26 @@ func (m *StoreReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint32
@@ -15091,6 +15128,26 @@ func (m *StoreReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		case 20:
 			if wireType == 0 {
 				var v uint32
