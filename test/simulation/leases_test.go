@@ -257,8 +257,10 @@ func TestScriptCacheThatWakesAfterItsExpiryServesNoStaleValue(t *testing.T) {
 				s.RunFor(failoverDelay)
 				s.restartController()
 			}
-			s.RunFor(expiryDuration - failoverDelay)
+			// The last leases of the witnesses predate the removal of the registration.
+			s.RunFor(expiryDuration - failoverDelay - 4*time.Second)
 			s.separate(s.witnesses[0], s.witnesses[1], s.readerCache)
+			s.RunFor(4 * time.Second)
 			require.Less(t, s.measureWrite(), maxWriteOutage)
 			s.requireFreshReads()
 		})
@@ -360,17 +362,19 @@ func TestScriptCacheThatReturnsBeforeItsExpiryStaysRegistered(t *testing.T) {
 func TestScriptSuspendedControllerGrantsNoOutdatedLease(t *testing.T) {
 	s := newLeaseScript(t, Options{})
 	deposed := s.getController()
+	hasRenewalArrived := false
+	s.Filter = func(packet *simloop.Packet) bool {
+		hasRenewalArrived = packet.From == s.readerCache.Address && packet.Message.GetControl().GetHeartbeat() != nil
+		return true
+	}
+	require.True(t, s.RunUntil(func() bool { return hasRenewalArrived }, time.Second))
+	s.separate(s.witnesses[0], s.witnesses[1], deposed, s.readerCache)
 	deposed.Suspend()
-	s.RunFor(5 * time.Second)
-	s.separate(s.witnesses[0], s.witnesses[1], deposed)
-	require.Less(t, s.measureWrite(), maxWriteOutage)
+	s.readerCache.Suspend()
+	s.putValue(s.writer)
 	require.Equal(t, 2, s.countRevoked())
 
-	// The cache finds only the deposed controller, which still lists the revoked witnesses.
-	s.Heal()
-	s.separate(s.witnesses[0], s.witnesses[1], deposed, s.readerCache)
-	s.readerCache.Kill()
-	s.readerCache.Start()
+	// The controller wakes with the renewal unread, and still lists the revoked witnesses.
 	s.Filter = func(packet *simloop.Packet) bool {
 		if packet.From == deposed.Address && packet.Message.GetControlResponse().GetHeartbeat().GetRegistrationId() != 0 {
 			s.Failf("the deposed controller grants %s a lease", packet.To)

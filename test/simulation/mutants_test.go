@@ -54,7 +54,7 @@ var mutants = []mutant{
 	{"leader-alone-applies-final-configuration", "internal/control/controller", replace("control/controller/replication.go",
 		" || !haveSameVoters(store.replicas[d.RangeId], d)", "")},
 	{"revocation-without-wait", simulationPackage, replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
-	{"witness-answers-for-any-id", simulationPackage, replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
+	{"witness-answers-for-any-id", "internal/witness", replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
 	{"barrier-is-lower-bound", simulationPackage, replace("cache/check.go", "return max(a, b, d)", "return median")},
 	{"cache-skips-check", simulationPackage, replace("cache/read.go", "\tif barrier == 0 {", "\tif barrier = min(barrier, 1); barrier == 0 {")},
 	{"write-through-of-overwritten-value", simulationPackage, replace("cache/write.go", "if result.IsFinal {", "if result.Code == 0 && result.Version != 0 {")},
