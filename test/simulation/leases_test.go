@@ -201,8 +201,8 @@ func TestScriptSuspendedLeaseHoldersServeNoStaleValue(t *testing.T) {
 	for name, suspendedIndexes := range map[string][]int{
 		"none": nil, "two witnesses": {0, 1}, "cache": {2}, "cache and one witness": {1, 2},
 	} {
-		for suffix, restartsController := range map[string]bool{"": false, " with a failover": true} {
-			t.Run(name+suffix, func(t *testing.T) {
+		for suffix, restartsController := range map[string]bool{"one controller": false, "failover": true} {
+			t.Run(name+", "+suffix, func(t *testing.T) {
 				s := newLeaseScript(t, Options{})
 				group := []*Node{s.witnesses[0], s.witnesses[1], s.readerCache}
 				s.separate(group...)
