@@ -41,6 +41,12 @@ groups:
         annotations:
           summary: "Store {{ $labels.instance }} cannot read some of its data."
 
+      - alert: ZephyrReplicaDiverged
+        expr: zephyr_store_diverged_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Store {{ $labels.instance }} has committed writes that their range has lost."
+
       - alert: ZephyrNodeDown
         expr: up{job="zephyr"} == 0
         for: 2m

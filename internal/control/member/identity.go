@@ -22,7 +22,9 @@ import (
 )
 
 const (
-	identityFormatVersion = 1
+	// diskFormatVersion covers the whole data directory. A node reads all earlier versions, and raises
+	// the number before it writes anything else, so that an earlier release refuses the directory.
+	diskFormatVersion = 2
 
 	// The identity file holds an encoded wire.Identity and then its xxh3 checksum.
 	identityFileName  = "IDENTITY"
@@ -94,7 +96,13 @@ func (f *IdentityFile) open() error {
 	}
 	if identity != nil {
 		f.current.Store(identity)
-		return f.checkOwner(identity)
+		if err := f.checkOwner(identity); err != nil || identity.FormatVersion == diskFormatVersion {
+			return err
+		}
+		return f.Update(func(identity *wire.Identity) *wire.Identity {
+			identity.FormatVersion = diskFormatVersion
+			return identity
+		})
 	}
 	err = f.fs.Rename(f.fs.PathJoin(f.directory, identityFileName), f.fs.PathJoin(f.directory, damagedFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -167,8 +175,8 @@ func (f *IdentityFile) read() (*wire.Identity, error) {
 }
 
 func (f *IdentityFile) checkOwner(identity *wire.Identity) error {
-	if identity.FormatVersion != identityFormatVersion {
-		return fmt.Errorf("unknown format version %d, expected %d", identity.FormatVersion, identityFormatVersion)
+	if identity.FormatVersion == 0 || identity.FormatVersion > diskFormatVersion {
+		return fmt.Errorf("unknown format version %d, expected 1 to %d", identity.FormatVersion, diskFormatVersion)
 	}
 	switch err := f.checkRole(identity.Role); {
 	case err != nil:
@@ -210,7 +218,7 @@ func (f *IdentityFile) Reset() error {
 			addresses = appendMissing(addresses, founder.Address)
 		}
 		return &wire.Identity{
-			FormatVersion: identityFormatVersion, Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
+			FormatVersion: diskFormatVersion, Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
 			Incarnation: max(1, f.random.Uint64()+old.GetIncarnation()), ClusterId: old.GetClusterId(), ControllerAddresses: addresses,
 			StoreMarks: old.GetStoreMarks(),
 		}

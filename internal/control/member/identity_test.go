@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -85,4 +86,23 @@ func TestOpenIdentityNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.ErrorContains(t, err, testDirectory)
 	}
+}
+
+func TestOpenRaisesTheFormatVersion(t *testing.T) {
+	fs, node := vfs.NewMem(), &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: 1, Address: "store"}
+	open := func() *IdentityFile {
+		file, err := OpenIdentity(fs, "/data", node, rand.New(rand.NewPCG(1, 1)))
+		require.NoError(t, err)
+		return file
+	}
+	file := open()
+	older := file.Get().CloneVT()
+	older.FormatVersion, older.NodeId = 1, 7
+	require.NoError(t, errors.Join(file.Save(older), file.Close()))
+	require.NoError(t, open().Close())
+
+	saved, err := (&IdentityFile{fs: fs, directory: "/data"}).read()
+	require.NoError(t, err)
+	older.FormatVersion = diskFormatVersion
+	require.True(t, older.EqualVT(saved))
 }
