@@ -20,7 +20,11 @@ The claim is made after the bytes are copied, so it lasts for three metadata cal
 
 Claiming was not enough for `UploadPart`: a part that is replaced and acknowledged between the copy and the claim gives a history that no order explains. So each part upload advances the version of the upload's record. That is one more Get and Put per part.
 
+The first version passed every interleaving of two calls, and failed a real race of three. One completion saw a new part and answered `InvalidPart`. Another, which had compared the parts earlier, then claimed the upload before `UploadPart` advanced the version. Now whoever reports on the parts advances the version first.
+
 ## Limits
+
+An `UploadPart` that races with an abort can answer `NoSuchUpload` although a listing briefly showed its part.
 
 Zephyr reports an expired `first_sent_at` with the same code as a timeout, so a helper cannot learn that a write is dead, and waits for 2 minutes of claim age instead. After that the object's record decides. One case stays ambiguous: the key was missing, the crashed gateway wrote the object, and a client deleted it before any call touched the upload. The upload is then open again. Its completion was never acknowledged.
 

@@ -79,7 +79,7 @@ func TestCertificatesOfExternalPKIAreAccepted(t *testing.T) {
 	p := newExternalPKI(t)
 	for _, layout := range []struct {
 		authorities, chain, keyType string
-		authorityDayCount           time.Duration
+		authorityDayCount           int
 	}{
 		{"root", "leaf issuing policy", "rsa:2048", 100},
 		{"root", "leaf issuing policy root", "ed25519", 100},
@@ -90,7 +90,7 @@ func TestCertificatesOfExternalPKIAreAccepted(t *testing.T) {
 		node, err := LoadNode(p.install(RoleNode, layout.authorities, layout.chain), nodeHost)
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().Add(30*24*time.Hour), node.GetExpiry().Leaf, time.Hour)
-		require.WithinDuration(t, time.Now().Add(layout.authorityDayCount*24*time.Hour), node.GetExpiry().Authority, time.Hour)
+		require.WithinDuration(t, time.Now().UTC().AddDate(0, 0, layout.authorityDayCount), node.GetExpiry().Authority, time.Hour)
 
 		for name, expected := range rolesByName {
 			p.issue("leaf", "issuing", "/OU="+name+"/OU=Storage", layout.keyType, 30, "basicConstraints=CA:FALSE")

@@ -81,17 +81,7 @@ func (u *Upload) validateCompletion(ctx context.Context, completion Completion) 
 	if err != nil {
 		return nil, 0, err
 	}
-	_, conditionErr := u.bucket.getObjects().evaluateCondition(ctx, u.Key, func(object *client.Object) error {
-		if object != nil {
-			replacedVersion = object.Version
-		}
-		if completion.Condition == nil {
-			return nil
-		}
-		return completion.Condition(object)
-	})
-	// ErrNoSuchUpload takes precedence, because this upload's own object may have failed the condition.
-	uploaded, err := current.ListParts(ctx)
+	uploaded, err := u.readParts(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -101,10 +91,28 @@ func (u *Upload) validateCompletion(ctx context.Context, completion Completion) 
 	}
 	for _, part := range completion.Parts {
 		if etagsByKey[part.Key] != string(part.Checksum) {
-			return nil, 0, ErrPartReplaced
+			return nil, 0, u.confirmRefusal(ctx, ErrPartReplaced)
 		}
 	}
-	return current, replacedVersion, conditionErr
+	_, err = u.bucket.getObjects().evaluateCondition(ctx, u.Key, func(object *client.Object) error {
+		if object != nil {
+			replacedVersion = object.Version
+		}
+		if completion.Condition == nil {
+			return nil
+		}
+		return completion.Condition(object)
+	})
+	if err != nil {
+		return nil, 0, u.confirmRefusal(ctx, err)
+	}
+	return current, replacedVersion, nil
+}
+
+// confirmRefusal returns cause once it holds for concurrent Complete calls too. It returns
+// ErrNoSuchUpload if one of them has won, because that removes the parts and writes the object.
+func (u *Upload) confirmRefusal(ctx context.Context, cause error) error {
+	return cmp.Or(u.advanceVersion(ctx), cause)
 }
 
 func (u *Upload) copyParts(ctx context.Context, destination io.Writer, completion Completion) error {
@@ -130,7 +138,7 @@ func (u *Upload) copyPart(ctx context.Context, destination io.Writer, part Part)
 	}
 	defer file.Close()
 	if string(current.Checksum) != string(part.Checksum) {
-		return ErrPartReplaced
+		return u.confirmRefusal(ctx, ErrPartReplaced)
 	}
 	_, err = io.Copy(destination, file)
 	return err

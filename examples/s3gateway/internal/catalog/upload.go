@@ -190,14 +190,20 @@ func (u *Upload) advanceVersion(ctx context.Context) error {
 	return err
 }
 
-// ListParts returns all parts in ascending order.
+// ListParts returns all parts in ascending order. A part is listed before its PutPart call has
+// advanced the version, so ListParts does that too: no later Complete uses an older part.
 func (u *Upload) ListParts(ctx context.Context) ([]Part, error) {
-	records, err := u.bucket.getParts().listAll(ctx, u.ID+"/")
+	parts, err := u.readParts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// The listing is incomplete if the upload has ended meanwhile.
-	if _, err := u.bucket.GetUpload(ctx, u.ID); err != nil {
+	return parts, u.advanceVersion(ctx)
+}
+
+// readParts may miss parts if the upload ends meanwhile.
+func (u *Upload) readParts(ctx context.Context) ([]Part, error) {
+	records, err := u.bucket.getParts().listAll(ctx, u.ID+"/")
+	if err != nil {
 		return nil, err
 	}
 	parts := make([]Part, len(records))

@@ -214,16 +214,17 @@ func TestConcurrentUploadOperationsAreLinearizable(t *testing.T) {
 // isObjectWritten, after the write of the object. The stored claim is backdated by claimAge.
 func (f *fixture) crashCompletion(key string, isObjectWritten bool, claimAge time.Duration) *s3.CompleteMultipartUploadInput {
 	input := f.uploadParts(key, "uploaded")
-	lastKey := map[bool]string{false: *input.UploadId, true: key}[isObjectWritten]
 	var hasCrashed atomic.Bool
 	gateway := f.startGateway(interceptedMetadata{
 		beforeCall: func() error { return map[bool]error{true: client.ErrUnavailable}[hasCrashed.Load()] },
 		beforePut: func(request *client.PutRequest) {
-			if state := request.UserMetadata[":state"]; state != "" && claimAge > 0 {
+			state := request.UserMetadata[":state"]
+			isClaim := strings.Contains(state, `"claim"`)
+			if isClaim && claimAge > 0 {
 				request.UserMetadata[":state"] = regexp.MustCompile(`"first_sent_at":"[^"]+"`).
 					ReplaceAllString(state, fmt.Sprintf(`"first_sent_at":%q`, time.Now().Add(-claimAge).Format(time.RFC3339)))
 			}
-			hasCrashed.Store(request.Key == lastKey)
+			hasCrashed.Store(request.Key == key || isClaim && !isObjectWritten)
 		},
 	})
 	require.Equal(f.t, unknownOutcome, completeOperation.call(f.t.Context(), gateway, *input))
@@ -263,4 +264,31 @@ func TestOldClaimIsResolvedByObject(t *testing.T) {
 	require.Empty(t, completeOperation.call(ctx, f.first, *expired))
 	require.Equal(t, "uploaded", f.readObject("written"))
 	require.Equal(t, "uploaded", f.readObject("expired"))
+}
+
+// A part is visible before its UploadPart call has advanced the upload's version. A completion that
+// is refused because of it must also stop the completions that have already compared the parts.
+func TestRefusalForReplacedPartHoldsForOtherCompletions(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	completer := f.startInterruptibleGateway()
+	uploader := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
+		if strings.HasSuffix(request.Bucket, "_parts") {
+			return client.ErrUnavailable
+		}
+		return err
+	}})
+	for callIndex := int64(0); ; callIndex++ {
+		input := f.uploadParts(fmt.Sprint(callIndex), "uploaded")
+		innerCalls := make(chan uploadCall, 2)
+		isReached := completer.interruptAt(callIndex, false, func() {
+			innerCalls <- uploadCall{replacePartOperation, replacePartOperation.call(ctx, uploader, *input)}
+			innerCalls <- uploadCall{completeOperation, completeOperation.call(ctx, f.first, *input)}
+		})
+		outerCall := uploadCall{completeOperation, completeOperation.call(ctx, completer.Client, *input)}
+		if !isReached.Load() {
+			require.Positive(t, callIndex)
+			return
+		}
+		f.requireLinearizable(input, outerCall, <-innerCalls, <-innerCalls)
+	}
 }
