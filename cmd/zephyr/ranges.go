@@ -44,10 +44,8 @@ the cell's reachable stores know, and exits with 1.`,
 			return err
 		case endpoint.isJSON:
 			err = printJSON(command.OutOrStdout(), response)
-		case isLookup:
-			err = printRanges(command.OutOrStdout(), response.Ranges)
 		default:
-			err = printRanges(command.OutOrStdout(), fillGaps(response.Ranges))
+			err = printRanges(command.OutOrStdout(), slices.Concat(response.Ranges, response.UnreportedSpans))
 		}
 		for _, cell := range response.IncompleteCells {
 			err = errors.Join(err, fmt.Errorf("ranges of cell %d may be missing: %s", cell.Cell, cell.Error))
@@ -60,31 +58,13 @@ the cell's reachable stores know, and exits with 1.`,
 	return command
 }
 
-// fillGaps adds a range with ID 0 for each span of user keys that none of ranges covers.
-func fillGaps(ranges []*zephyrv1.RangeStatus) (filled []*zephyrv1.RangeStatus) {
-	coveredEnd := []byte(keys.UserStart)
-	addGapBefore := func(key []byte) {
-		if bytes.Compare(coveredEnd, key) < 0 {
-			filled = append(filled, &zephyrv1.RangeStatus{StartKey: coveredEnd, EndKey: key})
-		}
-	}
-	for _, r := range ranges {
-		if !r.IsSystem {
-			addGapBefore(r.StartKey)
-			coveredEnd = slices.MaxFunc([][]byte{coveredEnd, r.EndKey}, bytes.Compare)
-		}
-		filled = append(filled, r)
-	}
-	addGapBefore([]byte(keys.UserEnd))
-	return filled
-}
-
 func printRanges(writer io.Writer, ranges []*zephyrv1.RangeStatus) error {
+	slices.SortFunc(ranges, func(a, b *zephyrv1.RangeStatus) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	rows := newTable(writer)
 	rows.addRow("ID", "CELL", "START", "SIZE", "READS/S", "WRITES/S", "LEADER", "VOTERS", "LEARNERS", "WITNESSES", "STATE", "DOWN")
 	for _, r := range ranges {
 		if r.Id == 0 {
-			rows.addRow(unknown, unknown, keys.FormatBoundary(r.StartKey), unknown, unknown, unknown, unknown, unknown, unknown, unknown, "unreported", unknown)
+			rows.addRow(unknown, unknown, keys.FormatBoundary(r.StartKey), unknown, unknown, unknown, unknown, unknown, unknown, unknown, r.State, unknown)
 			continue
 		}
 		rows.addRow(r.Id, r.Cell, keys.FormatBoundary(r.StartKey), maskIf(r.IsLoadUnknown, formatByteCount(r.SizeBytes)),

@@ -72,6 +72,9 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.report.WritesPerSecond = float64(current.writes-m.measured.writes) / elapsed.Seconds()
 		m.report.ShedPerSecond = float64(current.shed-m.measured.shed) / elapsed.Seconds()
 		m.report.HitRate = float64(current.hits-m.measured.hits) / float64(max(1, current.lookups-m.measured.lookups))
+		m.report.ErrorsPerSecond = float64(current.errors-m.measured.errors) / elapsed.Seconds()
+		m.report.LookupsPerSecond = float64(current.lookups-m.measured.lookups) / elapsed.Seconds()
+		m.report.Accounts, m.report.Buckets = measureNames(m.workers, elapsed)
 		m.measured, m.measuredAt = current, m.loop.Now()
 	}
 	m.report.IsServing = m.isServing()

@@ -100,13 +100,24 @@ type stats struct {
 	shed      [len(shedReasons)]counter
 
 	retries, forwards, joinedFills, hedgedFetches counter
+
+	// These leave out what other caches have forwarded, so that a sum over caches counts a request once.
+	clientReplies [len(requestKindNames)]counter
+	clientErrors  counter
+	names         nameSampler
 }
 
-func (s *stats) countReply(kind requestKind, code wire.Code) {
+func (s *stats) countReply(r *request, code wire.Code) {
 	if code < 0 || code >= codeCount {
 		code = wire.Code_CODE_UNAVAILABLE
 	}
-	s.replies[kind][code].Add(1)
+	s.replies[r.kind][code].Add(1)
+	if r.hopCount == 0 {
+		s.clientReplies[r.kind].Add(1)
+		if code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_DEADLINE_EXCEEDED {
+			s.clientErrors.Add(1)
+		}
+	}
 }
 
 const (
@@ -126,14 +137,15 @@ func (h *latencyHistogram) observe(latency time.Duration) {
 }
 
 // totals are the sums that a heartbeat reports as rates.
-type totals struct{ reads, writes, hits, lookups, shed uint64 }
+type totals struct{ reads, writes, errors, hits, lookups, shed uint64 }
 
 func sumTotals(workers []*worker) totals {
 	var t totals
 	for _, w := range workers {
 		s := &w.stats
-		t.reads += sumCounters(s.replies[getKind][:]) + sumCounters(s.replies[listKind][:])
-		t.writes += sumCounters(s.replies[putKind][:]) + sumCounters(s.replies[deleteKind][:])
+		t.reads += s.clientReplies[getKind].Load() + s.clientReplies[listKind].Load()
+		t.writes += s.clientReplies[putKind].Load() + s.clientReplies[deleteKind].Load()
+		t.errors += s.clientErrors.Load()
 		t.hits += s.lookups[cacheHit].Load()
 		t.lookups += sumCounters(s.lookups[:])
 		t.shed += sumCounters(s.shed[:])

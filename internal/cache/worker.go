@@ -97,6 +97,9 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 		client: client, callID: message.CallId, mayBeLost: message.MayBeLost,
 		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
 	}
+	if r.hopCount == 0 {
+		w.stats.names.observe(message)
+	}
 	switch body := message.Body.(type) {
 	case *wire.Message_Get:
 		r.kind = getKind
@@ -151,7 +154,7 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 }
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
-	w.stats.countReply(r.kind, reply.GetError().GetCode())
+	w.stats.countReply(&r, reply.GetError().GetCode())
 	reply.CallId, reply.MayBeLost, reply.OverloadPercent = r.callID, r.mayBeLost, w.overload.GetPercent()
 	r.client.SendWithin(reply, delay)
 }

@@ -397,16 +397,24 @@ type NodeStatus struct {
 	// answer the cache is "unreachable". A drained node stays "drained" when it is stopped.
 	State string `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// Replicas on a store, or ranges assigned to a witness.
-	RangeCount      uint32  `protobuf:"varint,9,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
-	LeaderCount     uint32  `protobuf:"varint,10,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	StoredBytes     uint64  `protobuf:"varint,11,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	RangeCount  uint32 `protobuf:"varint,9,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
+	LeaderCount uint32 `protobuf:"varint,10,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,11,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// A cache counts the requests of its clients, not those that other caches forward to it.
 	ReadsPerSecond  float64 `protobuf:"fixed64,12,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64 `protobuf:"fixed64,13,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// A cache's share of point reads answered without a store.
 	CacheHitRate  float64 `protobuf:"fixed64,14,opt,name=cache_hit_rate,json=cacheHitRate,proto3" json:"cache_hit_rate,omitempty"`
 	ShedPerSecond float64 `protobuf:"fixed64,15,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The node is running, reachable and caught up.
-	IsUp          bool `protobuf:"varint,16,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
+	IsUp bool `protobuf:"varint,16,opt,name=is_up,json=isUp,proto3" json:"is_up,omitempty"`
+	// The rest is for caches. Errors are "unavailable" and "deadline_exceeded".
+	ErrorsPerSecond float64 `protobuf:"fixed64,17,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
+	// The point reads on which cache_hit_rate is based.
+	LookupsPerSecond float64 `protobuf:"fixed64,18,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
+	// The 10 busiest of each, estimated from a sample.
+	Accounts      []*NamedLoad `protobuf:"bytes,19,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Buckets       []*NamedLoad `protobuf:"bytes,20,rep,name=buckets,proto3" json:"buckets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +561,94 @@ func (x *NodeStatus) GetIsUp() bool {
 	return false
 }
 
+func (x *NodeStatus) GetErrorsPerSecond() float64 {
+	if x != nil {
+		return x.ErrorsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLookupsPerSecond() float64 {
+	if x != nil {
+		return x.LookupsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetAccounts() []*NamedLoad {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetBuckets() []*NamedLoad {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+type NamedLoad struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ReadsPerSecond  float64                `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	WritesPerSecond float64                `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NamedLoad) Reset() {
+	*x = NamedLoad{}
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedLoad) ProtoMessage() {}
+
+func (x *NamedLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedLoad.ProtoReflect.Descriptor instead.
+func (*NamedLoad) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NamedLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedLoad) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *NamedLoad) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
 type CellEvent struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	UnixMilliseconds int64                  `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
@@ -566,7 +662,7 @@ type CellEvent struct {
 
 func (x *CellEvent) Reset() {
 	*x = CellEvent{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +674,7 @@ func (x *CellEvent) String() string {
 func (*CellEvent) ProtoMessage() {}
 
 func (x *CellEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[5]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +687,7 @@ func (x *CellEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellEvent.ProtoReflect.Descriptor instead.
 func (*CellEvent) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CellEvent) GetUnixMilliseconds() int64 {
@@ -637,7 +733,7 @@ type ListRangesRequest struct {
 
 func (x *ListRangesRequest) Reset() {
 	*x = ListRangesRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +745,7 @@ func (x *ListRangesRequest) String() string {
 func (*ListRangesRequest) ProtoMessage() {}
 
 func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[6]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +758,7 @@ func (x *ListRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesRequest.ProtoReflect.Descriptor instead.
 func (*ListRangesRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRangesRequest) GetIncludeSystem() bool {
@@ -698,13 +794,16 @@ type ListRangesResponse struct {
 	// In key order.
 	Ranges          []*RangeStatus    `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IncompleteCells []*IncompleteCell `protobuf:"bytes,2,rep,name=incomplete_cells,json=incompleteCells,proto3" json:"incomplete_cells,omitempty"`
+	// With allow_partial: the spans of user keys that no listed range covers. They have only bounds,
+	// and the state "unreported".
+	UnreportedSpans []*RangeStatus `protobuf:"bytes,3,rep,name=unreported_spans,json=unreportedSpans,proto3" json:"unreported_spans,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +815,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[7]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +828,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRangesResponse) GetRanges() []*RangeStatus {
@@ -746,6 +845,13 @@ func (x *ListRangesResponse) GetIncompleteCells() []*IncompleteCell {
 	return nil
 }
 
+func (x *ListRangesResponse) GetUnreportedSpans() []*RangeStatus {
+	if x != nil {
+		return x.UnreportedSpans
+	}
+	return nil
+}
+
 // IncompleteCell is a cell whose ranges may be missing from a list.
 type IncompleteCell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -757,7 +863,7 @@ type IncompleteCell struct {
 
 func (x *IncompleteCell) Reset() {
 	*x = IncompleteCell{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +875,7 @@ func (x *IncompleteCell) String() string {
 func (*IncompleteCell) ProtoMessage() {}
 
 func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[8]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +888,7 @@ func (x *IncompleteCell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncompleteCell.ProtoReflect.Descriptor instead.
 func (*IncompleteCell) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IncompleteCell) GetCell() uint32 {
@@ -829,7 +935,7 @@ type RangeStatus struct {
 
 func (x *RangeStatus) Reset() {
 	*x = RangeStatus{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +947,7 @@ func (x *RangeStatus) String() string {
 func (*RangeStatus) ProtoMessage() {}
 
 func (x *RangeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[9]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +960,7 @@ func (x *RangeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeStatus.ProtoReflect.Descriptor instead.
 func (*RangeStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeStatus) GetId() uint64 {
@@ -984,7 +1090,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1102,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[10]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1115,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SplitRequest) GetBucket() string {
@@ -1050,7 +1156,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1168,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[11]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1181,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1104,7 +1210,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1222,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[12]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1235,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainRequest) GetNode() string {
@@ -1184,7 +1290,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1302,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[13]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1315,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainResponse) GetRemainingRangeCount() uint32 {
@@ -1257,7 +1363,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1375,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[14]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1388,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveRequest) GetNode() string {
@@ -1306,7 +1412,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1424,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[15]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1437,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveResponse) GetInformedStores() []string {
@@ -1365,7 +1471,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1483,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[16]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1496,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyRequest) GetCell() uint32 {
@@ -1418,7 +1524,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1536,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[17]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1549,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyResponse) GetIsConsistent() bool {
@@ -1473,7 +1579,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1591,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[18]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1604,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaChecksum) GetAddress() string {
@@ -1541,7 +1647,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1659,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[19]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1672,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverRequest) GetCell() uint32 {
@@ -1601,7 +1707,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1719,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[20]
+	mi := &file_zephyr_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1732,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoverResponse) GetDescription() string {
@@ -1683,7 +1789,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"rangeCount\x12\x12\n" +
 	"\x04veto\x18\x06 \x01(\tR\x04veto\x126\n" +
 	"\x17skipped_in_milliseconds\x18\a \x01(\rR\x15skippedInMilliseconds\x12\x16\n" +
-	"\x06advice\x18\b \x01(\tR\x06advice\"\xe5\x03\n" +
+	"\x06advice\x18\b \x01(\tR\x06advice\"\xa1\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1703,7 +1809,15 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\r \x01(\x01R\x0fwritesPerSecond\x12$\n" +
 	"\x0ecache_hit_rate\x18\x0e \x01(\x01R\fcacheHitRate\x12&\n" +
 	"\x0fshed_per_second\x18\x0f \x01(\x01R\rshedPerSecond\x12\x13\n" +
-	"\x05is_up\x18\x10 \x01(\bR\x04isUp\"\x89\x01\n" +
+	"\x05is_up\x18\x10 \x01(\bR\x04isUp\x12*\n" +
+	"\x11errors_per_second\x18\x11 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
+	"\x12lookups_per_second\x18\x12 \x01(\x01R\x10lookupsPerSecond\x120\n" +
+	"\baccounts\x18\x13 \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
+	"\abuckets\x18\x14 \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\"u\n" +
+	"\tNamedLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\"\x89\x01\n" +
 	"\tCellEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x19\n" +
@@ -1713,10 +1827,11 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0einclude_system\x18\x01 \x01(\bR\rincludeSystem\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12\x16\n" +
 	"\x06bucket\x18\x03 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"\x8a\x01\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"\xcd\x01\n" +
 	"\x12ListRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12D\n" +
-	"\x10incomplete_cells\x18\x02 \x03(\v2\x19.zephyr.v1.IncompleteCellR\x0fincompleteCells\":\n" +
+	"\x10incomplete_cells\x18\x02 \x03(\v2\x19.zephyr.v1.IncompleteCellR\x0fincompleteCells\x12A\n" +
+	"\x10unreported_spans\x18\x03 \x03(\v2\x16.zephyr.v1.RangeStatusR\x0funreportedSpans\":\n" +
 	"\x0eIncompleteCell\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\"\xe0\x03\n" +
@@ -1812,57 +1927,61 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),   // 0: zephyr.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),  // 1: zephyr.v1.GetStatusResponse
 	(*CellStatus)(nil),         // 2: zephyr.v1.CellStatus
 	(*AwaitedStore)(nil),       // 3: zephyr.v1.AwaitedStore
 	(*NodeStatus)(nil),         // 4: zephyr.v1.NodeStatus
-	(*CellEvent)(nil),          // 5: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),  // 6: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil), // 7: zephyr.v1.ListRangesResponse
-	(*IncompleteCell)(nil),     // 8: zephyr.v1.IncompleteCell
-	(*RangeStatus)(nil),        // 9: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),       // 10: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),      // 11: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),       // 12: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),      // 13: zephyr.v1.DrainResponse
-	(*RemoveRequest)(nil),      // 14: zephyr.v1.RemoveRequest
-	(*RemoveResponse)(nil),     // 15: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),      // 16: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),     // 17: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),    // 18: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),     // 19: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),    // 20: zephyr.v1.RecoverResponse
+	(*NamedLoad)(nil),          // 5: zephyr.v1.NamedLoad
+	(*CellEvent)(nil),          // 6: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),  // 7: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil), // 8: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),     // 9: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),        // 10: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),       // 11: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),      // 12: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),       // 13: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),      // 14: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),      // 15: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),     // 16: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),      // 17: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),     // 18: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),    // 19: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),     // 20: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),    // 21: zephyr.v1.RecoverResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
 	4,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
-	5,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
+	6,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
 	3,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
-	9,  // 4: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	8,  // 5: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	18, // 6: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 7: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	6,  // 8: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	10, // 9: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	12, // 10: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	14, // 11: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	16, // 12: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	19, // 13: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	1,  // 14: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	7,  // 15: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	11, // 16: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	13, // 17: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	15, // 18: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	17, // 19: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	20, // 20: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 4: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
+	5,  // 5: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
+	10, // 6: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	9,  // 7: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	10, // 8: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	19, // 9: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 10: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	7,  // 11: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	11, // 12: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	13, // 13: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	15, // 14: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	17, // 15: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	20, // 16: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	1,  // 17: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	8,  // 18: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	12, // 19: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	14, // 20: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	16, // 21: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	18, // 22: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	21, // 23: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -1870,14 +1989,14 @@ func file_zephyr_v1_admin_proto_init() {
 	if File_zephyr_v1_admin_proto != nil {
 		return
 	}
-	file_zephyr_v1_admin_proto_msgTypes[12].OneofWrappers = []any{}
+	file_zephyr_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,8 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		status, report := newNodeStatus(cache.node, state, c.caches.isDraining(cache), 0), cache.report
 		status.ReadsPerSecond, status.WritesPerSecond = report.GetReadsPerSecond(), report.GetWritesPerSecond()
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
+		status.ErrorsPerSecond, status.LookupsPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond()
+		status.Accounts, status.Buckets = report.GetAccounts(), report.GetBuckets()
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -105,7 +105,7 @@ func (p *planner) addHoldings(r *Range) {
 		holdings.RangeCount++
 		holdings.Writes += r.Writes
 		holdings.SizeBytes += r.SizeBytes
-		if id == r.Leader {
+		if id == r.Leader && p.getNode(id).State >= Draining {
 			holdings.LeaderCount++
 			holdings.Reads += r.Reads
 		}

@@ -81,6 +81,16 @@ func TestRestartedCacheReportsACellWithoutAController(t *testing.T) {
 	})
 }
 
+func TestKeysWithoutAReachableReplicaAreReported(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, "store-1a", "store-1b", "store-1c") })
+		response, err := service.ListRanges(t.Context(), connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true}))
+		require.NoError(t, err)
+		require.Empty(t, response.Msg.Ranges)
+		require.Len(t, response.Msg.UnreportedSpans, 1)
+	})
+}
+
 func TestStatusNamesTheJoinAddressesIfNoStoreAnswers(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, "store-1a", "store-1b", "store-1c") })

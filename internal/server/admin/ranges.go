@@ -33,7 +33,26 @@ func (s *service) ListRanges(
 	if len(response.IncompleteCells) > 0 && !request.Msg.AllowPartial {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New(response.IncompleteCells[0].Error))
 	}
+	if query := request.Msg; query.AllowPartial && query.Bucket == "" {
+		response.UnreportedSpans = findGaps(response.Ranges)
+	}
 	return connect.NewResponse(response), nil
+}
+
+// findGaps returns the spans of user keys that none of ranges covers. ranges is in key order.
+func findGaps(ranges []*zephyrv1.RangeStatus) (gaps []*zephyrv1.RangeStatus) {
+	coveredEnd := []byte(keys.UserStart)
+	addGapBefore := func(key []byte) {
+		if bytes.Compare(coveredEnd, key) < 0 {
+			gaps = append(gaps, &zephyrv1.RangeStatus{StartKey: coveredEnd, EndKey: key, State: "unreported", IsLoadUnknown: true})
+		}
+	}
+	for _, r := range ranges {
+		addGapBefore(r.StartKey)
+		coveredEnd = slices.MaxFunc([][]byte{coveredEnd, r.EndKey}, bytes.Compare)
+	}
+	addGapBefore([]byte(keys.UserEnd))
+	return gaps
 }
 
 // lookUpRange asks the cell of key, or all cells if the directory is unavailable or out of date.

@@ -14,6 +14,8 @@ type span struct {
 	start, end                      string
 	rangeCount                      int
 	readsPerSecond, writesPerSecond float64
+	// isLoadUnknown means that the rates lack those of some ranges.
+	isLoadUnknown bool
 }
 
 // groupRanges covers ranges, which are in key order, with at most maxSpanCount spans. A hot range
@@ -37,7 +39,12 @@ func groupRanges(ranges []*zephyrv1.RangeStatus) []span {
 		}
 		last := &spans[len(spans)-1]
 		last.end = string(r.EndKey)
-		last.rangeCount++
+		if r.Id != 0 {
+			last.rangeCount++
+		}
+		if last.isLoadUnknown = last.isLoadUnknown || !isLoadKnown(r); !isLoadKnown(r) {
+			continue
+		}
 		last.readsPerSecond += r.ReadsPerSecond
 		last.writesPerSecond += r.WritesPerSecond
 	}
@@ -46,15 +53,16 @@ func groupRanges(ranges []*zephyrv1.RangeStatus) []span {
 
 // projectLoad returns the load of spans per row. Splits and merges change the bounds over time, so
 // each span's load is divided equally among the rows that it overlaps.
-func projectLoad(spans, rows []span) (reads, writes []float64) {
-	reads, writes = make([]float64, len(rows)), make([]float64, len(rows))
+func projectLoad(spans, rows []span) (reads, writes []float64, isUnknown []bool) {
+	reads, writes, isUnknown = make([]float64, len(rows)), make([]float64, len(rows)), make([]bool, len(rows))
 	for _, s := range spans {
 		first := sort.Search(len(rows), func(index int) bool { return rows[index].end > s.start })
 		limit := sort.Search(len(rows), func(index int) bool { return rows[index].start >= s.end })
 		for index := first; index < limit; index++ {
 			reads[index] += s.readsPerSecond / float64(limit-first)
 			writes[index] += s.writesPerSecond / float64(limit-first)
+			isUnknown[index] = isUnknown[index] || s.isLoadUnknown
 		}
 	}
-	return reads, writes
+	return reads, writes, isUnknown
 }

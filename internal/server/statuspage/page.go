@@ -5,17 +5,22 @@
 package statuspage
 
 import (
+	"bytes"
 	"context"
 	"embed"
 	"encoding/json"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 // Path is the URL prefix of the page and its files.
@@ -59,25 +64,51 @@ type Page struct {
 // New returns a page about the cluster behind source.
 func New(source Source) *Page { return &Page{source: source} }
 
-// ServeHTTP serves the report and the embedded files.
+// ServeHTTP serves the report, the lookup of a range, and the embedded files.
 func (p *Page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
 
-	name := strings.TrimPrefix(request.URL.Path, Path)
-	if name != "report.json" {
+	var encoded []byte
+	var err error
+	switch name := strings.TrimPrefix(request.URL.Path, Path); name {
+	case "report.json":
+		encoded, err = p.getReport(request.Context())
+	case "range.json":
+		encoded, err = p.lookUpRange(request.Context(), request.URL.Query().Get("name"))
+	default:
 		http.ServeFileFS(writer, request, assets, strings.TrimSuffix("assets/"+name, "/"))
 		return
 	}
-	encodedReport, err := p.getReport(request.Context())
-	if err != nil {
+	switch {
+	case connect.CodeOf(err) == connect.CodeInvalidArgument:
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	case err != nil:
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		return
+	default:
+		header.Set("Content-Type", "application/json")
+		_, _ = writer.Write(encoded) // The write fails only if the peer is gone.
 	}
-	header.Set("Content-Type", "application/json")
-	_, _ = writer.Write(encodedReport) // The write fails only if the peer is gone.
+}
+
+// lookUpRange returns the range that holds name, which is BUCKET/KEY or BUCKET.
+func (p *Page) lookUpRange(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	bucket, key, _ := strings.Cut(name, "/")
+	if err := keys.ValidateBucket(bucket); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	response, err := p.source.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{Bucket: bucket, Key: key, AllowPartial: true}))
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Msg.Ranges) == 0 {
+		return nil, errors.New("no reachable store has reported the range of this key")
+	}
+	return json.Marshal(newRangeSummary(response.Msg.Ranges[0], nil))
 }
 
 func (p *Page) getReport(ctx context.Context) ([]byte, error) {
@@ -94,26 +125,29 @@ func (p *Page) getReport(ctx context.Context) ([]byte, error) {
 }
 
 func (p *Page) buildReport(ctx context.Context) ([]byte, error) {
-	status, err := p.source.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
-	if err != nil {
+	var status *connect.Response[zephyrv1.GetStatusResponse]
+	var list *connect.Response[zephyrv1.ListRangesResponse]
+	var group errgroup.Group // In an outage, each call waits for timeouts.
+	group.Go(func() (err error) {
+		status, err = p.source.GetStatus(ctx, connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+		return err
+	})
+	group.Go(func() (err error) {
+		list, err = p.source.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{IncludeSystem: true, AllowPartial: true}))
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	// The state of the nodes matters most when a cell is down, which also fails ListRanges.
-	var ranges []*zephyrv1.RangeStatus
-	response, rangesError := p.source.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{}))
-	if rangesError == nil {
-		ranges = response.Msg.Ranges
-	}
-	p.history = append(p.history, newSample(time.Now(), status.Msg, ranges))
+	ranges := slices.Concat(list.Msg.Ranges, list.Msg.UnreportedSpans)
+	slices.SortFunc(ranges, func(a, b *zephyrv1.RangeStatus) int { return bytes.Compare(a.StartKey, b.StartKey) })
+	p.history = append(p.history, sample{takenAt: time.Now(), traffic: sumTraffic(status.Msg), spans: groupRanges(listUserRanges(ranges))})
 	for time.Since(p.history[0].takenAt) > historyLength {
 		p.history = p.history[1:]
 	}
 	report, err := newReport(status.Msg, ranges, p.history)
 	if err != nil {
 		return nil, err
-	}
-	if rangesError != nil {
-		report.RangesError = rangesError.Error()
 	}
 	return json.Marshal(report)
 }

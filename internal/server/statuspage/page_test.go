@@ -20,23 +20,30 @@ import (
 )
 
 type fakeSource struct {
-	nodes                    []*zephyrv1.NodeStatus
-	ranges                   []*zephyrv1.RangeStatus
-	statusError, rangesError error
-	callCount                int
+	nodes       []*zephyrv1.NodeStatus
+	otherCells  []*zephyrv1.CellStatus
+	ranges      []*zephyrv1.RangeStatus
+	gaps        []*zephyrv1.RangeStatus
+	statusError error
+	callCount   int
+	lastQuery   *zephyrv1.ListRangesRequest
 }
 
 func (s *fakeSource) GetStatus(context.Context, *connect.Request[zephyrv1.GetStatusRequest]) (*connect.Response[zephyrv1.GetStatusResponse], error) {
 	s.callCount++
-	return connect.NewResponse(&zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{{Cell: 1, Nodes: s.nodes}}}), s.statusError
+	cells := append([]*zephyrv1.CellStatus{{Cell: 1, Nodes: s.nodes}}, s.otherCells...)
+	return connect.NewResponse(&zephyrv1.GetStatusResponse{Cells: cells}), s.statusError
 }
 
-func (s *fakeSource) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
-	return connect.NewResponse(&zephyrv1.ListRangesResponse{Ranges: s.ranges}), s.rangesError
+func (s *fakeSource) ListRanges(
+	_ context.Context, request *connect.Request[zephyrv1.ListRangesRequest],
+) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	s.lastQuery = request.Msg
+	return connect.NewResponse(&zephyrv1.ListRangesResponse{Ranges: s.ranges, UnreportedSpans: s.gaps}), nil
 }
 
 func newRange(start, end string, writesPerSecond float64) *zephyrv1.RangeStatus {
-	return &zephyrv1.RangeStatus{StartKey: keys.Encode("b", start), EndKey: keys.Encode("b", end), WritesPerSecond: writesPerSecond}
+	return &zephyrv1.RangeStatus{Id: 1, State: "healthy", StartKey: keys.Encode("b", start), EndKey: keys.Encode("b", end), WritesPerSecond: writesPerSecond}
 }
 
 func requestFile(page *Page, name string) *httptest.ResponseRecorder {
@@ -87,7 +94,7 @@ func TestHistoryFollowsSplitsAndMerges(t *testing.T) {
 		time.Sleep(sampleInterval)
 		source.ranges = []*zephyrv1.RangeStatus{newRange("a", "b<i>\n", 90), newRange("b<i>\n", "c", 10), newRange("c", "e", 0)}
 		decoded := requestReport(t, page)
-		require.Equal(t, row{Start: `b/b<i>\n`, End: "b/c", RangeCount: 1}, decoded.Rows[1])
+		require.Equal(t, row{Start: `b/b<i>\n`, End: "b/c", RangeCount: 1, Buckets: []string{}}, decoded.Rows[1])
 		require.Equal(t, []float64{50, 50, 3}, decoded.Columns[0].Writes)
 		require.Equal(t, []float64{90, 10, 0}, decoded.Columns[1].Writes)
 	})
@@ -95,37 +102,78 @@ func TestHistoryFollowsSplitsAndMerges(t *testing.T) {
 
 func TestTrafficCountsLiveCachesOnly(t *testing.T) {
 	page := New(&fakeSource{nodes: []*zephyrv1.NodeStatus{
-		{Role: "cache", State: "live", ReadsPerSecond: 300, CacheHitRate: 1, ShedPerSecond: 5},
-		{Role: "cache", State: "live", ReadsPerSecond: 100, WritesPerSecond: 20},
-		{Role: "cache", State: "dead", ReadsPerSecond: 1000},
-		{Role: "store", State: "live", ReadsPerSecond: 100, WritesPerSecond: 20},
+		{Role: "cache", IsUp: true, ReadsPerSecond: 100, LookupsPerSecond: 300, CacheHitRate: 1, ShedPerSecond: 5},
+		{Role: "cache", IsUp: true, ReadsPerSecond: 300, LookupsPerSecond: 100, WritesPerSecond: 20, ErrorsPerSecond: 7},
+		{Role: "cache", ReadsPerSecond: 1000},
+		{Role: "store", IsUp: true, ReadsPerSecond: 100, WritesPerSecond: 20},
 	}})
-	expected := traffic{ReadsPerSecond: 400, WritesPerSecond: 20, ShedPerSecond: 5, HitRate: new(0.75)}
+	expected := traffic{ReadsPerSecond: new(400.0), WritesPerSecond: new(20.0), ShedPerSecond: new(5.0), ErrorsPerSecond: new(7.0), HitRate: new(0.75)}
 	require.Equal(t, expected, requestReport(t, page).Columns[0].traffic)
 }
 
-func TestRangeWithDeadVoterIsDegraded(t *testing.T) {
-	source := &fakeSource{nodes: []*zephyrv1.NodeStatus{{Name: "x", State: "dead"}}}
-	live := []string{"a", "b", "c"}
-	for _, name := range live {
-		source.nodes = append(source.nodes, &zephyrv1.NodeStatus{Name: name, State: "live"})
+func TestUnknownFiguresAreNotZeros(t *testing.T) {
+	gap := &zephyrv1.RangeStatus{StartKey: keys.Encode("b", "b"), EndKey: keys.Encode("b", "c"), State: "unreported", IsLoadUnknown: true}
+	lost := newRange("c", "d", 9)
+	lost.State = "unavailable"
+	decoded := requestReport(t, New(&fakeSource{
+		otherCells: []*zephyrv1.CellStatus{{Cell: 2, Error: "no controller", Nodes: []*zephyrv1.NodeStatus{{Role: "cache", IsUp: true}}}},
+		ranges:     []*zephyrv1.RangeStatus{newRange("a", "b", 5), lost}, gaps: []*zephyrv1.RangeStatus{gap},
+	}))
+	require.Equal(t, traffic{IsPartial: true}, decoded.Columns[0].traffic)
+	require.Equal(t, []bool{false, true, true}, decoded.Columns[0].IsUnknown)
+	require.Len(t, decoded.HotRanges, 1)
+	require.Len(t, decoded.DegradedRanges, 2)
+	require.Nil(t, decoded.DegradedRanges[1].WritesPerSecond)
+}
+
+func TestDegradedRangesAreCountedAndTheWorstAreListed(t *testing.T) {
+	source := &fakeSource{}
+	for index := range 2 * maxDegradedRangeCount {
+		r := newRange(fmt.Sprintf("%03d", index), fmt.Sprintf("%03d", index+1), 0)
+		r.State = "under-replicated"
+		source.ranges = append(source.ranges, r)
 	}
-	source.ranges = []*zephyrv1.RangeStatus{
-		{Id: 1, Leader: "a", Voters: live, Witnesses: live},
-		{Id: 1<<63 + 1, Leader: "a", Voters: []string{"a", "b", "x"}, Witnesses: live},
+	last := source.ranges[len(source.ranges)-1]
+	source.ranges[0].State, last.State, last.Id, last.DownNodes = "healthy", "unavailable", 1<<63+1, []string{"x", "y"}
+	decoded := requestReport(t, New(source))
+	require.Equal(t, 2*maxDegradedRangeCount-1, decoded.DegradedRangeCount)
+	require.Len(t, decoded.DegradedRanges, maxDegradedRangeCount)
+	require.Equal(t, last.Id, decoded.DegradedRanges[0].ID)
+	require.Equal(t, last.DownNodes, decoded.DegradedRanges[0].DownNodes)
+}
+
+func TestHotRangeIsNamedAfterTheBusyBucketBetweenItsBounds(t *testing.T) {
+	newCache := func(loads ...*zephyrv1.NamedLoad) *zephyrv1.NodeStatus {
+		return &zephyrv1.NodeStatus{Role: "cache", IsUp: true, Accounts: loads, Buckets: loads}
 	}
-	expected := []degradedRange{{ID: 1<<63 + 1, Leader: "a", VoterCount: 3, LiveVoterCount: 2, LiveWitnessCount: 3}}
-	require.Equal(t, expected, requestReport(t, New(source)).DegradedRanges)
+	hot, warm := &zephyrv1.NamedLoad{Name: "c", WritesPerSecond: 1500}, &zephyrv1.NamedLoad{Name: "a", ReadsPerSecond: 2000}
+	decoded := requestReport(t, New(&fakeSource{
+		nodes: []*zephyrv1.NodeStatus{newCache(warm, hot), newCache(hot)},
+		ranges: []*zephyrv1.RangeStatus{
+			{Id: 1, StartKey: []byte(keys.UserStart), EndKey: keys.Encode("b", "x"), ReadsPerSecond: 10},
+			{Id: 2, StartKey: keys.Encode("b", "x"), EndKey: []byte(keys.UserEnd), WritesPerSecond: 3000},
+		},
+	}))
+	require.Equal(t, []namedLoad{{"c", 0, 3000}, {"a", 2000, 0}}, decoded.HotAccounts)
+	require.EqualValues(t, 2, decoded.HotRanges[0].ID)
+	require.Equal(t, []string{"c"}, decoded.HotRanges[0].Buckets)
+	require.Equal(t, []string{"a"}, decoded.Rows[0].Buckets)
+}
+
+func TestRangeOfAKeyIsLookedUp(t *testing.T) {
+	source := &fakeSource{}
+	page := New(source)
+	require.Equal(t, http.StatusBadRequest, requestFile(page, "range.json?name=").Code)
+	require.Contains(t, requestFile(page, "range.json?name=b/a").Body.String(), "no reachable store")
+	source.ranges = []*zephyrv1.RangeStatus{newRange("a", "c", 0)}
+	require.Contains(t, requestFile(page, "range.json?name=b/a%2Fb").Body.String(), `"start":"b/a"`)
+	require.Equal(t, []string{"b", "a/b"}, []string{source.lastQuery.Bucket, source.lastQuery.Key})
 }
 
 func TestSourceErrorsAreReported(t *testing.T) {
 	response := requestFile(New(&fakeSource{statusError: errors.New("no controller")}), "report.json")
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Contains(t, response.Body.String(), "no controller")
-
-	decoded := requestReport(t, New(&fakeSource{rangesError: errors.New("cell 2 is down")}))
-	require.Equal(t, "cell 2 is down", decoded.RangesError)
-	require.Contains(t, string(decoded.Status), `"cell":1`)
 }
 
 func TestGroupRangesBoundsSpansAndKeepsLoad(t *testing.T) {

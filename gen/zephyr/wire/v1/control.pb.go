@@ -1420,8 +1420,13 @@ type CacheReport struct {
 	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	HitRate         float64 `protobuf:"fixed64,4,opt,name=hit_rate,json=hitRate,proto3" json:"hit_rate,omitempty"`
 	ShedPerSecond   float64 `protobuf:"fixed64,5,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in zephyr.v1.NodeStatus.
+	ErrorsPerSecond  float64         `protobuf:"fixed64,6,opt,name=errors_per_second,json=errorsPerSecond,proto3" json:"errors_per_second,omitempty"`
+	LookupsPerSecond float64         `protobuf:"fixed64,7,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
+	Accounts         []*v1.NamedLoad `protobuf:"bytes,8,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CacheReport) Reset() {
@@ -1487,6 +1492,34 @@ func (x *CacheReport) GetShedPerSecond() float64 {
 		return x.ShedPerSecond
 	}
 	return 0
+}
+
+func (x *CacheReport) GetErrorsPerSecond() float64 {
+	if x != nil {
+		return x.ErrorsPerSecond
+	}
+	return 0
+}
+
+func (x *CacheReport) GetLookupsPerSecond() float64 {
+	if x != nil {
+		return x.LookupsPerSecond
+	}
+	return 0
+}
+
+func (x *CacheReport) GetAccounts() []*v1.NamedLoad {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *CacheReport) GetBuckets() []*v1.NamedLoad {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
 }
 
 // ListCells reads the directory of any controller, the root included.
@@ -2655,14 +2688,18 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\xc5\x01\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\x81\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x19\n" +
 	"\bhit_rate\x18\x04 \x01(\x01R\ahitRate\x12&\n" +
-	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond\"\x1d\n" +
+	"\x0fshed_per_second\x18\x05 \x01(\x01R\rshedPerSecond\x12*\n" +
+	"\x11errors_per_second\x18\x06 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
+	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x120\n" +
+	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
+	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\"\x1d\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"y\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
@@ -2817,12 +2854,13 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Bootstrap)(nil),            // 40: zephyr.wire.v1.Bootstrap
 	(*Mark)(nil),                 // 41: zephyr.wire.v1.Mark
 	(*Roster)(nil),               // 42: zephyr.wire.v1.Roster
-	(*Cell)(nil),                 // 43: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 44: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 45: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 46: zephyr.wire.v1.RoutingUpdate
-	(*Descriptor)(nil),           // 47: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 48: zephyr.wire.v1.CellState
+	(*v1.NamedLoad)(nil),         // 43: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 44: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 45: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 46: zephyr.wire.v1.Span
+	(*RoutingUpdate)(nil),        // 47: zephyr.wire.v1.RoutingUpdate
+	(*Descriptor)(nil),           // 48: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 49: zephyr.wire.v1.CellState
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -2862,28 +2900,30 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	9,  // 34: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
 	39, // 35: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
 	11, // 36: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	43, // 37: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	44, // 38: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	43, // 39: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	21, // 40: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	45, // 41: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	46, // 42: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	21, // 43: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	21, // 44: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	47, // 45: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 46: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	21, // 47: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	21, // 48: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	26, // 49: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	25, // 50: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	24, // 51: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	48, // 52: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	3,  // 53: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	43, // 37: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	43, // 38: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	44, // 39: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	45, // 40: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	44, // 41: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	21, // 42: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	46, // 43: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	47, // 44: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	21, // 45: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	21, // 46: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	48, // 47: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 48: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	21, // 49: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	21, // 50: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	26, // 51: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	25, // 52: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	24, // 53: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	49, // 54: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	3,  // 55: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

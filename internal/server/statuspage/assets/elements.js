@@ -9,11 +9,50 @@ export function createElement(tag, className, ...children) {
 
 export const createBadge = (text, severity) => createElement("span", `badge ${severity}`, text);
 
-/** Each column is [title, className, getContent(item)]. */
-export function createTable(columns, items) {
+/**
+ * Makes the children of parent equal to children, and keeps every node that it can. That preserves
+ * the reader's selection and scroll positions. An element with a data-key only matches its like.
+ */
+export function updateChildren(parent, ...children) {
+  const nodes = children.map((child) => (child instanceof Node ? child : document.createTextNode(child)));
+  const getKey = (node) => `${node.nodeName} ${node.dataset?.key ?? ""}`;
+  const unmatched = Map.groupBy([...parent.childNodes], getKey);
+  const kept = nodes.map((node) => {
+    const current = unmatched.get(getKey(node))?.shift();
+    if (current) updateNode(current, node);
+    return current ?? node;
+  });
+  [...unmatched.values()].flat().forEach((node) => node.remove());
+  // Moving a node would end a selection in it, so the others move around the selected one.
+  const selection = getSelection();
+  const anchorIndex = selection.isCollapsed ? -1 : kept.findIndex((node) => node.contains(selection.anchorNode));
+  for (let index = anchorIndex - 1; index >= 0; index--) {
+    if (kept[index].nextSibling !== kept[index + 1]) kept[index + 1].before(kept[index]);
+  }
+  for (let index = anchorIndex + 1; index < kept.length; index++) {
+    if (parent.childNodes[index] !== kept[index]) parent.insertBefore(kept[index], parent.childNodes[index] ?? null);
+  }
+}
+
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (current instanceof Text) {
+    current.data = next.data;
+    return;
+  }
+  current.getAttributeNames().filter((name) => !next.hasAttribute(name)).forEach((name) => current.removeAttribute(name));
+  [...next.attributes].forEach(({ name, value }) => current.setAttribute(name, value));
+  updateChildren(current, ...next.childNodes);
+}
+
+/** Each column is [title, className, getContent(item)]. getKey(item) identifies a row across updates. */
+export function createTable(columns, items, getKey) {
   const titles = columns.map(([title, className]) => createElement("th", className, title));
-  const rows = items.map((item) =>
-    createElement("tr", "", ...columns.map(([, className, getContent]) => createElement("td", className, getContent(item)))));
+  const rows = items.map((item) => {
+    const row = createElement("tr", "", ...columns.map(([, className, getContent]) => createElement("td", className, getContent(item))));
+    row.dataset.key = getKey(item);
+    return row;
+  });
   return createElement("table", "", createElement("thead", "", createElement("tr", "", ...titles)), createElement("tbody", "", ...rows));
 }
 

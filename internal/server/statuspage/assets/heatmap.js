@@ -2,6 +2,8 @@ import { formatCount, formatRate, formatTime } from "./format.js";
 
 const palette = [[13, 17, 38], [56, 26, 104], [140, 41, 129], [222, 73, 104], [254, 159, 109], [252, 240, 178]];
 const layout = { labelHeight: 16, timeAxisHeight: 22, legendWidth: 64, timeLabelWidth: 130 };
+const unknownColor = "rgb(128 140 155 / 55%)";
+const minHotShare = 0.05;
 const minTimeSpanMilliseconds = 60_000;
 
 /** Returns the color of an intensity from 0 to 1. */
@@ -46,8 +48,11 @@ export class Heatmap {
     const context = canvas.getContext("2d");
     context.scale(devicePixelRatio, devicePixelRatio);
     this.#plot = this.#computePlot();
-    const maxLoad = this.#drawCells(context);
-    this.#drawLabels(context, maxLoad);
+    const loads = this.#computeLoads();
+    const maxLoad = Math.max(100, ...loads.map((column) => Math.max(...column)));
+    this.#drawCells(context, loads, maxLoad);
+    this.#drawAxes(context, maxLoad);
+    this.#drawRowLabels(context, report.rows.map((_, rowIndex) => Math.max(...loads.map((column) => column[rowIndex]))), maxLoad);
   }
 
   #computePlot() {
@@ -68,19 +73,22 @@ export class Heatmap {
     return Math.round((this.#plot.bottom * rowIndex) / this.#report.rows.length);
   }
 
-  #drawCells(context) {
-    const { left, right, bottom, intervals } = this.#plot;
+  #computeLoads() {
     const measure = this.#measure.value;
-    const loads = this.#report.columns.map(({ reads, writes }) =>
+    return this.#report.columns.map(({ reads, writes }) =>
       reads.map((readRate, index) => (measure === "writes" ? 0 : readRate) + (measure === "reads" ? 0 : writes[index])));
-    const maxLoad = Math.max(100, ...loads.map((column) => Math.max(...column)));
+  }
+
+  #drawCells(context, loads, maxLoad) {
+    const { left, right, bottom, intervals } = this.#plot;
     context.fillStyle = "rgb(128 140 155 / 12%)";
     context.fillRect(left, 0, right - left, bottom);
     loads.forEach((column, columnIndex) => {
       const [from, to] = intervals[columnIndex];
       column.forEach((load, rowIndex) => {
         const top = this.#getRowTop(rowIndex);
-        context.fillStyle = getColor(Math.sqrt(load / maxLoad));
+        const isUnknown = load === 0 && this.#report.columns[columnIndex].isUnknown[rowIndex];
+        context.fillStyle = isUnknown ? unknownColor : getColor(Math.sqrt(load / maxLoad));
         context.fillRect(from, top, to - from, this.#getRowTop(rowIndex + 1) - top);
       });
     });
@@ -88,10 +96,9 @@ export class Heatmap {
       context.fillStyle = getColor(1 - y / bottom);
       context.fillRect(right + 12, y, 8, 1);
     }
-    return maxLoad;
   }
 
-  #drawLabels(context, maxLoad) {
+  #drawAxes(context, maxLoad) {
     const { left, right, bottom } = this.#plot;
     const style = getComputedStyle(this.#canvas);
     context.font = `${style.fontSize} ${style.fontFamily}`;
@@ -107,15 +114,30 @@ export class Heatmap {
     for (let x = right; x > left + layout.timeLabelWidth / 2; x -= layout.timeLabelWidth) {
       context.fillText(formatTime(start + ((end - start) * (x - left)) / (right - left)), x, bottom + 8);
     }
+  }
+
+  /**
+   * Labels the busiest rows first, so that a neighbour's label never stands beside a hot row. A hot
+   * row is named after its busiest bucket, because its start key may be in an earlier one.
+   */
+  #drawRowLabels(context, loads, maxLoad) {
+    const { left, bottom } = this.#plot;
+    const { rows } = this.#report;
     const maxLength = Math.floor((left - 10) / context.measureText("0").width);
-    let nextLabelTop = 0;
-    this.#report.rows.forEach((row, rowIndex) => {
-      const top = this.#getRowTop(rowIndex);
-      if (top < nextLabelTop || top > bottom - 10) return;
-      context.fillText(row.start.length > maxLength ? `${row.start.slice(0, maxLength - 1)}…` : row.start, left - 10, top);
-      context.fillRect(left - 6, top, 6, 1);
-      nextLabelTop = top + layout.labelHeight;
-    });
+    const isHot = (rowIndex) => loads[rowIndex] >= maxLoad * minHotShare;
+    const getPriority = (rowIndex) => (isHot(rowIndex) ? loads[rowIndex] : 0);
+    const usedCenters = [];
+    context.textBaseline = "middle";
+    for (const rowIndex of [...rows.keys()].sort((first, second) => getPriority(second) - getPriority(first))) {
+      const center = (this.#getRowTop(rowIndex) + this.#getRowTop(rowIndex + 1)) / 2;
+      const labelCenter = Math.min(Math.max(center, layout.labelHeight / 2), bottom);
+      if (usedCenters.some((used) => Math.abs(used - labelCenter) < layout.labelHeight)) continue;
+      usedCenters.push(labelCenter);
+      const { start, buckets: [bucket] } = rows[rowIndex];
+      const label = isHot(rowIndex) && bucket && !start.startsWith(`${bucket}/`) ? `${bucket}/…` : start;
+      context.fillText(label.length > maxLength ? `${label.slice(0, maxLength - 1)}…` : label, left - 10, labelCenter);
+      context.fillRect(left - 6, Math.floor(center), 6, 1);
+    }
   }
 
   #describePoint(x, y) {
@@ -127,8 +149,10 @@ export class Heatmap {
           formatTime(column.unixMilliseconds),
           `${formatRate(column.reads[rowIndex])} reads/s`,
           `${formatRate(column.writes[rowIndex])} writes/s`,
+          ...(column.isUnknown[rowIndex] ? ["plus an unknown load"] : []),
           `${formatCount(row.rangeCount, "range")} from ${row.start} to ${row.end}`,
+          ...(row.buckets.length > 0 ? [`busy buckets: ${row.buckets.join(", ")}`] : []),
         ].join("  ·  ")
-      : "Point at the map for keys and rates. History is recorded while this page is open.";
+      : "Point at the map for keys and rates. Grey is unknown. History is recorded while this page is open.";
   }
 }

@@ -1,97 +1,84 @@
-import { createBadge, createElement, createSparkline, createTable } from "./elements.js";
-import { formatBytes, formatCount, formatPercent, formatRate, formatTime } from "./format.js";
+import { createCellSection, createProblemBadges, listDownNodes, sumField } from "./cells.js";
+import { createBadge, createElement, createSparkline, createTable, updateChildren } from "./elements.js";
+import { formatCount, formatPercent, formatRate, formatTime, unknown } from "./format.js";
 import { getTimeAxis, Heatmap } from "./heatmap.js";
+import { createRangeTable } from "./ranges.js";
 
 const retryDelayMilliseconds = 2000;
 const requestTimeoutMilliseconds = 15_000;
 const maxEventCount = 100;
-const roleOrder = ["store", "witness", "cache"];
-const severityByState = { live: "good", draining: "accent", drained: "muted", suspect: "warning", dead: "critical" };
+/** A lower rate is shown as 0. */
+const minVisibleRate = 0.5;
 
 const findElement = (id) => document.getElementById(id);
-const sumField = (items, field) => items.reduce((total, item) => total + Number(item[field]), 0);
-const isUnresponsive = ({ state }) => state === "suspect" || state === "dead";
+const updateElement = (id, ...children) => updateChildren(findElement(id), ...children);
+const createNote = (text) => createElement("span", "muted", text);
 const heatmap = new Heatmap(findElement("heatmap"), findElement("readout"), findElement("measure"));
 
-/** Returns a badge for each kind of problem in cells, the most severe first. */
-function createProblemBadges(cells) {
-  const problems = [
-    [cells.filter((cell) => cell.error).length, "unreachable cell", "critical"],
-    [cells.flatMap((cell) => cell.inconsistentRangeIds).length, "inconsistent range", "critical"],
-    [sumField(cells, "leaderlessRangeCount"), "leaderless range", "critical"],
-    [sumField(cells, "underReplicatedRangeCount"), "under-replicated range", "warning"],
-    [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "warning"],
-    [cells.flatMap((cell) => cell.nodes).filter(isUnresponsive).length, "unresponsive node", "warning"],
-  ];
-  return problems.filter(([count]) => count > 0).flatMap(([count, noun, severity]) => [createBadge(formatCount(count, noun), severity), " "]);
+function renderHealth(report) {
+  const problems = createProblemBadges(report.status.cells);
+  if (report.columns.at(-1).errorsPerSecond >= minVisibleRate) problems.push(createBadge("Requests are failing", "critical"));
+  updateElement("health", ...(problems.length > 0 ? problems : [createBadge("Healthy", "good")]));
+}
+
+function renderAlerts(cells) {
+  const messages = cells.flatMap((cell) => {
+    const downNames = listDownNodes(cell).map((node) => node.name);
+    return [cell.error, downNames.length > 0 && `down: ${downNames.join(", ")}`, ...cell.awaitedStores.map((store) => store.advice)]
+      .filter(Boolean)
+      .map((message) => `Cell ${cell.cell}: ${message}`);
+  });
+  updateElement("alerts", ...messages.map((message) => createElement("p", "banner", message)));
 }
 
 function renderTiles(report) {
   const { cells } = report.status;
   const { start, end } = getTimeAxis(report);
+  const latest = report.columns.at(-1);
   const createTile = (title, value, detail, severity = "") =>
-    createElement("div", "tile", createElement("span", "muted", title), createElement("strong", severity, value), detail);
-  const createSeriesTile = (title, field, formatValue, severity) => {
-    const points = report.columns
-      .filter((column) => column[field] !== null)
-      .map((column) => [(column.unixMilliseconds - start) / (end - start), column[field]]);
-    return createTile(title, formatValue(report.columns.at(-1)[field]), createSparkline(points), severity);
-  };
-  const createNote = (text) => createElement("span", "muted", text);
-  const underReplicatedCount = sumField(cells, "underReplicatedRangeCount");
-  findElement("tiles").replaceChildren(
-    createSeriesTile("Reads/s", "readsPerSecond", formatRate),
-    createSeriesTile("Writes/s", "writesPerSecond", formatRate),
-    createSeriesTile("Cache hit rate", "hitRate", formatPercent),
-    createSeriesTile("Shed/s", "shedPerSecond", formatRate, report.columns.at(-1).shedPerSecond >= 0.5 ? "warning" : ""),
-    createTile("Ranges", sumField(cells, "rangeCount").toLocaleString("en"),
-      createNote(`${formatCount(sumField(cells, "movesInProgress"), "move")} in progress`)),
-    createTile("Under-replicated", underReplicatedCount.toLocaleString("en"),
-      createNote(`${sumField(cells, "leaderlessRangeCount")} without a leader`), underReplicatedCount > 0 ? "warning" : ""),
+    createElement("div", "tile", createNote(title), createElement("strong", severity, value), detail);
+  const createSeries = (field) => createSparkline(report.columns
+    .filter((column) => column[field] !== null)
+    .map((column) => [(column.unixMilliseconds - start) / (end - start), column[field]]));
+  // A sum that lacks a cell is a lower bound, and a lower bound of 0 says nothing.
+  const formatSum = (value, isPartial, formatValue) => (!isPartial ? formatValue(value) : value >= minVisibleRate ? `≥ ${formatValue(value)}` : unknown);
+  const createRateTile = (title, field, severity = "") =>
+    createTile(title, formatSum(latest[field], latest.isPartial, formatRate), createSeries(field), latest[field] >= minVisibleRate ? severity : "");
+  const formatRangeCount = (field) =>
+    formatSum(sumField(cells, field), cells.some((cell) => cell.mayLackRanges), (count) => count.toLocaleString("en"));
+  updateElement("tiles",
+    createRateTile("Reads/s", "readsPerSecond"),
+    createRateTile("Writes/s", "writesPerSecond"),
+    createRateTile("Errors/s", "errorsPerSecond", "critical"),
+    createRateTile("Shed/s", "shedPerSecond", "warning"),
+    createTile("Cache hit rate", formatPercent(latest.hitRate), createSeries("hitRate")),
+    createTile("Ranges", formatRangeCount("rangeCount"), createNote(`${formatRangeCount("movesInProgress")} moving`)),
+    createTile("Under-replicated", formatRangeCount("underReplicatedRangeCount"),
+      createNote(`${formatRangeCount("unavailableRangeCount")} without a quorum`), sumField(cells, "underReplicatedRangeCount") > 0 ? "warning" : ""),
   );
 }
 
-function createCellSection(cell) {
-  const heading = createElement("div", "heading", createElement("h2", "", `Cell ${cell.cell}`));
-  if (cell.error) return createElement("section", "", heading, createElement("p", "banner", cell.error));
-  heading.append(
-    createElement("span", "muted", `${formatCount(cell.nodes.length, "node")} · ${formatCount(cell.rangeCount, "range")} · controller on ${cell.controller}`),
-    ...createProblemBadges([cell]),
-    ...cell.inconsistentRangeIds.map((id) => createBadge(`range ${id} differs between replicas`, "critical")),
-  );
-  const createColumn = (title, roles, getContent) => [title, "number", (node) => (roles.includes(node.role) ? getContent(node) : "")];
-  // The rates of an unresponsive node are those of its last report.
-  const createRateColumn = (title, field) =>
-    createColumn(title, ["store", "cache"], (node) => (isUnresponsive(node) ? "–" : formatRate(node[field])));
-  const nodes = cell.nodes.toSorted((left, right) =>
-    roleOrder.indexOf(left.role) - roleOrder.indexOf(right.role) || left.name.localeCompare(right.name, "en", { numeric: true }));
-  const table = createTable([
-    ["Node", "", (node) => node.name],
-    ["Role", "muted", (node) => node.role],
-    ["State", "", (node) => createBadge(node.state, severityByState[node.state] ?? "muted")],
-    ["Address", "code muted", (node) => node.address],
-    ["Location", "muted", (node) => [node.zone, node.machine].filter(Boolean).join(" / ")],
-    createColumn("Ranges", ["store", "witness"], (node) => node.rangeCount),
-    createColumn("Leaders", ["store"], (node) => node.leaderCount),
-    createColumn("Stored", ["store"], (node) => formatBytes(Number(node.storedBytes))),
-    createRateColumn("Reads/s", "readsPerSecond"),
-    createRateColumn("Writes/s", "writesPerSecond"),
-    createColumn("Hit rate", ["cache"], (node) => formatPercent(node.readsPerSecond > 0 ? node.cacheHitRate : null)),
-    createRateColumn("Shed/s", "shedPerSecond"),
-  ], nodes);
-  return createElement("section", "", heading, createElement("div", "wide", table));
+function renderDegradedRanges({ degradedRanges, degradedRangeCount }) {
+  findElement("degraded").hidden = degradedRangeCount === 0;
+  const total = formatCount(degradedRangeCount, "range");
+  updateElement("degraded-count", degradedRanges.length < degradedRangeCount
+    ? `The worst ${degradedRanges.length} of ${total}. "zephyr ranges --system" lists all.`
+    : total);
+  updateElement("degraded-ranges", createRangeTable(degradedRanges, "state", "id", "cell", "start", "end", "leader", "voters", "downNodes"));
 }
 
-function renderDegradedRanges(ranges) {
-  findElement("degraded").hidden = ranges.length === 0;
-  findElement("degraded-ranges").replaceChildren(createTable([
-    ["Range", "code", (range) => range.id],
-    ["Cell", "", (range) => range.cell],
-    ["Start key", "code", (range) => range.start],
-    ["Leader", "", (range) => range.leader || createBadge("none", "critical")],
-    ["Live voters", "number", (range) => `${range.liveVoterCount} of ${range.voterCount}`],
-    ["Live witnesses", "number", (range) => range.liveWitnessCount],
-  ], ranges));
+function renderHottest(report) {
+  const emptyNote = report.columns.at(-1).isPartial ? "No requests in the cells that answer." : "No requests.";
+  const renderList = (id, items, createList) => updateElement(id, items.length > 0 ? createList(items) : createNote(emptyNote));
+  const createNameTable = (title, loads) => createTable([
+    [title, "code", (load) => load.name],
+    ["Reads/s", "number", (load) => formatRate(load.readsPerSecond)],
+    ["Writes/s", "number", (load) => formatRate(load.writesPerSecond)],
+  ], loads, (load) => load.name);
+  renderList("hot-ranges", report.hotRanges, (ranges) =>
+    createRangeTable(ranges, "id", "cell", "start", "end", "buckets", "leader", "size", "reads", "writes"));
+  renderList("hot-accounts", report.hotAccounts, (loads) => createNameTable("Account", loads));
+  renderList("hot-buckets", report.hotBuckets, (loads) => createNameTable("Bucket", loads));
 }
 
 function renderEvents(cells) {
@@ -100,46 +87,67 @@ function renderEvents(cells) {
     .sort((left, right) => left.unixMilliseconds - right.unixMilliseconds)
     .slice(-maxEventCount)
     .reverse();
-  findElement("events").replaceChildren(events.length === 0 ? createElement("span", "muted", "None since the controllers started.") : createTable([
+  updateElement("events", events.length === 0 ? createNote("No running controller has reported one.") : createTable([
     ["Time", "code muted", (event) => formatTime(event.unixMilliseconds)],
     ["Cell", "", (event) => event.cell],
     ["Event", "", (event) => createBadge(event.kind, "accent")],
     ["Range", "code", (event) => (event.rangeId === "0" ? "" : event.rangeId)],
     ["Description", "prose", (event) => event.description],
-  ], events));
+  ], events, (event) => `${event.cell} ${event.unixMilliseconds} ${event.rangeId}`));
 }
 
 function renderError(message) {
   findElement("error").hidden = message === "";
-  findElement("error").textContent = message;
+  updateElement("error", message);
 }
 
 function renderReport(report) {
   const { cells } = report.status;
-  const problems = createProblemBadges(cells);
-  findElement("health").replaceChildren(...(problems.length > 0 ? problems : [createBadge("Healthy", "good")]));
-  findElement("updated").textContent = `Updated ${formatTime(report.columns.at(-1).unixMilliseconds)}`;
-  renderError(report.rangesError && `The ranges could not be listed: ${report.rangesError}`);
+  renderHealth(report);
+  updateElement("updated", `Updated ${formatTime(report.columns.at(-1).unixMilliseconds)}`);
+  renderError("");
+  renderAlerts(cells);
   renderTiles(report);
+  renderDegradedRanges(report);
   heatmap.draw(report);
-  renderDegradedRanges(report.degradedRanges);
-  findElement("cells").replaceChildren(...cells.map(createCellSection));
+  renderHottest(report);
+  updateElement("cells", ...cells.map(createCellSection));
   renderEvents(cells);
+}
+
+async function fetchJSON(url) {
+  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
 }
 
 async function pollReport() {
   let report = null;
   try {
-    const response = await fetch("report.json", { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
-    if (!response.ok) throw new Error(await response.text());
-    report = await response.json();
+    report = await fetchJSON("report.json");
     renderReport(report);
   } catch (error) {
-    findElement("health").replaceChildren(createBadge("Unknown", "muted"));
+    updateElement("health", createBadge("Unknown", "muted"));
     renderError(`The status could not be loaded: ${error.message}`);
   }
   document.querySelector("main").classList.toggle("stale", report === null);
   setTimeout(pollReport, report?.intervalMilliseconds ?? retryDelayMilliseconds);
 }
 
+/** Counts the lookups, so that a slow answer does not replace a later one. */
+let lookupCount = 0;
+
+async function lookUpRange(event) {
+  event.preventDefault();
+  const lookupNumber = ++lookupCount;
+  updateElement("lookup-result", createNote("Searching…"));
+  const result = await fetchJSON(`range.json?${new URLSearchParams({ name: findElement("lookup-name").value })}`).then(
+    (range) => createElement("div", "",
+      createRangeTable([range], "state", "id", "cell", "start", "end", "leader", "voters", "size", "reads", "writes"),
+      createNote(`As of ${formatTime(Date.now())}.`)),
+    (error) => createElement("span", "critical", error.message));
+  if (lookupNumber === lookupCount) updateElement("lookup-result", result);
+}
+
+findElement("lookup").addEventListener("submit", lookUpRange);
 pollReport();

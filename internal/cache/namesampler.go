@@ -1,0 +1,133 @@
+package cache
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	// samplesPerStride is the number of samples after which the mean stride doubles. It makes the
+	// work and memory of one period logarithmic in the number of requests.
+	samplesPerStride = 512
+	// maxReportedNames is the number of accounts, and of buckets, in a heartbeat.
+	maxReportedNames = 10
+)
+
+// nameSampler estimates one worker's requests by account and by bucket. It counts every request at
+// a low rate, and a random subset at a high one. The zero value is ready.
+type nameSampler struct {
+	// skippedCount is the number of requests since the last sample. Only the worker uses it.
+	skippedCount uint64
+	// stride is the skippedCount at which the next sample is due.
+	stride atomic.Uint64
+
+	// mutex guards the fields below, which describe the period since the last takeCounts.
+	mutex             sync.Mutex
+	accounts, buckets requestCounts
+	sampleCount       int
+	random            rand.PCG
+}
+
+// requestCounts holds the requests of each name.
+type requestCounts map[string]*requestCount
+
+type requestCount struct{ reads, writes uint64 }
+
+// add accepts a name that aliases a message and has not been validated.
+func (c *requestCounts) add(name string, reads, writes uint64) {
+	if *c == nil {
+		*c = requestCounts{}
+	}
+	name = strings.ToValidUTF8(name[:min(len(name), keys.MaxAccountBytes)], "?")
+	count := (*c)[name]
+	if count == nil {
+		count = &requestCount{}
+		(*c)[strings.Clone(name)] = count
+	}
+	count.reads += reads
+	count.writes += writes
+}
+
+// observe is called by the worker for each request of a client.
+func (s *nameSampler) observe(request *wire.Message) {
+	if s.skippedCount++; s.skippedCount >= s.stride.Load() {
+		s.addSample(request)
+	}
+}
+
+// addSample lets request stand for all those since the last sample.
+func (s *nameSampler) addSample(request *wire.Message) {
+	var names interface {
+		GetAccount() string
+		GetBucket() string
+	}
+	var reads, writes uint64
+	switch body := request.Body.(type) {
+	case *wire.Message_Get:
+		names, reads = body.Get, s.skippedCount
+	case *wire.Message_List:
+		names, reads = body.List, s.skippedCount
+	case *wire.Message_Put:
+		names, writes = body.Put, s.skippedCount
+	case *wire.Message_Delete:
+		names, writes = body.Delete, s.skippedCount
+	default:
+		return
+	}
+	s.skippedCount = 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.accounts.add(cmp.Or(names.GetAccount(), names.GetBucket()), reads, writes)
+	s.buckets.add(names.GetBucket(), reads, writes)
+	s.sampleCount++
+	// A fixed stride could be in step with a client's pattern.
+	s.stride.Store(1 + s.random.Uint64()%(1<<(s.sampleCount/samplesPerStride)))
+}
+
+// takeCounts ends the period. It may be called from any goroutine.
+func (s *nameSampler) takeCounts() (accounts, buckets requestCounts) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	accounts, buckets = s.accounts, s.buckets
+	s.accounts, s.buckets, s.sampleCount = nil, nil, 0
+	s.stride.Store(1)
+	return accounts, buckets
+}
+
+// measureNames ends the workers' periods, and returns the busiest accounts and buckets.
+func measureNames(workers []*worker, period time.Duration) (accounts, buckets []*zephyrv1.NamedLoad) {
+	var accountSums, bucketSums requestCounts
+	for _, w := range workers {
+		accountCounts, bucketCounts := w.stats.names.takeCounts()
+		accountSums.merge(accountCounts)
+		bucketSums.merge(bucketCounts)
+	}
+	return accountSums.listBusiest(period), bucketSums.listBusiest(period)
+}
+
+func (c *requestCounts) merge(other requestCounts) {
+	for name, count := range other {
+		c.add(name, count.reads, count.writes)
+	}
+}
+
+func (c *requestCounts) listBusiest(period time.Duration) (loads []*zephyrv1.NamedLoad) {
+	for name, count := range *c {
+		loads = append(loads, &zephyrv1.NamedLoad{
+			Name: name, ReadsPerSecond: float64(count.reads) / period.Seconds(), WritesPerSecond: float64(count.writes) / period.Seconds(),
+		})
+	}
+	slices.SortFunc(loads, func(a, b *zephyrv1.NamedLoad) int {
+		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), strings.Compare(a.Name, b.Name))
+	})
+	return loads[:min(len(loads), maxReportedNames)]
+}

@@ -1,0 +1,57 @@
+package cache
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+func newAccountGet(account string) *wire.Message {
+	return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: testBucket, Key: "a", Account: account}}}
+}
+
+func TestSamplerFindsTheBusiestAccountInBoundedMemory(t *testing.T) {
+	const requestCount = 400_000
+	var sampler nameSampler
+	for index := range requestCount {
+		if index%4 == 0 {
+			sampler.observe(newAccountGet("busy"))
+		} else {
+			sampler.observe(newAccountGet(fmt.Sprint(index)))
+		}
+	}
+	accounts, buckets := sampler.takeCounts()
+	require.Less(t, len(accounts), 12*samplesPerStride)
+	busiest := accounts.listBusiest(time.Second)
+	require.Len(t, busiest, maxReportedNames)
+	require.Equal(t, "busy", busiest[0].Name)
+	require.InEpsilon(t, requestCount/4, busiest[0].ReadsPerSecond, 0.2)
+	require.InEpsilon(t, requestCount, buckets[testBucket].reads, 0.01)
+}
+
+func TestSamplerReportsInvalidNamesAsValidText(t *testing.T) {
+	var sampler nameSampler
+	sampler.observe(newAccountGet("\xff" + strings.Repeat("a", 1<<20)))
+	accounts, _ := sampler.takeCounts()
+	require.Equal(t, "?"+strings.Repeat("a", keys.MaxAccountBytes-1), accounts.listBusiest(time.Second)[0].Name)
+}
+
+func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
+	h := newHarness(t, Config{})
+	forwarded := newPut(&zephyrv1.PutRequest{Key: "a"})
+	forwarded.HopCount = 1
+	h.requireSuccess(h.submitTo(h.cache, forwarded))
+	h.requireSuccess(h.startPut("a"))
+	require.EqualValues(t, 1, sumTotals(h.cache.workers).writes)
+	accounts, _ := measureNames(h.cache.workers, time.Second)
+	require.Len(t, accounts, 1)
+	require.Equal(t, testBucket, accounts[0].Name)
+	require.EqualValues(t, 1, accounts[0].WritesPerSecond)
+}
