@@ -199,3 +199,20 @@ func TestCellDrainSurvivesRandomRestarts(t *testing.T) {
 		})
 	}
 }
+
+func TestCellWithALostStoreIsDrained(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.splitAtLeaderAcrossCells(7)
+	f.requireService("key")
+	store := f.GetNodes(1, simulation.RoleStore)[2]
+	id := store.GetID()
+	store.Kill()
+	f.RunFor(10 * time.Second)
+	require.Nil(t, f.sendDrain(1, &zephyrv1.DrainRequest{Cell: 1}).GetError())
+	f.waitUntil("the exports", func() bool { return f.observeCellDrain(1).GetRemainingRangeCount() == 0 })
+	require.Len(t, f.listCells(), 2)
+	require.Nil(t, f.call(&wire.Control{Cell: 1, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: id}}}).GetError())
+	f.waitUntil("the removal", func() bool { return len(f.listCells()) == 1 })
+	f.killCell(1)
+	f.requireService("key")
+}

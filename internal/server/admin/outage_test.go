@@ -139,6 +139,31 @@ func TestRemoveRetiresOnlyNodesThatAreDown(t *testing.T) {
 	})
 }
 
+func TestRemoveEndsTheWaitOfRestartedStores(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			killNodes(cluster, "store-1a", "store-1b", "store-1c")
+			for _, store := range cluster.GetNodes(1, simulation.RoleStore)[:2] {
+				store.Start()
+			}
+		})
+		status := getStatuses(t, service)[0]
+		require.Contains(t, status.Error, "wait for evidence")
+		require.Len(t, status.AwaitedStores, 1)
+		require.Equal(t, "store-1c", status.AwaitedStores[0].Name)
+		require.Equal(t, []string{"store-1a", "store-1b"}, status.AwaitedStores[0].WaitingStores)
+
+		response, err := removeNode(t, service, "store-1c")
+		require.NoError(t, err)
+		require.Empty(t, response.UninformedStores)
+		require.Empty(t, response.RetirementError)
+		status = getStatuses(t, service)[0]
+		require.Empty(t, status.Error)
+		require.Empty(t, status.AwaitedStores)
+		require.NotContains(t, listDownNames(status), "store-1c")
+	})
+}
+
 // The filter stands in for a store that waits, so that the test controls the reason.
 func TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
