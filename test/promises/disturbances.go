@@ -10,6 +10,21 @@ import (
 // disturbance starts a failure of one node and returns the function that ends it.
 type disturbance func(name string) (undo func() error, err error)
 
+// startDisturbances starts a failure of a random kind on each named node. undo ends them all.
+func (i *injector) startDisturbances(names []string, kinds ...disturbance) (undo func() error, err error) {
+	var undoSteps []func() error
+	for _, name := range names {
+		undoStep, startError := pickElement(i.random, kinds)(name)
+		undoSteps, err = append(undoSteps, undoStep), errors.Join(err, startError)
+	}
+	return func() (err error) {
+		for _, undoStep := range undoSteps {
+			err = errors.Join(err, undoStep())
+		}
+		return err
+	}, err
+}
+
 func (i *injector) restartNode(name string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), progressTimeout)
 	defer cancel()
@@ -59,7 +74,7 @@ func (i *injector) destroyNode(name string) (func() error, error) {
 	return func() error { return i.restartNode(name) }, i.cluster.Wipe(name)
 }
 
-// partitionFromStores leaves a witness able to answer caches while it misses all announcements.
+// partitionFromStores leaves witnesses and caches able to reach each other, without announcements or leases.
 func (i *injector) partitionFromStores(name string) (undo func() error, err error) {
 	i.logAction("partition %s from all stores", name)
 	for _, peer := range i.cluster.Nodes() {

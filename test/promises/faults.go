@@ -13,10 +13,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
-// rollbackAge is how much a restored disk lacks. It exceeds the window in which a rollback is not
-// detected.
-const rollbackAge = 1500 * time.Millisecond
-
 // fault injects a failure into a healthy cluster, and returns once it has undone it.
 type fault struct {
 	name   string
@@ -34,10 +30,13 @@ var faults = []fault{
 	{"crash loop", (*injector).crashStoresRepeatedly},
 	{"wipe", (*injector).wipeStore},
 	{"rollback", (*injector).rollBackStore},
+	{"rollback with peers away", (*injector).rollBackStoreWithPeersAway},
+	{"file damage with peers away", (*injector).damageFileWithPeersAway},
 	{"kill all", (*injector).killAllNodes},
 	{"majority loss", func(i *injector) error { return i.stopMajority(i.pickUserRange()) }},
 	{"root loss", func(i *injector) error { return i.stopMajority(i.ranges[0]) }},
 	{"witness loss", (*injector).loseWitnesses},
+	{"witness revocation", (*injector).revokeReachableWitnesses},
 	{"drain", (*injector).drainNode},
 }
 
@@ -150,70 +149,6 @@ func (i *injector) crashStoresRepeatedly() (err error) {
 	return err
 }
 
-// pickStore prefers the leader of a user range.
-func (i *injector) pickStore() string {
-	r := i.pickUserRange()
-	if r.Leader != "" && i.random.IntN(2) == 0 {
-		return r.Leader
-	}
-	return i.pickNodes(r.Cell, localcluster.RoleStore)[0]
-}
-
-func (i *injector) wipeStore() error {
-	name := i.pickStore()
-	i.logAction("wipe %s", name)
-	return i.replaceDisk(name, i.cluster.Wipe)
-}
-
-func (i *injector) rollBackStore() error {
-	name := i.pickStore()
-	if err := i.cluster.SaveDisk(name); err != nil {
-		return err
-	}
-	time.Sleep(rollbackAge)
-	// After a restart of all nodes, only the marks on the peers' disks reveal the rollback.
-	restartsAll := i.random.IntN(2) == 0
-	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
-	return i.replaceDisk(name, func(string) error {
-		if err := i.cluster.RestoreDisk(name); err != nil || !restartsAll {
-			return err
-		}
-		return i.killAllNodes()
-	})
-}
-
-// replaceDisk returns once the store has a new ID. Until then the status can look healthy, and
-// the loss of another disk would be that of a majority.
-func (i *injector) replaceDisk(name string, replace func(name string) error) error {
-	var oldID uint32
-	err := waitUntil(progressTimeout, func() (err error) {
-		oldID, err = i.getNodeID(name)
-		return err
-	})
-	if err := errors.Join(err, replace(name), i.restartNode(name)); err != nil {
-		return err
-	}
-	return waitUntil(progressTimeout, func() error {
-		id, err := i.getNodeID(name)
-		if err == nil && id == oldID {
-			return fmt.Errorf("%s still has ID %d", name, id)
-		}
-		return err
-	})
-}
-
-func (i *injector) getNodeID(name string) (uint32, error) {
-	status, err := callAdmin(i.pickAdmin().GetStatus, &zephyrv1.GetStatusRequest{})
-	for _, cell := range status.GetCells() {
-		for _, node := range cell.Nodes {
-			if node.Name == name {
-				return node.Id, nil
-			}
-		}
-	}
-	return 0, errors.Join(err, fmt.Errorf("the status has no node %s", name))
-}
-
 func (i *injector) killAllNodes() error {
 	nodes := shuffleCopy(i.random, i.cluster.Nodes())
 	var kills, restarts errgroup.Group
@@ -228,13 +163,9 @@ func (i *injector) killAllNodes() error {
 }
 
 // stopMajority stops two voters of target, and probes the ranges.
-func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
+func (i *injector) stopMajority(target *zephyrv1.RangeStatus) error {
 	o := &outage{before: i.ranges, stoppedNames: shuffleCopy(i.random, target.Voters)[:2]}
-	var undoSteps []func() error
-	for _, name := range o.stoppedNames {
-		undo, stopError := pickElement(i.random, []disturbance{i.killNode, i.pauseNode, i.isolateNode})(name)
-		undoSteps, err = append(undoSteps, undo), errors.Join(err, stopError)
-	}
+	undo, err := i.startDisturbances(o.stoppedNames, i.killNode, i.pauseNode, i.isolateNode)
 	// A pause or partition takes effect shortly after its call returns.
 	time.Sleep(3 * pollInterval)
 	probes := i.buildSettledProbes()
@@ -244,10 +175,7 @@ func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
 		}
 		return outageProbeDuration
 	})
-	for _, undo := range undoSteps {
-		err = errors.Join(err, undo())
-	}
-	if err != nil {
+	if err = errors.Join(err, undo()); err != nil {
 		return err
 	}
 	if err := waitUntil(progressTimeout, i.checkReplication); err != nil {
@@ -270,18 +198,27 @@ func (i *injector) stopMajority(target *zephyrv1.RangeStatus) (err error) {
 
 // loseWitnesses stops two witnesses of a range until every range serves without them, which takes
 // their revocation. A killed one is replaced by an empty one. The others return with revoked IDs.
-func (i *injector) loseWitnesses() (err error) {
-	var undoSteps []func() error
-	for _, name := range shuffleCopy(i.random, i.pickUserRange().Witnesses)[:2] {
-		undo, stopError := pickElement(i.random, []disturbance{i.destroyNode, i.destroyNode, i.pauseNode, i.partitionFromStores})(name)
-		undoSteps, err = append(undoSteps, undo), errors.Join(err, stopError)
-	}
+func (i *injector) loseWitnesses() error {
+	names := shuffleCopy(i.random, i.pickUserRange().Witnesses)[:2]
+	undo, err := i.startDisturbances(names, i.destroyNode, i.destroyNode, i.pauseNode, i.partitionFromStores)
 	err = errors.Join(err, i.checkProgress(i.ranges))
 	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
-	for _, undo := range undoSteps {
-		err = errors.Join(err, undo())
-	}
-	return err
+	return errors.Join(err, undo())
+}
+
+// revokeReachableWitnesses cuts two witnesses of a range off from the stores until the range accepts
+// writes without them. They still answer caches, so a cache that asks them too long reads stale
+// values. Either all caches confirm the revocation, or one is silent and its lease must expire.
+func (i *injector) revokeReachableWitnesses() error {
+	p := pickElement(i.random, i.buildSettledProbes())
+	caches := i.pickNodes(p.target.Cell, localcluster.RoleCache)
+	undo, err := i.startDisturbances(shuffleCopy(i.random, p.target.Witnesses)[:2], i.partitionFromStores)
+	undoCache, cacheError := i.startDisturbances(caches[1:1+i.random.IntN(2)], i.partitionFromStores, i.pauseNode)
+	connected := i.httpEndpoints[slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == caches[0] })]
+	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error { return i.attemptProbe(p, connected) }))
+	i.logAction("range %d accepts writes", p.target.Id)
+	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
+	return errors.Join(err, undoCache(), undo())
 }
 
 // drainNode empties a store or witness, and returns it to service.

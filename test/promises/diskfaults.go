@@ -1,0 +1,147 @@
+package promises
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+)
+
+const (
+	// detectedRollbackAge is an age at which marks on other nodes' disks must reveal a restored disk.
+	detectedRollbackAge = 1500 * time.Millisecond
+	// markExchangeTimeout is how long a store that need not give up its ID is watched for doing so.
+	markExchangeTimeout = 5 * time.Second
+)
+
+var maxRollbackAges = []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second, 4 * time.Second}
+
+// pickStore prefers the leader of a user range.
+func (i *injector) pickStore() string {
+	r := i.pickUserRange()
+	if r.Leader != "" && i.random.IntN(2) == 0 {
+		return r.Leader
+	}
+	return i.pickNodes(r.Cell, localcluster.RoleStore)[0]
+}
+
+func (i *injector) wipeStore() error {
+	name := i.pickStore()
+	i.logAction("wipe %s", name)
+	return i.replaceDisk(name, i.cluster.Wipe)
+}
+
+func (i *injector) rollBackStore() error {
+	name := i.pickStore()
+	if err := i.cluster.SaveDisk(name); err != nil {
+		return err
+	}
+	time.Sleep(detectedRollbackAge)
+	// After a restart of all nodes, only the marks on the peers' disks reveal the rollback.
+	restartsAll := i.random.IntN(2) == 0
+	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
+	return i.replaceDisk(name, func(string) error {
+		if err := i.cluster.RestoreDisk(name); err != nil || !restartsAll {
+			return err
+		}
+		return i.killAllNodes()
+	})
+}
+
+// rollBackStoreWithPeersAway restores a disk that is between milliseconds and seconds old.
+func (i *injector) rollBackStoreWithPeersAway() error {
+	name, oldID, age, err := i.alterDiskWithPeersAway(i.cluster.RestoreDisk)
+	if err != nil {
+		return err
+	}
+	if age >= detectedRollbackAge {
+		return i.waitForNewID(name, oldID, progressTimeout)
+	}
+	// A store may keep its ID if no other node has a later mark.
+	if i.waitForNewID(name, oldID, markExchangeTimeout) != nil {
+		i.report.addCount(groupProbes, "ID kept after a rollback", 1)
+	}
+	return nil
+}
+
+func (i *injector) damageFileWithPeersAway() error {
+	name, oldID, _, err := i.alterDiskWithPeersAway(i.damageFile)
+	if err != nil || i.waitForNewID(name, oldID, markExchangeTimeout) == nil {
+		return err
+	}
+	// The damage may be in a block that nobody has read yet, and must not last into the next fault.
+	i.report.addCount(groupProbes, "ID kept after file damage", 1)
+	if err := errors.Join(i.checkProgress(i.ranges), waitUntil(progressTimeout, i.checkReplication)); err != nil {
+		return err
+	}
+	i.logAction("wipe %s", name)
+	return i.replaceDisk(name, i.cluster.Wipe)
+}
+
+// alterDiskWithPeersAway saves the disk of one voter of a range, lets it acknowledge writes for age
+// while a second voter is cut off, and restarts it after alter. The third voter, which then has the
+// only copy of those writes, is away meanwhile, in long runs also beyond --dead-timeout.
+func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name string, oldID uint32, age time.Duration, err error) {
+	voters := shuffleCopy(i.random, i.pickUserRange().Voters)
+	name, lagging, current := voters[0], voters[1], voters[2]
+	if oldID, err = i.waitForNodeID(name); err != nil {
+		return "", 0, 0, err
+	}
+	reconnect, err := i.isolateNode(lagging)
+	time.Sleep(pickDuration(i.random, i.maxHoldTime/2)) // for elections without the lagging voter
+	age = pickDuration(i.random, pickElement(i.random, maxRollbackAges))
+	err = errors.Join(err, i.cluster.SaveDisk(name))
+	time.Sleep(age)
+	err = errors.Join(err, i.cluster.Kill(name))
+	i.logAction("alter the disk of %s, saved %v ago", name, age)
+	undo, stopError := i.startDisturbances([]string{current}, i.killNode, i.pauseNode, i.isolateNode)
+	err = errors.Join(err, stopError, alter(name), reconnect(), i.restartNode(name))
+	if i.random.IntN(3) == 0 {
+		i.logAction("restart %s", lagging)
+		err = errors.Join(err, i.restartNode(lagging))
+	}
+	time.Sleep(i.maxHoldTime/2 + pickDuration(i.random, i.maxHoldTime))
+	return name, oldID, age, errors.Join(err, undo())
+}
+
+// replaceDisk returns once the store has a new ID. Until then the status can look healthy, and
+// the loss of another disk would be that of a majority.
+func (i *injector) replaceDisk(name string, replace func(name string) error) error {
+	oldID, err := i.waitForNodeID(name)
+	if err := errors.Join(err, replace(name), i.restartNode(name)); err != nil {
+		return err
+	}
+	return i.waitForNewID(name, oldID, progressTimeout)
+}
+
+func (i *injector) waitForNewID(name string, oldID uint32, timeout time.Duration) error {
+	return waitUntil(timeout, func() error {
+		id, err := i.getNodeID(name)
+		if err == nil && id == oldID {
+			return fmt.Errorf("%s still has ID %d", name, id)
+		}
+		return err
+	})
+}
+
+func (i *injector) waitForNodeID(name string) (id uint32, err error) {
+	err = waitUntil(progressTimeout, func() (err error) {
+		id, err = i.getNodeID(name)
+		return err
+	})
+	return id, err
+}
+
+func (i *injector) getNodeID(name string) (uint32, error) {
+	status, err := callAdmin(i.pickAdmin().GetStatus, &zephyrv1.GetStatusRequest{})
+	for _, cell := range status.GetCells() {
+		for _, node := range cell.Nodes {
+			if node.Name == name {
+				return node.Id, nil
+			}
+		}
+	}
+	return 0, errors.Join(err, fmt.Errorf("the status has no node %s", name))
+}
