@@ -44,8 +44,20 @@ rolls back past that, B returns and says "C is absent", and C is away.
 
 None of these lost a write. All cost availability.
 
+## The veto needs positions of unread ranges
+
+Witnesses first kept positions only in the tables of tags that caches check. A review showed that this
+left two failures, not three, on a range that is only written: the leader's disk loses its last write,
+and the follower that has it is paused beyond the dead timeout. The acknowledged write was lost with all
+witnesses healthy. A veto also ended when the witnesses restarted, because later answers replaced earlier
+ones. A witness now keeps one position per range without a tag, and a replica keeps the highest answer.
+The random simulation had missed both, since it combines a skip only with rollbacks that marks reveal.
+
+The price: an unread range now also waits for `zephyr remove` if its leader dies for good with an
+announced entry that no follower has, and a follower restarts before the absence is recorded.
+
 ## Left alone
 
 - A skipped store's divergence is noticed only if a leader sends it the conflicting entries. If the
   controller has replaced it by then, or the log is truncated, its replica is deleted or overwritten as usual.
-- Witnesses know positions only of ranges that some cache reads.
+- Witnesses are told of no entry of a system range, and of no change of voters.

@@ -81,10 +81,7 @@ func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
 	default:
 		response := &wire.EvidenceResponse{Mark: n.marks.exchange(request.From.GetId(), request.Mark)}
 		for _, rangeID := range request.RangeIds {
-			evidence := &wire.ReplicaEvidence{RangeId: rangeID}
-			if state := n.tags.byRange.Get(rangeID); state != nil {
-				evidence.LastPosition = uint64(state.maxPosition)
-			}
+			evidence := &wire.ReplicaEvidence{RangeId: rangeID, LastPosition: uint64(n.tags.getMaxPosition(rangeID))}
 			response.Replicas = append(response.Replicas, evidence)
 		}
 		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})

@@ -52,6 +52,8 @@ type tagSet struct {
 	list    []*tagState
 	random  *rand.Rand
 	arena   *arena
+	// untagged holds the positions that no element of list has.
+	untagged positionTable
 
 	maxTagCount    int
 	maxBucketCount uint32
@@ -67,10 +69,12 @@ func newTagSet(memoryBytes int64, maxSlotsPerRange int, random *rand.Rand) *tagS
 		maxSlotsPerRange = math.MaxInt32
 	}
 	tagBudget := memoryBytes / tagBudgetDivisor
+	maxTagCount := max(minTagLimit, int(tagBudget/tagBytes))
 	return &tagSet{
 		random:         random,
 		arena:          newArena(max(1, int(memoryBytes-tagBudget)/pageBytes)),
-		maxTagCount:    max(minTagLimit, int(tagBudget/tagBytes)),
+		untagged:       positionTable{generationSize: maxTagCount},
+		maxTagCount:    maxTagCount,
 		maxBucketCount: uint32(max(1, maxSlotsPerRange/(maxWays+1))),
 		wayCount:       min(maxWays, maxSlotsPerRange-1),
 	}
@@ -107,13 +111,23 @@ func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
 	return state
 }
 
-// record applies an announcement, if its tag has state.
+// getMaxPosition returns the highest position of a range under any tag, or 0.
+func (s *tagSet) getMaxPosition(rangeID uint64) routing.Position {
+	position := s.untagged.get(rangeID)
+	if state := s.byRange.Get(rangeID); state != nil {
+		position = max(position, state.maxPosition)
+	}
+	return position
+}
+
+// record applies an announcement. Only its position is kept if its tag has no state.
 func (s *tagSet) record(announcement *wire.Announcement) {
 	state := s.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
+	position := routing.Position(announcement.Position)
 	if state == nil {
+		s.untagged.raise(announcement.RangeId, position)
 		return
 	}
-	position := routing.Position(announcement.Position)
 	if announcement.RaisesFloor {
 		state.raiseFloor(position)
 	}
@@ -169,6 +183,7 @@ func (s *tagSet) forgetAll() {
 }
 
 func (s *tagSet) forget(state *tagState) {
+	s.untagged.raise(state.tag.RangeID, state.maxPosition)
 	state.releasePages()
 	state.isForgotten = true
 	s.byRange.Set(state.tag.RangeID, nil)

@@ -362,7 +362,6 @@ func TestWitnessThatKnowsALaterEntryLeavesTheSkipToTheOperator(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 4})
 	leader, first, second := s.getReplicas(leftKey)
 	s.putValue(leftKey)
-	s.getValue(leftKey) // The witnesses now keep the range's positions.
 	appends := s.holdRaftMessages(func(m raftMessage) bool { return m.hasType(raftpb.MsgApp) })
 	s.startWrite(s.writer, s.newWrite(leftKey))
 	s.RunFor(100 * time.Millisecond)

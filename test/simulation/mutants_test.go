@@ -39,7 +39,7 @@ var mutants = []mutant{
 	{"list-uses-floor", simulationPackage, replace("witness/table.go", "if keyHash == 0 || t.bucketCount == 0 {", "if t.bucketCount == 0 {")},
 	{"uninitialized-witness-answers", simulationPackage, replace("witness/server.go", "s.initializer.request(state)\n\t\treturn nil",
 		"s.initializer.request(state)\n\t\tstate.raiseFloor(routing.InitialPosition)")},
-	{"no-recording-before-initialization", simulationPackage, replace("witness/tagset.go", "if state == nil {\n\t\treturn\n", "if state == nil || !state.isInitialized {\n\t\treturn\n")},
+	{"no-recording-before-initialization", simulationPackage, replace("witness/tagset.go", "if state == nil {", "if state == nil || !state.isInitialized {")},
 	{"no-nonce", simulationPackage, replace("witness/initializer.go", "state.nonce == answer.Nonce && ", "")},
 	{"initialization-from-commit-index", simulationPackage, replace("store/readindex.go", "q.lastPosition = l.replica.log.getLastPosition()",
 		"q.lastPosition = routing.NewPosition(l.term, l.replica.log.commit)")},

@@ -108,7 +108,8 @@ func (i *Inquiry) record(s *source, evidence *wire.ReplicaEvidence) {
 		if i.witnessPositions == nil {
 			i.witnessPositions = map[string]routing.Position{}
 		}
-		i.witnessPositions[s.peer.Address()] = routing.Position(evidence.LastPosition)
+		address := s.peer.Address() // A witness that restarts answers with a lower position.
+		i.witnessPositions[address] = max(i.witnessPositions[address], routing.Position(evidence.LastPosition))
 		return
 	}
 	i.answers = slices.DeleteFunc(i.answers, func(a answer) bool { return a.storeID == s.storeID })
@@ -155,7 +156,7 @@ func (i *Inquiry) advance(repeatsQuestions bool) {
 
 // consultWitnesses returns why the timed-out voters of v must not be skipped, or "".
 //
-// Witnesses can only veto. They are never told of some entries, and forget the others.
+// Witnesses can only veto. They are never told of some entries, and a restart loses the others.
 func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repeatsQuestions bool) (veto string) {
 	var rangeAddresses []string
 	for _, witness := range v.newest.Witnesses {
