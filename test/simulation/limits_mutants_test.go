@@ -10,5 +10,5 @@ var limitMutants = []mutant{
 	{"unread-output-is-free", "internal/net/transport", replace("net/transport/limits.go", " + c.backlog.Cap()", "")},
 	{"iteration-reads-every-client", "internal/net/transport", replace("net/transport/limits.go", "return s.clientWorkBytes < maxClientWorkBytes", "return true")},
 	{"cached-value-is-not-reserved", "internal/cache", replace("cache/operation.go", "if missingBytes <= 0 {", "if true {")},
-	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi/reservation.go", "decodedInputFactor*count", "0")},
+	{"http-body-is-not-reserved", "internal/server/httpapi", replace("server/httpapi/reservation.go", "count > 0 && !b", "false && !b")},
 }

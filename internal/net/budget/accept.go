@@ -45,6 +45,20 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 	return nil, nil, net.ErrClosed
 }
 
+// FinishHandshake closes the lease of a handshake that a trusted sender has completed. For a while,
+// others may then take twice as long. When thousands of clients start at once all handshakes are
+// slow, and evicting them would only make them start again.
+func (l *Lease) FinishHandshake() {
+	b := l.budget
+	b.mutex.Lock()
+	now := time.Since(b.origin)
+	if timeout := 2 * (now - time.Duration(l.activeAt.Load())); timeout > b.extendedTimeout || now >= b.extensionEnd {
+		b.extendedTimeout, b.extensionEnd = timeout, now+timeout
+	}
+	b.mutex.Unlock()
+	l.Close()
+}
+
 // Interrupt fails the pending and later reads and writes of tcp. Unlike Close it does not wait for
 // them, and unlike a deadline it cannot be undone.
 func Interrupt(tcp *net.TCPConn) {

@@ -47,6 +47,8 @@ type Budget struct {
 	leases map[*Lease]struct{}
 	// These sum over the leases that are neither evicted nor closed.
 	connectionCount, protectedCount, fixedBytes int
+	// extendedTimeout replaces a shorter StallTimeout until extensionEnd. See [Lease.FinishHandshake].
+	extendedTimeout, extensionEnd time.Duration
 }
 
 // New returns a budget without leases.
@@ -165,7 +167,11 @@ func (b *Budget) reclaimMemory() {
 
 // findLongestStalled returns nil if no connection has been idle or blocked for StallTimeout.
 func (b *Budget) findLongestStalled() (victim *Lease) {
-	earliest := time.Since(b.origin) - b.config.StallTimeout
+	now, timeout := time.Since(b.origin), b.config.StallTimeout
+	if now < b.extensionEnd {
+		timeout = max(timeout, b.extendedTimeout)
+	}
+	earliest := now - timeout
 	for l := range b.leases {
 		if stalledAt := l.getStallStart(); !l.isEvicted && stalledAt != 0 && stalledAt <= earliest {
 			victim, earliest = l, stalledAt

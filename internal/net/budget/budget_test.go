@@ -134,6 +134,21 @@ func TestNewConnectionDisplacesTheLongestStalled(t *testing.T) {
 	})
 }
 
+func TestSlowHandshakeExtendsTheTimeoutForAWhile(t *testing.T) {
+	runWithBudget(t, Config{MaxConnectionCount: 1}, func(f *fixture) {
+		slow := f.open("slow", 0)
+		time.Sleep(2 * time.Second)
+		slow.FinishHandshake()
+		f.open("next", 0)
+		time.Sleep(3 * time.Second)
+		_, err := f.Open(0, nil)
+		require.Error(f.t, err)
+		time.Sleep(time.Second)
+		f.open("last", 0)
+		f.requireEvictionsAfter(0, "next")
+	})
+}
+
 func TestConnectionsLeaveMemoryForRequests(t *testing.T) {
 	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
 		lease := f.open("large", testCapacityBytes/4*3)

@@ -100,7 +100,7 @@ func (l *Listener) Serve(loops []*Loop, handlers []event.Handler) {
 				continue
 			}
 			l.goroutines.Go(func() {
-				l.acceptConnection(tcp, index, loop, handler)
+				l.acceptConnection(tcp, lease, index, loop, handler)
 				lease.Close()
 			})
 		}
@@ -114,7 +114,7 @@ func (l *Listener) Close() {
 	l.goroutines.Wait()
 }
 
-func (l *Listener) acceptConnection(tcp *net.TCPConn, loopIndex int, loop *Loop, handler event.Handler) {
+func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopIndex int, loop *Loop, handler event.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
 	own := preamble{identity: loop.GetIdentity(), address: loop.config.Address}
@@ -130,6 +130,9 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, loopIndex int, loop *Loop,
 	c := &conn{
 		set: loop.conns, handler: handler, socket: noSocket,
 		peerAddress: result.peerAddress, role: result.role, isInbound: true,
+	}
+	if c.role != event.RoleClient || l.limits.ServesClients {
+		lease.FinishHandshake()
 	}
 	if refusal := l.limits.admit(c, result.socket); refusal != nil {
 		l.logWarning(loop, "refused a connection", "remote", tcp.RemoteAddr().String(), "error", refusal)

@@ -28,7 +28,7 @@ const (
 
 // LimitServer makes the connections and requests of server count against budgets, and returns the
 // listener to serve, with or without TLS around it. A connection moves from handshakes to clients
-// with its first request or its HTTP/2 preface, unless it is a TLS connection without a certificate.
+// once it has shown a certificate, or without TLS at once.
 func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, clients *budget.Budget) net.Listener {
 	server.Handler = limitRequests(server.Handler)
 	server.HTTP2 = &http.HTTP2Config{
@@ -38,8 +38,16 @@ func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, cli
 		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state == http.StateActive && !isAnonymous(conn) {
-			unwrapConnection(conn).establish(clients)
+		establish := func() {
+			if isAuthenticated(conn) {
+				unwrapConnection(conn).establish(clients)
+			}
+		}
+		switch state {
+		case http.StateNew:
+			go establish() // A client's spare connection may send no request for long.
+		case http.StateActive:
+			establish()
 		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -95,9 +103,11 @@ func unwrapConnection(conn net.Conn) *connection {
 	return conn.(*connection)
 }
 
-func isAnonymous(conn net.Conn) bool {
+// isAuthenticated waits for the TLS handshake, which it shares with the server.
+func isAuthenticated(conn net.Conn) bool {
 	secured, isTLS := conn.(*tls.Conn)
-	return isTLS && len(secured.ConnectionState().PeerCertificates) == 0
+	//nolint:noctx // The server sets the connection's deadline.
+	return !isTLS || secured.Handshake() == nil && len(secured.ConnectionState().PeerCertificates) > 0
 }
 
 func (c *connection) establish(clients *budget.Budget) {
@@ -108,7 +118,7 @@ func (c *connection) establish(clients *budget.Budget) {
 	}
 	var lease *budget.Lease
 	if lease, c.refusal = clients.Open(connectionBytes, func() { budget.Interrupt(c.TCPConn) }); c.refusal == nil {
-		c.lease.Close()
+		c.lease.FinishHandshake()
 		c.lease, c.isEstablished, c.pendingInputBytes = lease, true, 0
 	}
 }
@@ -142,7 +152,9 @@ func (c *connection) recordActivity() (*budget.Lease, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setPendingInput(0)
-	c.lease.RecordActivity(time.Now())
+	if c.isEstablished { // Requests must not let any other connection keep its handshake slot.
+		c.lease.RecordActivity(time.Now())
+	}
 	return c.lease, c.refusal
 }
 

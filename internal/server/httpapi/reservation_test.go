@@ -79,3 +79,11 @@ func TestConnectionWithIncompleteBodyIsDisplaced(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 	require.Equal(t, 1, clients.GetUsage().EvictionCount)
 }
+
+func TestBodyIsReservedAsItIsRead(t *testing.T) {
+	lease := budget.New(budget.Config{CapacityBytes: 512 << 10}).NewPeerLease()
+	source := io.NopCloser(strings.NewReader(strings.Repeat(" ", maxRequestBytes)))
+	received, err := io.ReadAll(&limitedBody{source, &connection{}, &reservation{lease: lease}})
+	require.ErrorContains(t, err, "share of the node's memory")
+	require.Less(t, len(received), maxRequestBytes/4)
+}
