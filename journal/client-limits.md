@@ -62,7 +62,10 @@ The noise exceeds any difference; a cost of several percent would not show.
 - **Less garbage headroom as the heap grows, through `GOGC`.** The peaks were 213 to 248 MiB, with a table
   of 102 MiB. The runtime's memory limit also counts stacks and returns free pages. A fixed limit
   would make it collect without pause under large routing tables, so the limit follows a lasting live heap.
-  Following the last cycle alone let a burst raise it from 82 to 98 MiB.
+  Following the last cycle alone let a burst raise it from 82 to 98 MiB. With the lowest of 8 cycles
+  and no room for overshoot, one run in four peaked at 208 MiB. The table above is from that build.
+  With 32 cycles and a limit that is a sixth lower, four runs peaked at 187, 194, 188 and 187 MiB. The CPU
+  figures precede this change.
 - **Charging replies at the end of the iteration.** By reading only: thousands of gets that wait for one fetch finish
   together, and each would release its reservation for the next.
 - **Limiting the cache alone.** In one run a store still grew by 377 MiB. It built all queued pages at once,

@@ -13,8 +13,11 @@ import (
 // because a cycle also counts as live whatever was allocated while it ran.
 const (
 	minGarbageDivisor = 8
-	liveSampleCount   = 8
+	liveSampleCount   = 32
 )
+
+// The runtime's limit is soft, so 1/overshootDivisor of the memory is left for bursts of allocation.
+const overshootDivisor = 6
 
 // memoryLimiter sets the runtime's memory limit after each garbage collection.
 type memoryLimiter struct {
@@ -27,7 +30,7 @@ type memoryLimiter struct {
 // maxBytes, unless GOMEMLIMIT is set. Garbage thereby uses what the budgets leave unused.
 func limitRuntimeMemory(maxBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		(&memoryLimiter{maxBytes: maxBytes}).adjustLimit()
+		(&memoryLimiter{maxBytes: maxBytes - maxBytes/overshootDivisor}).adjustLimit()
 	}
 }
 
