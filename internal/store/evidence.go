@@ -18,6 +18,13 @@ type recoveryHost struct{ store *Store }
 func (h recoveryHost) GetIdentity() *wire.Identity { return h.store.config.Identity.Get() }
 func (h recoveryHost) GetMark() *wire.Mark         { return h.store.log.mark }
 
+func (h recoveryHost) CountSilentTicks(storeID uint32) int {
+	if p := h.store.peers.byID[storeID]; p != nil {
+		return p.silentTicks
+	}
+	return 0
+}
+
 func (h recoveryHost) CheckMark(mark *wire.Mark, holderAddress string) bool {
 	return h.store.checkMark(mark, holderAddress)
 }

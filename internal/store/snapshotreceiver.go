@@ -130,6 +130,10 @@ func (s *snapshotReceiver) serve(c call, transfer *incomingSnapshot, work func()
 	transfer.requestCount++
 	s.store.runOnWorker(work, func(err error) {
 		transfer.isBusy = false
+		if isDamage(err) { // The store would wait for a full replication that needs this snapshot.
+			s.store.retire(fmt.Sprintf("the data is damaged: %v", err))
+			return
+		}
 		if err != nil || transfer.isAborted {
 			c.fail(wire.Code_CODE_UNAVAILABLE, "write the snapshot: %v", err)
 			s.discard(transfer)

@@ -412,3 +412,17 @@ func TestReturningStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 	s.putValue(leftKey)
 	current.Wipe()
 }
+
+func TestSilenceCountsForReplicasThatAppearLater(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	_, lagging, destroyed := s.getReplicas(leftKey)
+	lagging.CutPower()
+	s.splitRange(splitKey)
+	s.putValue(rightKey)
+	destroyed.Destroy()
+	lagging.Start()
+
+	// The store gets the right range only after it has skipped the silent voter for the left one.
+	s.RunFor(member.DefaultDeadTimeout)
+	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/3)
+}

@@ -25,6 +25,8 @@ type Host interface {
 	GetIdentity() *wire.Identity
 	// GetMark returns how far the store has synced its log.
 	GetMark() *wire.Mark
+	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
+	CountSilentTicks(storeID uint32) int
 	// CheckMark receives a mark of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckMark(mark *wire.Mark, holderAddress string) bool
@@ -131,7 +133,8 @@ func (c *Collector) findSource(node *wire.Member) *source {
 func (c *Collector) useSource(node *wire.Member) *source {
 	s := c.findSource(node)
 	if s == nil {
-		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true, answeredAt: c.tickCount}
+		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true}
+s.answeredAt = c.tickCount - c.host.CountSilentTicks(node.Id)
 		c.sources = append(c.sources, s)
 	}
 	s.neededAt = c.tickCount

@@ -23,6 +23,6 @@ type source struct {
 	isLost bool
 	// isFailing means that the last call failed.
 	isFailing bool
-	// answeredAt is the tick of the last answer, or that of the source's creation.
+	// answeredAt is the tick of the last answer, or before that of the last heartbeat.
 	answeredAt int
 }
