@@ -22,12 +22,15 @@ var layers = [][]string{
 	{"client", "internal/control/bootstrap", "internal/client/adminclient", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
 	{"internal/witness", "internal/control/placement", "internal/store/state", "internal/net/transport", "internal/testutil/simloop"},
+	{"internal/storage/lsm", "internal/storage/pebbleengine", "internal/storage/storagetest"},
+	{"internal/storage/table"},
+	{"internal/storage/page", "internal/storage/blockio"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/tableindex", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
 		"internal/net/budget", "internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/offheap",
 	},
-	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror"},
+	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
 	{"gen"},
 }
 

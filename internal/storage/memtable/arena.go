@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // An arena holds three kinds of objects, which refer to each other by offset. No object has offset 0.
@@ -57,7 +58,7 @@ func (a *arena) addObject(link, length uint32, data []byte) uint32 {
 func (a *arena) addRecord(key []byte) uint32 { return a.addObject(0, uint32(len(key)), key) }
 
 // addVersion makes write the newest version of record.
-func (a *arena) addVersion(record uint32, write *Write) {
+func (a *arena) addVersion(record uint32, write *storage.Write) {
 	length, value := uint32(len(write.Value)), write.Value
 	if write.IsDelete {
 		length, value = deletionLength, nil

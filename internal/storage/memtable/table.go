@@ -17,6 +17,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/base/offheap"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const (
@@ -35,29 +36,8 @@ const (
 
 var hashSeed = maphash.MakeSeed()
 
-// Write sets or deletes a key, which is not empty.
-type Write struct {
-	Key, Value []byte
-	IsDelete   bool
-}
-
-// Span is the keys in [Start, End).
-type Span struct{ Start, End []byte }
-
-// Batch deletes spans, and then applies writes in order.
-type Batch struct {
-	DeletedSpans []Span
-	Writes       []Write
-}
-
-// Set adds a write, which aliases key and value.
-func (b *Batch) Set(key, value []byte) { b.Writes = append(b.Writes, Write{Key: key, Value: value}) }
-
-// Delete adds a deletion, which aliases key.
-func (b *Batch) Delete(key []byte) { b.Writes = append(b.Writes, Write{Key: key, IsDelete: true}) }
-
-// GetSize returns the capacity that the batch takes up in a table.
-func (b *Batch) GetSize() int {
+// GetBatchSize returns the capacity that b takes up in a table.
+func GetBatchSize(b storage.Batch) int {
 	size := len(b.DeletedSpans) * minWriteBytes
 	for index := range b.Writes {
 		size += max(len(b.Writes[index].Key)+len(b.Writes[index].Value)+writeOverheadBytes, minWriteBytes)
@@ -67,7 +47,7 @@ func (b *Batch) GetSize() int {
 
 // deletedSpan hides its keys in older tables, and their versions below offset in its own.
 type deletedSpan struct {
-	Span
+	storage.Span
 	offset uint32
 }
 
@@ -127,8 +107,8 @@ func (t *Table) GetCapacity() int { return t.capacity }
 func (t *Table) GetSize() int { return int(t.size.Load()) }
 
 // TryApply copies batch into the table, or returns false if it does not fit.
-func (t *Table) TryApply(batch Batch) bool {
-	size := batch.GetSize()
+func (t *Table) TryApply(batch storage.Batch) bool {
+	size := GetBatchSize(batch)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.GetSize()+size > t.capacity {
@@ -146,15 +126,15 @@ func (t *Table) TryApply(batch Batch) bool {
 }
 
 // deleteSpan also forgets the earlier spans within span, so that a growing span stays one element.
-func (t *Table) deleteSpan(span Span) {
+func (t *Table) deleteSpan(span storage.Span) {
 	spans := slices.DeleteFunc(slices.Clone(*t.deletedSpans.Load()), func(old deletedSpan) bool {
 		return bytes.Compare(span.Start, old.Start) <= 0 && bytes.Compare(old.End, span.End) <= 0
 	})
-	t.deletedSpans.Store(new(append(spans, deletedSpan{Span{bytes.Clone(span.Start), bytes.Clone(span.End)}, t.tree.usedBytes})))
+	t.deletedSpans.Store(new(append(spans, deletedSpan{storage.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}, t.tree.usedBytes})))
 }
 
 // applyWrites takes each step for all writes before the next, so that their cache misses overlap.
-func (t *Table) applyWrites(writes []Write) {
+func (t *Table) applyWrites(writes []storage.Write) {
 	var hashes [writeGroupSize]uint64
 	dataBytes := 0
 	for index := range writes {

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 func newTable(t *testing.T, capacity int) *Table {
@@ -31,14 +33,14 @@ func generateKey(random *rand.Rand) []byte {
 // model is the expected content of a view. The value of a deleted key is nil.
 type model struct {
 	values map[string][]byte
-	spans  []Span
+	spans  []storage.Span
 }
 
-func containsKey(span Span, key string) bool {
+func containsKey(span storage.Span, key string) bool {
 	return string(span.Start) <= key && key < string(span.End)
 }
 
-func (m *model) applyBatch(batch Batch) {
+func (m *model) applyBatch(batch storage.Batch) {
 	for _, span := range batch.DeletedSpans {
 		maps.DeleteFunc(m.values, func(key string, _ []byte) bool { return containsKey(span, key) })
 		m.spans = append(m.spans, span)
@@ -68,16 +70,16 @@ func (m *model) requireEqual(t *testing.T, view View, random *rand.Rand) {
 		}
 		value, exists := view.Get(key)
 		require.Equal(t, m.values[string(key)], value)
-		require.Equal(t, isWritten || slices.ContainsFunc(m.spans, func(span Span) bool { return containsKey(span, string(key)) }), exists)
+		require.Equal(t, isWritten || slices.ContainsFunc(m.spans, func(span storage.Span) bool { return containsKey(span, string(key)) }), exists)
 	}
 }
 
-func generateBatch(random *rand.Rand) (batch Batch) {
+func generateBatch(random *rand.Rand) (batch storage.Batch) {
 	if start := generateKey(random); random.IntN(200) == 0 {
-		batch.DeletedSpans = []Span{{Start: start, End: slices.Concat(start, generateKey(random))}}
+		batch.DeletedSpans = []storage.Span{{Start: start, End: slices.Concat(start, generateKey(random))}}
 	}
 	for range random.IntN(20) {
-		write := Write{Key: generateKey(random), IsDelete: random.IntN(4) == 0}
+		write := storage.Write{Key: generateKey(random), IsDelete: random.IntN(4) == 0}
 		if !write.IsDelete {
 			write.Value = bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(100))
 		}
@@ -110,7 +112,7 @@ func TestViewsMatchModel(t *testing.T) {
 func TestCapacitySufficesForAnyWriteSize(t *testing.T) {
 	for _, valueBytes := range []int{0, 96, 97, 98, 5000} {
 		table, count := newTable(t, 8<<20), 0
-		for table.TryApply(Batch{Writes: []Write{{Key: fmt.Appendf(nil, "%09d", count), Value: make([]byte, valueBytes)}}}) {
+		for table.TryApply(storage.Batch{Writes: []storage.Write{{Key: fmt.Appendf(nil, "%09d", count), Value: make([]byte, valueBytes)}}}) {
 			count++
 		}
 		require.Greater(t, table.GetSize(), table.GetCapacity()-6000)
@@ -124,9 +126,9 @@ func TestConcurrentViewsSeeWholeBatches(t *testing.T) {
 	var writer errgroup.Group
 	writer.Go(func() error {
 		for number := range batchCount {
-			var batch Batch
+			var batch storage.Batch
 			for index := range writesPerBatch {
-				batch.Writes = append(batch.Writes, Write{Key: fmt.Appendf(nil, "%d/%d", index, number)})
+				batch.Writes = append(batch.Writes, storage.Write{Key: fmt.Appendf(nil, "%d/%d", index, number)})
 			}
 			if !table.TryApply(batch) {
 				return fmt.Errorf("batch %d does not fit", number)
@@ -148,13 +150,13 @@ func TestConcurrentViewsSeeWholeBatches(t *testing.T) {
 }
 
 func TestIteratorDoesNotPassHiddenKeysAfterItsEnd(t *testing.T) {
-	table, batch := newTable(t, 1<<20), Batch{}
+	table, batch := newTable(t, 1<<20), storage.Batch{}
 	batch.Set([]byte("a"), nil)
 	for index := range 1000 {
 		batch.Set(fmt.Append(nil, "b", index), nil)
 	}
 	require.True(t, table.TryApply(batch))
-	require.True(t, table.TryApply(Batch{DeletedSpans: []Span{{Start: []byte("b"), End: []byte("c")}}}))
+	require.True(t, table.TryApply(storage.Batch{DeletedSpans: []storage.Span{{Start: []byte("b"), End: []byte("c")}}}))
 
 	iterator := Iterator{View: table.GetView(), End: []byte("b")}
 	iterator.Seek(nil)

@@ -3,6 +3,8 @@ package memtable
 import (
 	"bytes"
 	"hash/maphash"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // prefetchCount is the number of records whose cache misses an iterator overlaps.
@@ -59,7 +61,7 @@ func (v View) isDeletedAfter(key []byte, version uint32) bool {
 }
 
 // GetDeletedSpans returns the spans that the view hides in older data.
-func (v View) GetDeletedSpans() (spans []Span) {
+func (v View) GetDeletedSpans() (spans []storage.Span) {
 	for _, span := range v.deletedSpans {
 		spans = append(spans, span.Span)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
@@ -19,7 +20,7 @@ var errBatchEnded = errors.New("the batch has already ended")
 type batchBuffers struct {
 	writes writeBuffer
 	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
-	changes memtable.Batch
+	changes storage.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
 	states map[uint64]*wire.RangeState
 	// section collects the deduplication records of sectionRangeID, and blob the finished sections.
@@ -65,7 +66,7 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 	b.deleteRange(d.RangeId, tombstone)
 	if deletesKeys {
 		b.writes.deleteSpan(d.StartKey, d.EndKey)
-		b.changes.DeletedSpans = append(b.changes.DeletedSpans, memtable.Span{Start: d.StartKey, End: d.EndKey})
+		b.changes.DeletedSpans = append(b.changes.DeletedSpans, storage.Span{Start: d.StartKey, End: d.EndKey})
 	}
 }
 
@@ -98,7 +99,7 @@ func (b *Batch) Commit() error {
 	if err := b.engine.requests.commitBatch(&b.changes, b.blob); err != nil {
 		return fmt.Errorf("commit storage batch: %w", err)
 	}
-	b.engine.pacer.committedBytes.Add(int64(b.changes.GetSize()))
+	b.engine.pacer.committedBytes.Add(int64(memtable.GetBatchSize(b.changes)))
 	if changesRanges {
 		b.engine.dependencies.changeCount.Add(1)
 	}
@@ -117,7 +118,7 @@ func (b *Batch) endOnError(err error) {
 	if cap(b.writes.arena) <= maxPooledArenaBytes {
 		b.writes.reset()
 		clear(b.changes.Writes)
-		b.changes = memtable.Batch{Writes: b.changes.Writes[:0]}
+		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)
 		b.blob = b.section.Finish(b.blob)[:0]
 		batchBufferPool.Put(b.batchBuffers)

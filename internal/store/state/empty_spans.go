@@ -7,7 +7,7 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const (
@@ -33,7 +33,7 @@ type emptySpanSet struct {
 }
 
 type emptySpan struct {
-	memtable.Span
+	storage.Span
 	usedAt uint64
 }
 
@@ -42,16 +42,16 @@ type spanWatch struct {
 	set *emptySpanSet
 	// unwritten is the part of the scan's span in which no key has been set since the watch began.
 	// The set's mutex guards it.
-	unwritten memtable.Span
+	unwritten storage.Span
 	// emptySpans has remembered spans that are empty in the scan's view, in key order.
-	emptySpans []memtable.Span
+	emptySpans []storage.Span
 }
 
 // startWatch aliases start and end until the watch is stopped.
 func (s *emptySpanSet) startWatch(start, end []byte) *spanWatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	watch := &spanWatch{set: s, unwritten: memtable.Span{Start: start, End: end}}
+	watch := &spanWatch{set: s, unwritten: storage.Span{Start: start, End: end}}
 	s.watches = append(s.watches, watch)
 	for index := s.findSpan(start); index < len(s.spans) && len(watch.emptySpans) < maxSpansPerWatch; index++ {
 		span := &s.spans[index]
@@ -65,7 +65,7 @@ func (s *emptySpanSet) startWatch(start, end []byte) *spanWatch {
 }
 
 // recordWrites removes the keys that writes set from all spans and watches.
-func (s *emptySpanSet) recordWrites(writes []memtable.Write) {
+func (s *emptySpanSet) recordWrites(writes []storage.Write) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, write := range writes {
@@ -98,7 +98,7 @@ func (s *emptySpanSet) findSpan(key []byte) int {
 
 // truncateSpan ends span before key, if it contains key. It keeps the lower part because queues are
 // appended to at their end.
-func truncateSpan(span *memtable.Span, key []byte) {
+func truncateSpan(span *storage.Span, key []byte) {
 	if bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0 {
 		span.End = bytes.Clone(key)
 	}
@@ -134,7 +134,7 @@ func (w *spanWatch) addEmptySpan(start, end []byte) {
 		start, end = getMinKey(start, s.spans[last].Start), getMaxKey(end, s.spans[last].End)
 	}
 	s.useCount++
-	s.spans = slices.Replace(s.spans, first, last, emptySpan{memtable.Span{Start: bytes.Clone(start), End: bytes.Clone(end)}, s.useCount})
+	s.spans = slices.Replace(s.spans, first, last, emptySpan{storage.Span{Start: bytes.Clone(start), End: bytes.Clone(end)}, s.useCount})
 	if len(s.spans) > maxEmptySpanCount {
 		oldest := slices.MinFunc(s.spans, func(a, b emptySpan) int { return cmp.Compare(a.usedAt, b.usedAt) })
 		s.spans = slices.DeleteFunc(s.spans, func(span emptySpan) bool { return span.usedAt == oldest.usedAt })

@@ -10,7 +10,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // listBucket returns the storage keys of the bucket, and the number of pages that held them.
@@ -73,7 +73,7 @@ func TestKeyThatArrivesInAnEmptySpanIsListed(t *testing.T) {
 				}
 				// A snapshot leaves no deleted key, and only at one does a scan look for a span. Deleting a missing
 				// key writes nothing, so this adds the deletion directly.
-				require.NoError(t, s.memTables.commitBatch(memtable.Batch{Writes: []memtable.Write{{Key: formatKey(0), IsDelete: true}}}))
+				require.NoError(t, s.memTables.commitBatch(storage.Batch{Writes: []storage.Write{{Key: formatKey(0), IsDelete: true}}}))
 				listed, _ := s.listBucket()
 				require.Equal(t, [][]byte{key}, listed)
 			})

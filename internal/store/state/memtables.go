@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
 )
 
@@ -144,12 +145,12 @@ func (q *memTableQueue) unpinTable(t *memTable) {
 	go t.Close()
 }
 
-func newSingleWrite(key, value []byte) memtable.Batch {
-	return memtable.Batch{Writes: []memtable.Write{{Key: key, Value: value}}}
+func newSingleWrite(key, value []byte) storage.Batch {
+	return storage.Batch{Writes: []storage.Write{{Key: key, Value: value}}}
 }
 
 // commitBatch makes batch visible. It blocks while all tables are full.
-func (q *memTableQueue) commitBatch(batch memtable.Batch) error {
+func (q *memTableQueue) commitBatch(batch storage.Batch) error {
 	for {
 		oldest, err := q.tryCommit(batch)
 		if oldest == nil {
@@ -163,14 +164,14 @@ func (q *memTableQueue) commitBatch(batch memtable.Batch) error {
 }
 
 // tryCommit returns the oldest table if batch must wait for its flush.
-func (q *memTableQueue) tryCommit(batch memtable.Batch) (oldest *memTable, err error) {
+func (q *memTableQueue) tryCommit(batch storage.Batch) (oldest *memTable, err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for tables := q.getTables(); !tables[0].TryApply(batch); tables = q.getTables() {
 		if len(tables) == maxMemTableCount {
 			return tables[len(tables)-1], nil
 		}
-		if err := q.startTable(batch.GetSize()); err != nil {
+		if err := q.startTable(memtable.GetBatchSize(batch)); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // A RangeState is stored as two records, because every batch rewrites the applied position and
@@ -16,12 +16,12 @@ import (
 
 const appliedRecordBytes = 16
 
-func putAppliedRecord(batch *memtable.Batch, state *wire.RangeState) {
+func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
 	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
 	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), binary.BigEndian.AppendUint64(value, state.LastVersion))
 }
 
-func putDescriptorRecord(batch *memtable.Batch, d *wire.Descriptor) error {
+func putDescriptorRecord(batch *storage.Batch, d *wire.Descriptor) error {
 	value, err := d.MarshalVT()
 	if err == nil {
 		batch.Set(encodeLocalKey(kindDescriptor, d.RangeId), value)
@@ -31,7 +31,7 @@ func putDescriptorRecord(batch *memtable.Batch, d *wire.Descriptor) error {
 
 // deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The
 // tombstone is part of the key, so that the highest one wins without a read.
-func deleteRangeRecords(batch *memtable.Batch, rangeID uint64, tombstone uint32) {
+func deleteRangeRecords(batch *storage.Batch, rangeID uint64, tombstone uint32) {
 	batch.Delete(encodeLocalKey(kindApplied, rangeID))
 	batch.Delete(encodeLocalKey(kindDescriptor, rangeID))
 	if tombstone != 0 {

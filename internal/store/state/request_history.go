@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -45,11 +45,11 @@ func convertHorizon(horizon int64, wallTime time.Time) dedup.History {
 }
 
 // commitBatch commits batch, which may be empty, together with what history adds to the stored one.
-func (s *historyStore) commitBatch(memTables *memTableQueue, batch memtable.Batch, history dedup.History) error {
+func (s *historyStore) commitBatch(memTables *memTableQueue, batch storage.Batch, history dedup.History) error {
 	change := history.GetChange(s.committed)
 	if change.DropsWrites {
 		_, end := getLocalSpan(kindRequestHistory)
-		batch.DeletedSpans = append(batch.DeletedSpans, memtable.Span{Start: encodeLocalKey(kindRequestHistory, 1), End: end})
+		batch.DeletedSpans = append(batch.DeletedSpans, storage.Span{Start: encodeLocalKey(kindRequestHistory, 1), End: end})
 	}
 	if change.Spans != nil {
 		batch.Set(encodeLocalKey(kindRequestHistory, 0), change.Spans)
@@ -60,7 +60,7 @@ func (s *historyStore) commitBatch(memTables *memTableQueue, batch memtable.Batc
 	}
 	if s.horizon != 0 {
 		start, end := getLocalSpan(kindHorizon)
-		batch.DeletedSpans = append(batch.DeletedSpans, memtable.Span{Start: start, End: end})
+		batch.DeletedSpans = append(batch.DeletedSpans, storage.Span{Start: start, End: end})
 	}
 	if len(batch.Writes) == 0 && len(batch.DeletedSpans) == 0 {
 		return nil

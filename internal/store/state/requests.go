@@ -8,7 +8,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -51,7 +51,7 @@ func loadRequestStore(memTables *memTableQueue, reader *Reader, maxBytes int64) 
 }
 
 // commitBatch commits batch together with blob, which may be empty.
-func (s *requestStore) commitBatch(batch *memtable.Batch, blob []byte) error {
+func (s *requestStore) commitBatch(batch *storage.Batch, blob []byte) error {
 	if len(blob) == 0 {
 		return s.memTables.commitBatch(*batch)
 	}
@@ -72,7 +72,7 @@ func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := s.commitBatch(&memtable.Batch{}, unknown); err != nil {
+	if err := s.commitBatch(&storage.Batch{}, unknown); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -91,11 +91,11 @@ func (s *requestStore) getHistoryCommitCount() int64 {
 // commitExpiry stores the table's history and deletes the blobs of its evicted buckets, atomically.
 // It requires the exclusive lock.
 func (s *requestStore) commitExpiry() error {
-	var batch memtable.Batch
+	var batch storage.Batch
 	firstBucket, _ := s.table.GetBuckets()
 	if firstBucket != s.firstStoredBucket {
 		// The span includes the earlier ones, which it replaces in the memtable.
-		batch.DeletedSpans = []memtable.Span{{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, firstBucket)}}
+		batch.DeletedSpans = []storage.Span{{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, firstBucket)}}
 	}
 	if err := s.history.commitBatch(s.memTables, batch, s.table.GetHistory()); err != nil {
 		return err
@@ -143,7 +143,7 @@ func (e *Engine) restoreSpilledRecords() error {
 			return err
 		}
 	}
-	return e.requests.commitBatch(&memtable.Batch{}, records)
+	return e.requests.commitBatch(&storage.Batch{}, records)
 }
 
 // LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as

@@ -16,8 +16,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -174,7 +174,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 	}
 	d := w.state.Range
 	span := pebble.KeyRange{Start: d.StartKey, End: d.EndKey}
-	var records memtable.Batch
+	var records storage.Batch
 	putAppliedRecord(&records, w.state)
 	for _, old := range replaced {
 		if !routing.IsOverlapping(old, d) {
@@ -211,7 +211,7 @@ func (w *SnapshotWriter) ingestTables(replaced []*wire.Descriptor) error {
 
 // writeRecordTables writes each set and deletion of records to an SST of its own. One SST for all
 // would span the records of other ranges, and so add a sublevel to level 0 with every snapshot.
-func (w *SnapshotWriter) writeRecordTables(records []memtable.Write) error {
+func (w *SnapshotWriter) writeRecordTables(records []storage.Write) error {
 	for _, record := range records {
 		err := w.startTable()
 		if err == nil && record.IsDelete {

@@ -6,7 +6,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const minSlotCount = 256
@@ -15,7 +15,7 @@ var writeHashSeed = maphash.MakeSeed()
 
 // bufferedWrite is the newest state of one key.
 type bufferedWrite struct {
-	memtable.Write
+	storage.Write
 	// result is the result of the write that set this state, if the caller asked for it. It belongs
 	// to the entry with the number entryNumber.
 	result      *wire.WriteResult
@@ -68,7 +68,7 @@ func (b *writeBuffer) addWrite(write *wire.Write, version uint64, unixNanosecond
 	slot := b.findSlot(write.Key)
 	if *slot == 0 {
 		b.arena = append(b.arena, write.Key...)
-		b.writes = append(b.writes, bufferedWrite{Write: memtable.Write{Key: b.arena[len(b.arena)-len(write.Key):]}})
+		b.writes = append(b.writes, bufferedWrite{Write: storage.Write{Key: b.arena[len(b.arena)-len(write.Key):]}})
 		*slot = int32(len(b.writes))
 	}
 	buffered := &b.writes[*slot-1]

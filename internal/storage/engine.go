@@ -1,0 +1,168 @@
+// Package storage defines the ordered key-value engine of a store. It knows nothing of Raft.
+//
+// An engine has no write-ahead log. A crash loses a suffix of the committed batches, which the
+// caller replays from its own log. Keys are not empty and have up to about 1.3 KiB. Values are any
+// bytes, up to several megabytes. A missing value is nil, and an empty one is not.
+//
+// Every method may fail in two ways that callers tell apart. An error for which
+// diskerror.IsExhaustion holds has changed nothing, and the call may be repeated. An error that
+// wraps ErrCorrupt proves that durable data is lost. Package storagetest checks these contracts.
+package storage
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Options configures an Engine. A zero value selects the default.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MemoryBytes limits all memory of the engine: memtables, caches, indexes, filters and buffers.
+	MemoryBytes int64
+	// MemTableBytes is the size at which a memtable is flushed.
+	MemTableBytes int64
+	// IsDeterministic makes the files and all results a function of the sequence of calls. No work
+	// then proceeds between two calls.
+	IsDeterministic bool
+	// IsReadOnly opens the engine for reads only. That syncs what a killed process has left visible,
+	// and creates, changes and deletes no data. It fails with ErrNotExist if there is no engine.
+	IsReadOnly bool
+	Logger     *slog.Logger
+	// Metrics, unless it is nil, has the engine's collectors until Close.
+	Metrics prometheus.Registerer
+}
+
+// OpenFunc creates or opens the engine in options.Directory. It deletes uninstalled ingestions.
+type OpenFunc func(options Options) (Engine, error)
+
+// Engine is an ordered map from keys to values. It is safe for concurrent use.
+type Engine interface {
+	// Commit applies batch, and retains none of its bytes. Batches are atomic for views and for
+	// crashes, and become durable in the order of their commits. Commit blocks while the memtables
+	// are full.
+	Commit(batch Batch) error
+	// Flush returns once every batch that was committed before the call is durable. While the disk
+	// is full, it blocks until there is space or the engine is closed.
+	Flush(pace Pace) error
+
+	// Get completes the lookups that are not done, and overlaps their disk reads. It may append the
+	// values to buffer, which may be nil, and returns the extended buffer. It sees every batch whose
+	// Commit has returned, and may see any keys of a batch whose Commit is in progress.
+	Get(lookups []Lookup, buffer []byte) ([]byte, error)
+	// TryGet is like Get, but never waits, so an event loop may call it. It overlaps the CPU cache
+	// misses of the lookups, and leaves those that need the disk, or that fail, to Get.
+	TryGet(lookups []Lookup, buffer []byte) []byte
+	// NewView returns the content of spans, with every batch whose Commit has returned, and all or
+	// nothing of any other. It is cheap enough for each page of a listing.
+	NewView(spans ...Span) (View, error)
+
+	// NewIngestion starts to stage the future content of span in files.
+	NewIngestion(span Span) Ingestion
+
+	// EstimateSize returns the approximate bytes of span on disk. It may exclude the memtables.
+	EstimateSize(span Span) (uint64, error)
+	// FindSplitKey returns an existing key, other than the first, that divides span into parts of
+	// about equal size. It returns nil if the span has fewer than two keys.
+	FindSplitKey(span Span) ([]byte, error)
+	// Compact returns once the disk space of the deleted and overwritten keys of span is free,
+	// except for what views pin.
+	Compact(span Span) error
+
+	// GetStatus never waits.
+	GetStatus() Status
+	// Close releases the engine without flushing it, and makes a blocked Flush or Commit fail. Every
+	// view and ingestion must have ended.
+	Close() error
+}
+
+// Pace says how much CPU a flush may take from requests.
+type Pace int
+
+const (
+	// Urgent is for a caller that others wait for.
+	Urgent Pace = iota
+	// Background lets the flush take as long as that of a full memtable may.
+	Background
+)
+
+// Lookup is one point read.
+type Lookup struct {
+	Key []byte
+	// Value is valid once IsDone is set, and belongs to the caller. It is nil for a missing key.
+	Value  []byte
+	IsDone bool
+}
+
+// Status is what the owner of an engine schedules its own work by.
+type Status struct {
+	// IsFlushImminent means that the newest memtable is nearly full, so a Flush adds little work.
+	IsFlushImminent bool
+	// RetainedMemTableCount counts the flushed memtables that stay allocated for views.
+	RetainedMemTableCount int
+	// DamagedSpans has the spans of the damaged files that reads and background work have found.
+	// Damage that is not local to a span is AllKeys. The caller must not modify the slice.
+	DamagedSpans []Span
+}
+
+// View is an immutable state of an engine. It belongs to one goroutine at a time. It pins memtables
+// and files until Close. The span of each call must lie within one of the spans of the view.
+type View interface {
+	// NewIterator returns an iterator over span, which it aliases. A view has at most one open
+	// iterator, and none during Export.
+	NewIterator(span Span, options IteratorOptions) Iterator
+	// Export encodes the first keys of span as a chunk for Ingestion.AddChunk of the same kind of
+	// engine. The chunk may exceed targetBytes by a page or a record, and may be empty. The next
+	// chunk starts at resumeKey, which is above span.Start, or nil if the span is exhausted.
+	Export(span Span, targetBytes int) (chunk, resumeKey []byte, err error)
+	Close()
+}
+
+// IteratorOptions describes the use of an iterator. The zero value is for a scan of the whole span.
+type IteratorOptions struct {
+	// ExpectedKeyCount, unless it is 0, is about how many keys the caller will read. It sizes the
+	// read-ahead. An iterator without it need not add what it reads to any cache.
+	ExpectedKeyCount int
+	// MaxSkipCount, unless it is 0, is about how many deleted keys the iterator passes in total
+	// before it stops.
+	MaxSkipCount int
+}
+
+// Iterator reads the existing keys of a span in ascending order. Its first move is a Seek.
+//
+// A move returns a key and its value, which are valid until the next move. The key is nil at the
+// end of the span and after an error. If only the value is nil, the iterator has reached
+// MaxSkipCount: key is above the start of the span, and no existing key before it was left out.
+// No move may follow a nil value.
+type Iterator interface {
+	// Seek moves to the first key at or after target, which is not below the start of the span and
+	// is above the current key. A target beyond the span ends the iteration.
+	Seek(target []byte) (key, value []byte)
+	Next() (key, value []byte)
+	// Close returns the error that has ended the iteration, if any.
+	Close() error
+}
+
+// Ingestion replaces the content of a span by files that are written without the memtables. It
+// belongs to one goroutine at a time. After an error, only Abort may follow, unless Install says otherwise.
+type Ingestion interface {
+	// Add stages one record. It fails unless key is in the span and above all staged keys.
+	Add(key, value []byte) error
+	// AddChunk is like Add for each record of a chunk of View.Export. It fails for a malformed chunk,
+	// with an error that does not wrap ErrCorrupt.
+	AddChunk(chunk []byte) error
+	// Finish completes and syncs the staged files. It follows the last record and precedes Install.
+	Finish() error
+	// Install deletes all keys of cleared, which contains the span, adds the staged records, and
+	// applies writes, whose keys are distinct and outside cleared. It does so durably and atomically
+	// for crashes. After exhaustion it may be repeated.
+	//
+	// Batches that are not flushed need not become durable. So every batch that touches cleared or a
+	// key of writes must have been flushed, and none may be committed during the call. A read of those
+	// keys or a view that begins during the call may see any part of the change.
+	Install(cleared Span, writes []Write) error
+	// Abort deletes the staged files. It has no effect after a successful Install, or a second time.
+	Abort()
+}
