@@ -53,9 +53,15 @@ func TestStoreIsReadyOnlyOnceItCountsAgain(t *testing.T) {
 func TestAbsentVoterFormsNoQuorum(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader, second, absent := s.getReplicas(leftKey)
-	s.makeAbsent(absent)
+	s.SetIsolated(absent, true)
+	s.RunFor(10 * time.Second)
+
+	// The absent voter is back, and the second one goes down before it has recorded that.
+	appends := s.holdAppends(leftKey, second)
+	s.SetIsolated(absent, false)
+	s.waitUntil("the leader proposes the return", appends.hasMatched)
 	second.CutPower()
-	absent.Start()
+	appends.stop()
 	s.requireNoWrite(leftKey, 2*member.DefaultDeadTimeout)
 	require.Equal(t, "it went down while another voter was absent", s.getWait(leader, second).GetVeto())
 	second.Start()

@@ -183,7 +183,7 @@ func TestOldDiskFollowsNoDeposedLeader(t *testing.T) {
 	s.putValue(leftKey)
 
 	// The successor only gives evidence, and the deposed leader still takes itself for the leader.
-	s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && (m.isFrom(successor) || m.isTo(successor)) })
+	s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId != rangeID || m.isFrom(successor) || m.isTo(successor) })
 	s.restartWithDisk(restored, image)
 	s.SetIsolated(deposed, false)
 	deposed.Process.Resume()
@@ -196,7 +196,7 @@ func TestOldDiskFollowsNoDeposedLeader(t *testing.T) {
 
 // The store has forgotten that it had the range at all, and gets it again from a split or a snapshot.
 func TestForgottenChildOfASplitNeedsItsOwnEvidence(t *testing.T) {
-	for name, options := range map[string]simulation.Options{"split": {}, "snapshot": {Store: store.Config{MaxLogMemoryBytes: 1}}} {
+	for name, options := range map[string]simulation.Options{"split": {}, "snapshot": {Store: store.Config{MaxLogMemoryBytes: 1, CheckpointBytes: 1}}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, options)
 			_, restored, _ := s.getReplicas(leftKey)
@@ -214,12 +214,14 @@ func TestForgottenChildOfASplitNeedsItsOwnEvidence(t *testing.T) {
 			for _, peer := range s.GetNodes(1, simulation.RoleStore) {
 				peer.Kill()
 			}
+			offers := s.observeSnapshotOffers(restored)
 			restored.RestoreDisk(image)
 			s.StartAll()
 			s.pollUntil("the store has the child", func() bool { return s.inspectReplica(restored, child.RangeId) != nil })
 			s.RunFor(settleDelay)
 			require.NotNil(t, s.inspectReplica(restored, parentID))
 			require.True(t, questions.hasMatched())
+			require.True(t, offers.hasMatched() || name == "split")
 			s.requireError(s.startRead(restored, child, rightKey, 0), wire.Code_CODE_UNAVAILABLE)
 		})
 	}
@@ -260,7 +262,7 @@ func TestWitnessesRevealARollbackOfAllStores(t *testing.T) {
 
 	// The stores reach each other sooner than the witnesses.
 	for _, witness := range s.GetNodes(1, simulation.RoleWitness) {
-		s.setNodeDelay(witness, 100*time.Millisecond)
+		s.setNodeDelay(witness, 600*time.Millisecond)
 	}
 	messages := s.observeRaftMessages(func(raftMessage) bool { return true })
 	restoreDisks(older)

@@ -11,7 +11,7 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 // recoveryMutants remove the rules by which a restarted replica rejoins its range.
 var recoveryMutants = []mutant{
 	{"replica-needs-no-evidence", simulationPackage, replace(verdictFile, "v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil", "")},
-	{"no-floor", simulationPackage, replace(verdictFile, "v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))", "")},
+	{"no-floor", scenariosPackage, replace(verdictFile, "v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))", "")},
 	{"campaign-below-floor", scenariosPackage, replace("store/election.go", " && r.log.getLastPosition() >= r.fence.Floor", "")},
 	{"vote-below-floor", scenariosPackage, replace("store/election.go", "routing.NewPosition(request.LogTerm, request.Index) < r.fence.Floor",
 		"routing.NewPosition(request.LogTerm, request.Index) == 0")},
@@ -29,7 +29,7 @@ var recoveryMutants = []mutant{
 	{"learner-sets-floor", recoveryPackage, replace(verdictFile, "if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {", "{")},
 	{"loss-keeps-absent-voter-skipped", recoveryPackage, replace(verdictFile, "replica.IsAbsent && !needsAbsent", "replica.IsAbsent && (needsAbsent || true)")},
 
-	{"silent-voter-is-skipped-at-once", simulationPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "true")},
+	{"silent-voter-is-skipped-at-once", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "true")},
 	{"silent-voter-is-never-skipped", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "false")},
 	{"empty-directory-is-not-a-loss", scenariosPackage, replace(collectorFile, "case s.isLost:", "case false:")},
 	{"skip-ignores-witness-positions", scenariosPackage, replace(inquiryFile, "position > reachable", "position > reachable && false")},

@@ -43,13 +43,14 @@ func (i *injector) rollBackStore() {
 	setLagging := func(isActive bool) {
 		for _, peer := range append(peers[1:len(peers):len(peers)], node) {
 			i.setTwoWayPartition(lagging.Address, peer.Address, isActive)
+			i.ResetConnections(lagging.Address, peer.Address) // or it would get the delayed entries and marks
 		}
 	}
 	if isLagging {
 		setLagging(true)
 	}
 	image := diskImage{node, node.identity.Get(), node.SaveDisk()}
-	age := i.Draw(simloop.Interval{Max: pick(random, 5*time.Millisecond, 100*time.Millisecond, time.Second, 3*time.Second)})
+	age := i.Draw(simloop.Interval{Max: pick(random, 20*time.Millisecond, 200*time.Millisecond, time.Second, 3*time.Second)})
 	i.scheduleRepairAfter(age, func() {
 		if isLagging {
 			setLagging(false)
