@@ -50,7 +50,7 @@ func (m *degradationMonitor) tick() {
 	m.score = min(m.score+1, maxDegradationScore)
 	if m.score >= handOffScore && s.tickCount >= m.retryTick {
 		m.retryTick = s.tickCount + handOffRetryTicks
-		if count := m.handOffLeaderships(); count > 0 {
+		if count := m.handOffLeaderships(hasWrongClock || isCorrupt); count > 0 {
 			s.logger.Warn("handing leaderships to other stores",
 				"range_count", count, "has_wrong_clock", hasWrongClock, "is_slow", isSlow, "is_corrupt", isCorrupt)
 		}
@@ -72,11 +72,12 @@ func (m *degradationMonitor) holdsForMajority(isDistant func(p *peer) bool) bool
 	return 2*distantCount > storeCount
 }
 
-func (m *degradationMonitor) handOffLeaderships() (count int) {
+// handOffLeaderships lets a store that is only slow finish its repairs, which a transfer would abandon.
+func (m *degradationMonitor) handOffLeaderships(abandonsRepairs bool) (count int) {
 	peers := m.store.peers
 	for _, r := range m.store.replicas.list() {
 		l, witnesses := r.leader, r.descriptor().Witnesses
-		if l == nil {
+		if l == nil || l.isRepairing() && !abandonsRepairs {
 			continue
 		}
 		// A successor without witnesses would hand the range straight back.

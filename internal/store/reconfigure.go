@@ -62,6 +62,14 @@ func areDistinct(members []*wire.Member) bool {
 	return true
 }
 
+// isRepairing reports whether a move is in progress while one of the range's stores is down.
+func (l *leadership) isRepairing() bool {
+	r := l.replica
+	return l.reconfiguration != nil && slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
+		return !r.store.peers.isLive(member.Store.Id)
+	})
+}
+
 // advanceReconfiguration takes the next step toward the target, or toward a settled state.
 func (l *leadership) advanceReconfiguration() {
 	r := l.replica

@@ -56,10 +56,7 @@ func (l *leadership) finishHalving(splitKeys [][]byte) {
 // longer than the small new ranges will, unless that move is a repair.
 func (l *leadership) splitForLoad(splitKeys [][]byte) {
 	r := l.replica
-	isRepair := slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
-		return !r.store.peers.isLive(member.Store.Id)
-	})
-	if l.reconfiguration != nil && !isRepair {
+	if l.reconfiguration != nil && !l.isRepairing() {
 		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it is hot and splits first")
 	}
 	r.store.pollUntil(r.store.loop.Now()+loadIntervalTicks*tickInterval, func() bool {

@@ -67,6 +67,24 @@ func TestLeaderWithWrongClockHandsOffItsRanges(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderFinishesARepairBeforeItHandsOff(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, follower, dead := s.getReplicas(leftKey)
+	spare := s.getSpareStores(leftKey)[0]
+	dead.Kill()
+	chunks := s.holdSnapshotChunks(spare)
+	s.startMove(leftKey, leader, follower, spare)
+	s.waitUntil("the snapshot is on its way", chunks.hasMatched)
+	s.setNodeDelay(leader, 250*time.Millisecond)
+	s.RunFor(4 * time.Second)
+	require.Same(t, leader, s.getLeader(leftKey))
+
+	chunks.release()
+	s.waitForNewLeader(leftKey, leader)
+	require.True(t, s.isMember(leftKey, spare))
+	s.setNodeDelay(leader, 0)
+}
+
 func TestSlowLeaderHandsOffItsRanges(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader := s.getLeader(leftKey)

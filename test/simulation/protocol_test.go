@@ -102,7 +102,7 @@ func TestScriptDeposedLeaderCannotInitializeWitnesses(t *testing.T) {
 		return packet.Message.GetInitRequest() == nil || packet.To == deposed.Address
 	}
 	deposed.Process.Resume()
-	s.readFor(time.Second)
+	s.readFor(4 * time.Second) // until it has stepped down
 	require.Positive(t, requestCount)
 	require.NoError(t, s.reader.GetAndWait(scriptKey))
 }
