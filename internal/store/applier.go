@@ -10,7 +10,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/store/state"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 const (
@@ -71,7 +71,7 @@ type applyTask struct {
 	initial  *wire.RangeState
 	absorbed *replica
 
-	outcomes                []state.Outcome
+	outcomes                []apply.Outcome
 	writeCount, deleteCount int
 }
 
@@ -206,7 +206,7 @@ func (a *applier) takeTask(r *replica) *applyTask {
 func (a *applier) startJob(tasks []*applyTask) {
 	a.jobCount++
 	a.store.mustRunOnWorker("apply committed entries", func() error {
-		batch := a.store.engine.NewBatch()
+		batch := a.store.machine.NewBatch()
 		for _, task := range tasks {
 			if err := task.run(batch); err != nil {
 				return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
@@ -228,7 +228,7 @@ func (a *applier) startJob(tasks []*applyTask) {
 }
 
 // run is the part of a task that runs on a worker. It is repeated if its batch fails.
-func (t *applyTask) run(batch *state.Batch) (err error) {
+func (t *applyTask) run(batch *apply.Batch) (err error) {
 	t.outcomes, t.writeCount, t.deleteCount = nil, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {

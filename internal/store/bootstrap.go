@@ -100,7 +100,7 @@ func (s *Store) writeFoundingState(d *wire.Descriptor, bootstrap *wire.Bootstrap
 		}
 		command.Writes = []*wire.Write{{Key: d.StartKey, Body: record}}
 	}
-	batch := s.engine.NewBatch()
+	batch := s.machine.NewBatch()
 	empty := &wire.RangeState{Range: d}
 	batch.CreateRange(empty)
 	outcome, err := batch.Apply(empty, routing.InitialPosition, command, nil, false)

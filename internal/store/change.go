@@ -7,7 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/store/state"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 // Every descriptor change is a compare-and-swap: the leader computes the new descriptors, and each
@@ -45,7 +45,7 @@ func (l *leadership) proposeChange(c call, change *wire.Change) {
 
 // finishAdminEntry brings the loop's state in line with an admin entry that has been applied.
 func (r *replica) finishAdminEntry(
-	entry *raftpb.Entry, command *wire.Command, previous *wire.Descriptor, outcome state.Outcome, absorbed *replica,
+	entry *raftpb.Entry, command *wire.Command, previous *wire.Descriptor, outcome apply.Outcome, absorbed *replica,
 ) {
 	if command.ComputesChecksum {
 		r.computeChecksum()

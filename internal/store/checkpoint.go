@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // maxCheckpointTicks bounds the age of unflushed state, so that deletes reach compaction.
@@ -37,10 +39,10 @@ func (c *checkpointer) tick() {
 	s.log.startSegment(func() {
 		s.runOnWorker(func() error {
 			checkpointIDs := s.log.file.ListCheckpointIDs()
-			if err := s.engine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
+			if err := s.machine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
 				return err
 			}
-			if err := s.engine.FlushPaced(); err != nil {
+			if err := s.engine.Flush(storage.Background); err != nil {
 				return err
 			}
 			return s.log.file.ReleaseOldSegments()
@@ -60,7 +62,7 @@ func (c *checkpointer) tick() {
 func (c *checkpointer) isDue() bool {
 	s := c.store
 	return c.dirtyTicks >= maxCheckpointTicks || s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes ||
-		s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes/2 && s.engine.IsFlushImminent()
+		s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes/2 && s.engine.GetStatus().IsFlushImminent
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that

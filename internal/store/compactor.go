@@ -4,6 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
@@ -71,10 +74,7 @@ func (c *compactor) compact() {
 	c.compactions, c.isCompacting = nil, true
 	s.runOnWorker(func() (err error) {
 		for _, job := range compactions {
-			keyCount, countErr := s.engine.CountKeys(job.span.StartKey, job.span.EndKey, job.deleteCount)
-			if err = errors.Join(err, countErr); countErr == nil && keyCount < job.deleteCount {
-				err = errors.Join(err, s.engine.CompactSpan(job.span.StartKey, job.span.EndKey))
-			}
+			err = errors.Join(err, job.run(s.engine, s.machine))
 		}
 		return err
 	}, func(err error) {
@@ -88,4 +88,18 @@ func (c *compactor) compact() {
 			}
 		}
 	})
+}
+
+// run compacts the span if its deletes outnumber its remaining keys.
+func (c compaction) run(engine storage.Engine, machine *apply.StateMachine) error {
+	span := apply.GetSpan(c.span)
+	reader, err := machine.NewReader(span)
+	if err != nil {
+		return err
+	}
+	keyCount, err := reader.CountKeys(span, c.deleteCount)
+	if reader.Close(); err != nil || keyCount >= c.deleteCount {
+		return err
+	}
+	return engine.Compact(span)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/store/apply"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -43,7 +45,7 @@ func (h *controllerHost) start(l *leadership) {
 		Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
 	}
 	s.mustRunOnWorker("read a system range", func() error {
-		source, err := s.engine.NewReader()
+		source, err := s.machine.NewReader(apply.GetSpan(d))
 		if err != nil {
 			return err
 		}

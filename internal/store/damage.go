@@ -5,17 +5,21 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 var errInconsistentFiles = errors.New("files are missing or old")
 
 // isDamage reports whether err proves that data which was once durable is lost.
 func isDamage(err error) bool {
-	return errors.Is(err, errInconsistentFiles) || errors.Is(err, raftlog.ErrCorrupt) || state.IsCorruptionError(err)
+	return errors.Is(err, errInconsistentFiles) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, storage.ErrCorrupt)
 }
+
+// isCorrupt reports whether the engine has found a damaged file.
+func (s *Store) isCorrupt() bool { return len(s.engine.GetStatus().DamagedSpans) > 0 }
 
 // checkConsistency detects the damage that checksums cannot: an identity, a log or a state that is
 // valid by itself, but missing or older than the other two.

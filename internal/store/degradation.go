@@ -33,7 +33,7 @@ type degradationMonitor struct {
 
 // isDegraded also holds until the SSTs are indexed after a boot, because reads cost several times as
 // much until then. That only keeps leaderships from being transferred to the store.
-func (m *degradationMonitor) isDegraded() bool { return m.score > 0 || !m.store.engine.IsWarm() }
+func (m *degradationMonitor) isDegraded() bool { return m.score > 0 || !m.store.isWarm() }
 
 func (m *degradationMonitor) tick() {
 	s := m.store
@@ -42,7 +42,7 @@ func (m *degradationMonitor) tick() {
 	}
 	hasWrongClock := m.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
 	isSlow := m.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
-	isCorrupt := s.engine.IsCorrupt()
+	isCorrupt := s.isCorrupt()
 	if !hasWrongClock && !isSlow && !isCorrupt {
 		m.score = max(0, m.score-1)
 		return

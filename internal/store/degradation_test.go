@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 // gatedFS holds back the large reads with which the table index is built, until gate is closed.
@@ -37,14 +38,15 @@ func (f gatedFile) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // openIndexingEngine returns an engine that indexes its SSTs only once gate is closed.
-func openIndexingEngine(t *testing.T) (engine *state.Engine, gate chan struct{}) {
+func openIndexingEngine(t *testing.T) (engine storage.Engine, gate chan struct{}) {
 	fs := &gatedFS{FS: vfs.NewMem(), gate: make(chan struct{})}
-	engine, err := state.Open(state.Options{FS: fs.FS, Directory: "state"})
+	engine, err := pebbleengine.Open(storage.Options{FS: fs.FS, Directory: "state"})
 	require.NoError(t, err)
-	require.NoError(t, engine.Flush())
+	require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte("key")}}}))
+	require.NoError(t, engine.Flush(storage.Urgent))
 	require.NoError(t, engine.Close())
 
-	engine, err = state.Open(state.Options{FS: fs, Directory: "state"})
+	engine, err = pebbleengine.Open(storage.Options{FS: fs, Directory: "state"})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	return engine, fs.gate

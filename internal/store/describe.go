@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
@@ -22,13 +24,13 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 			description.Replicas = append(description.Replicas, r.getRoute())
 		}
 	}
-	systemStart, _ := keys.GetSystemSpan(description.Cell)
+	systemStart, systemEnd := keys.GetSystemSpan(description.Cell)
 	var recordPrefixes [][]byte
 	for _, prefix := range query.GetRecordPrefixes() {
 		recordPrefixes = append(recordPrefixes, slices.Concat(systemStart, []byte(prefix)))
 	}
 	s.runOnWorker(func() error {
-		source, err := s.engine.NewReader()
+		source, err := s.machine.NewReader(storage.Span{Start: systemStart, End: systemEnd})
 		if err != nil {
 			return err
 		}

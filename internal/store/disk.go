@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 // exhaustionRetryDelay separates two attempts at work that lacks disk space or file descriptors.
@@ -17,8 +20,9 @@ const exhaustionRetryDelay = 250 * time.Millisecond
 
 // disk is what a store recovers at boot.
 type disk struct {
-	state.Summary
-	engine   *state.Engine
+	apply.Summary
+	engine   storage.Engine
+	machine  *apply.StateMachine
 	log      *raftlog.Log
 	bootMark *wire.Mark
 	groups   map[raftlog.GroupID]*raftlog.Recovered
@@ -60,13 +64,13 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	if err != nil {
 		return nil, err
 	}
-	stateOptions := state.Options{
+	stateOptions := storage.Options{
 		FS: config.FS, Directory: config.FS.PathJoin(directory, "state"),
-		CacheBytes: config.MemoryBytes / 2, PageCacheBytes: config.MemoryBytes, MemTableBytes: config.getMemTableBytes(),
-		MaxRequestBytes: getMaxRecordBytes(config.MemoryBytes), IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
+		MemoryBytes: config.MemoryBytes / 2, MemTableBytes: config.getMemTableBytes(),
+		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
 	}
 	d, storeID := &disk{}, config.Identity.Get().NodeId
-	if d.Summary, err = state.ReadSummary(stateOptions); err != nil {
+	if d.Summary, err = apply.ReadSummary(pebbleengine.Open, stateOptions); err != nil {
 		return nil, err
 	}
 	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes}
@@ -79,10 +83,13 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	if err := d.checkConsistency(storeID); err != nil {
 		return nil, errors.Join(fmt.Errorf("%w in %s: %w", errInconsistentFiles, directory, err), d.log.Close())
 	}
-	if d.engine, err = state.Open(stateOptions); err != nil {
+	if d.engine, err = pebbleengine.Open(stateOptions); err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
-	if err := d.beginEpoch(wallTime); err != nil {
+	if d.machine, err = apply.New(d.engine, getMaxRecordBytes(config.MemoryBytes)); err == nil {
+		err = d.beginEpoch(wallTime)
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.engine.Close(), d.log.Close())
 	}
 	return d, nil
@@ -93,10 +100,10 @@ func (d *disk) beginEpoch(wallTime time.Time) (err error) {
 	if d.bootMark, err = d.log.BeginEpoch(wallTime); err != nil || d.Generation > 0 {
 		return err
 	}
-	if err := d.engine.SetCheckpoint(d.log.ListCheckpointIDs()[0]); err != nil {
+	if err := d.machine.SetCheckpoint(d.log.ListCheckpointIDs()[0]); err != nil {
 		return err
 	}
-	return d.engine.FlushGeneration()
+	return d.machine.FlushGeneration()
 }
 
 func getGroupID(d *wire.Descriptor, storeID uint32) raftlog.GroupID {

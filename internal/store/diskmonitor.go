@@ -37,8 +37,10 @@ func (m *diskMonitor) refresh() {
 	var capacity, available uint64
 	m.isRefreshing = true
 	s.runOnWorker(func() error {
-		capacity, available = s.engine.GetDiskUsage()
-		return s.engine.ExpireRequests(now, wallTime)
+		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil { // Some file systems do not report it.
+			capacity, available = usage.TotalBytes, usage.AvailBytes
+		}
+		return s.machine.ExpireRequests(now, wallTime)
 	}, func(err error) {
 		m.isRefreshing = false
 		if err != nil {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/store/apply"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
@@ -176,7 +178,7 @@ func (m *loadMonitor) estimateSizes() {
 	m.isEstimating = true
 	s.runOnWorker(func() (err error) {
 		for index := 0; index < count && err == nil; index++ {
-			sizes[index], err = s.engine.EstimateSize(descriptors[index].StartKey, descriptors[index].EndKey)
+			sizes[index], err = s.engine.EstimateSize(apply.GetSpan(descriptors[index]))
 		}
 		return err
 	}, func(err error) {

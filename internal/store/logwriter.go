@@ -107,7 +107,7 @@ func (w *logWriter) saveHardState(r *replica) {
 
 // saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
 func (w *logWriter) saveStateGeneration() {
-	if generation := w.store.engine.GetGeneration(); generation > w.stateGeneration {
+	if generation := w.store.machine.GetGeneration(); generation > w.stateGeneration {
 		w.open.SetStateGeneration(generation)
 		w.stateGeneration = generation
 	}

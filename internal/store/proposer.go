@@ -50,7 +50,7 @@ func newProposer(s *Store) *proposer {
 
 func (p *proposer) tick() {
 	p.rounds.tick()
-	p.throttle.tick(p.store.engine.GetRequestMemoryUse())
+	p.throttle.tick(p.store.machine.GetRequestMemoryUse())
 	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
 }
 

@@ -3,13 +3,13 @@ package store
 import (
 	"errors"
 	"slices"
-	"time"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 // The unit of read cost is one point lookup.
@@ -59,9 +59,9 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
-	// loopReads has the point reads of this iteration, and loopKeys their keys.
-	loopReads []*read
-	loopKeys  [][]byte
+	// loopReads has the point reads of this iteration, and loopLookups their keys.
+	loopReads   []*read
+	loopLookups []storage.Lookup
 }
 
 func newReader(s *Store) *reader {
@@ -160,10 +160,13 @@ func (r *reader) tryStart(item *read) bool {
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
 		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
-		if r.store.config.DisableLoopReads || request.Scan != nil || len(r.loopKeys)+len(request.Keys) > maxLoopReads {
+		if r.store.config.DisableLoopReads || request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
 		} else {
-			r.loopReads, r.loopKeys = append(r.loopReads, item), append(r.loopKeys, request.Keys...)
+			r.loopReads = append(r.loopReads, item)
+			for _, key := range request.Keys {
+				r.loopLookups = append(r.loopLookups, storage.Lookup{Key: key})
+			}
 		}
 		r.trigger.Schedule()
 	}
@@ -173,22 +176,20 @@ func (r *reader) tryStart(item *read) bool {
 // runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
 // others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
 func (r *reader) runLoopReads() {
-	keyIndex, prefetchedCount := 0, 0
+	if !r.store.isHalted {
+		r.store.engine.TryGet(r.loopLookups, nil)
+	}
+	keyIndex := 0
 	for _, item := range r.loopReads {
 		if r.store.isHalted {
 			break
 		}
 		values := make([][]byte, 0, len(item.request.Keys))
-		for index, key := range item.request.Keys {
-			if start := keyIndex + index; start >= prefetchedCount {
-				prefetchedCount = min(start+state.MaxPrefetchKeys, len(r.loopKeys))
-				r.store.engine.Prefetch(r.loopKeys[start:prefetchedCount])
-			}
-			value, isKnown := r.store.engine.TryGet(key)
-			if !isKnown {
+		for _, lookup := range r.loopLookups[keyIndex:][:len(item.request.Keys)] {
+			if !lookup.IsDone {
 				break
 			}
-			values = append(values, value)
+			values = append(values, lookup.Value)
 		}
 		keyIndex += len(item.request.Keys)
 		if item.response.Values, item.knownCount = values, len(values); item.knownCount < len(item.request.Keys) {
@@ -201,8 +202,8 @@ func (r *reader) runLoopReads() {
 		r.finish(item, nil)
 	}
 	clear(r.loopReads)
-	clear(r.loopKeys)
-	r.loopReads, r.loopKeys = r.loopReads[:0], r.loopKeys[:0]
+	clear(r.loopLookups)
+	r.loopReads, r.loopLookups = r.loopReads[:0], r.loopLookups[:0]
 }
 
 func (r *reader) admit(item *read) {
@@ -290,12 +291,18 @@ func (r *reader) startJob(job []*read) {
 		}
 	}
 	r.store.runOnWorker(func() error {
-		if keys := collectPendingKeys(job, now); len(keys) > 1 {
-			r.store.engine.ReadAhead(keys)
-		}
+		var lookups []*read
 		for _, item := range job {
-			item.run(r.store.engine, item.call.deadline <= now)
+			switch {
+			case item.call.deadline <= now:
+				item.err = errReadExpired
+			case item.request.Scan != nil:
+				item.response.Page, item.err = r.store.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer)
+			default:
+				lookups = append(lookups, item)
+			}
 		}
+		readPendingKeys(r.store.engine, lookups)
 		return nil
 	}, func(err error) {
 		r.jobCount--
@@ -311,31 +318,22 @@ func (r *reader) startJob(job []*read) {
 	})
 }
 
-// collectPendingKeys returns the keys that job will look up.
-func collectPendingKeys(job []*read, now time.Duration) (keys [][]byte) {
-	for _, item := range job {
-		if item.request.Scan == nil && item.call.deadline > now {
-			item.forEachPending(func(index int) { keys = append(keys, item.request.Keys[index]) })
-		}
-	}
-	return keys
-}
-
 var errReadExpired = errors.New("the deadline passed in the queue")
 
-// run is the part of a read that runs on a worker.
-func (i *read) run(engine *state.Engine, isExpired bool) {
-	switch {
-	case isExpired:
-		i.err = errReadExpired
-	case i.request.Scan != nil:
-		i.response.Page, i.err = engine.Scan(i.request.Scan, i.rangeEnd, i.pageBuffer)
-	default:
-		i.response.Values = append(i.response.Values, make([][]byte, len(i.request.Keys)-i.knownCount)...)
-		i.forEachPending(func(index int) {
-			if i.err == nil {
-				i.response.Values[index], i.err = engine.Get(i.request.Keys[index])
+// readPendingKeys reads the keys of items in one batch. An error fails only the items that it concerns.
+func readPendingKeys(engine storage.Engine, items []*read) {
+	var lookups []storage.Lookup
+	for _, item := range items {
+		item.forEachPending(func(index int) { lookups = append(lookups, storage.Lookup{Key: item.request.Keys[index]}) })
+	}
+	_, batchErr := engine.Get(lookups, nil)
+	for _, item := range items {
+		item.response.Values = append(item.response.Values, make([][]byte, len(item.request.Keys)-item.knownCount)...)
+		item.forEachPending(func(index int) {
+			if batchErr != nil && item.err == nil {
+				_, item.err = engine.Get(lookups[:1], nil)
 			}
+			item.response.Values[index], lookups = lookups[0].Value, lookups[1:]
 		})
 	}
 }
@@ -358,7 +356,7 @@ func (r *reader) finish(item *read, jobErr error) {
 
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
-	item.response.IsRecovering = !r.store.engine.IsWarm()
+	item.response.IsRecovering = !r.store.isWarm()
 	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)

@@ -55,13 +55,13 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 	}
 	r.stop()
 	s.mustRunOnWorker("recover a range", func() error {
-		batch := s.engine.NewBatch()
+		batch := s.machine.NewBatch()
 		batch.DestroyRange(old, math.MaxUint32, false)
 		batch.CreateRange(recovered)
 		if err := batch.Commit(); err != nil {
 			return err
 		}
-		return s.engine.FlushGeneration() // no log entry would repeat this after a crash
+		return s.machine.FlushGeneration() // no log entry would repeat this after a crash
 	}, func() {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
 		s.forgetReplica(r, math.MaxUint32)

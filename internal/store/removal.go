@@ -59,7 +59,7 @@ func (r *replica) destroy(tombstone uint32) {
 	s, d := r.store, r.descriptor()
 	r.stop()
 	s.mustRunOnWorker("destroy a replica", func() error {
-		batch := s.engine.NewBatch()
+		batch := s.machine.NewBatch()
 		batch.DestroyRange(d, tombstone, true)
 		return batch.Commit()
 	}, func() {

@@ -9,8 +9,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 const (
@@ -38,7 +38,7 @@ type snapshotReceiver struct {
 type incomingSnapshot struct {
 	conn   event.Conn
 	state  *wire.RangeState
-	writer *state.SnapshotWriter
+	writer *apply.SnapshotWriter
 	// isBusy means that a request is being served. isInstalling reserves the snapshot's keys.
 	isBusy, isInstalling, isAborted bool
 	requestCount                    int
@@ -94,7 +94,7 @@ func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
 	transfer := &incomingSnapshot{conn: c.conn, state: offer.State.CloneVT()}
 	s.transfers = append(s.transfers, transfer)
 	s.serve(c, transfer, func() (err error) {
-		transfer.writer, err = store.engine.NewSnapshotWriter(transfer.state)
+		transfer.writer, err = store.machine.NewSnapshotWriter(transfer.state)
 		return err
 	}, func() { c.reply(&wire.Message{}) })
 }

@@ -10,7 +10,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
-	"github.com/zephyrline/zephyr/internal/store/state"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 const (
@@ -44,7 +44,7 @@ type snapshotSender struct {
 type outgoingSnapshot struct {
 	replica  *replica
 	target   *wire.Replica
-	snapshot *state.Snapshot
+	snapshot *apply.Snapshot
 	peer     *rpc.Peer
 }
 
@@ -85,7 +85,7 @@ func canStartTransfer(runningCount, retainedMemTableCount int) bool {
 }
 
 func (s *snapshotSender) startTransfers() {
-	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.store.engine.CountRetainedMemTables()) {
+	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.store.engine.GetStatus().RetainedMemTableCount) {
 		transfer := s.queued[0]
 		s.queued = slices.Delete(s.queued, 0, 1)
 		if transfer.replica.isStopped || !s.store.peers.isLive(transfer.target.Store.Id) {
@@ -96,7 +96,7 @@ func (s *snapshotSender) startTransfers() {
 		transfer.peer = rpc.NewPeer(s.store.loop, transfer.target.Store.Address)
 		rangeID := transfer.replica.getRangeID()
 		s.store.runOnWorker(func() (err error) {
-			transfer.snapshot, err = s.store.engine.NewSnapshot(rangeID)
+			transfer.snapshot, err = s.store.machine.NewSnapshot(rangeID)
 			return err
 		}, func(err error) {
 			if err == nil && transfer.replica.isStopped {

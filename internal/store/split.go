@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/store/apply"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -97,7 +99,7 @@ func (l *leadership) splitInMiddle(c call) {
 	s, d := l.replica.store, l.replica.descriptor()
 	var key []byte
 	s.runOnWorker(func() (err error) {
-		key, err = s.engine.FindSplitKey(d.StartKey, d.EndKey)
+		key, err = s.engine.FindSplitKey(apply.GetSpan(d))
 		return err
 	}, func(err error) {
 		switch {

@@ -6,14 +6,17 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
-	"github.com/zephyrline/zephyr/internal/store/state"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
 
@@ -31,7 +34,8 @@ type Store struct {
 	self      *wire.Member
 	clusterID uint64
 
-	engine    *state.Engine
+	engine    storage.Engine
+	machine   *apply.StateMachine
 	link      *member.Link
 	announcer *witness.Announcer
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
@@ -78,7 +82,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	}
 	s := &Store{
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics),
-		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, calls: rpc.NewPool(loop),
+		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, machine: disk.machine, calls: rpc.NewPool(loop),
 	}
 	s.replicas = newReplicaSet(disk.Tombstones, disk.groups)
 	s.peers = newPeerSet(s, disk.log.GetPeerMarks())
@@ -158,7 +162,13 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 // IsReady reports whether the store has joined, has reached its controller, has a working disk,
 // has indexed its SSTs and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && s.engine.IsWarm() && !s.isStopping && !s.isHalted
+	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && s.isWarm() && !s.isStopping && !s.isHalted
+}
+
+// isWarm reports whether reads have reached their full speed after the boot.
+func (s *Store) isWarm() bool {
+	engine, isPebble := s.engine.(*pebbleengine.Engine)
+	return !isPebble || engine.IsWarm()
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
@@ -208,7 +218,7 @@ func (s *Store) Close(done func()) {
 		var err error
 		s.loop.Go(func() {
 			if isClean {
-				err = s.engine.Flush() // only shortens the replay at the next start
+				err = s.engine.Flush(storage.Urgent) // only shortens the replay at the next start
 			}
 			err = errors.Join(err, s.engine.Close(), s.log.file.Close())
 		}, func() {

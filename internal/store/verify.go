@@ -43,7 +43,7 @@ func (r *replica) computeChecksum() {
 		}
 	}
 	r.checksum = result
-	snapshot, err := s.engine.NewSnapshot(r.getRangeID())
+	snapshot, err := s.machine.NewSnapshot(r.getRangeID())
 	if err != nil {
 		finish(err)
 		return

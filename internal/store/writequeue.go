@@ -98,7 +98,7 @@ func (l *leadership) prefetchPendingWrites() int {
 	for _, write := range writes {
 		prefetch.BytesForRead(unsafe.SliceData(write.Key), min(len(write.Key)+len(write.Body), maxBytesPerWrite))
 	}
-	l.replica.store.engine.PrefetchRequests(writes)
+	l.replica.store.machine.PrefetchRequests(writes)
 	return len(writes)
 }
 
@@ -124,7 +124,7 @@ func (l *leadership) addToProposal(p *proposal, batch *writeBatch) (byteCount in
 				batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 				continue
 			}
-			if batch.results[index] = s.engine.LookupRequest(write, wallTime); batch.results[index] != nil {
+			if batch.results[index] = s.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
 				continue
 			}
 			q.inFlight[write.RequestHashLow] = struct{}{}

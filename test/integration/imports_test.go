@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"internal/bench/localcluster"},
 	{"client", "internal/control/bootstrap", "internal/client/adminclient", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
-	{"internal/witness", "internal/control/placement", "internal/store/state", "internal/net/transport", "internal/testutil/simloop"},
+	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/net/transport", "internal/testutil/simloop"},
 	{"internal/storage/lsm", "internal/storage/pebbleengine", "internal/storage/storagetest"},
 	{"internal/storage/table"},
 	{"internal/storage/page", "internal/storage/blockio"},

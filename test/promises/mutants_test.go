@@ -27,10 +27,10 @@ var mutants = []struct {
 		File: "internal/store/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/store/state/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+		File: "internal/store/apply/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
 	}},
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
-		File: "internal/store/state/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
+		File: "internal/store/apply/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",
 	}},
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
 		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",

@@ -5,13 +5,16 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
-	"github.com/zephyrline/zephyr/internal/store/state"
 )
 
 // This file inspects disk images of stores.
@@ -56,12 +59,11 @@ func (s *scenario) readGroup(store *node, key string) *raftlog.Recovered {
 
 // readState returns the flushed state of a range, or nil.
 func (s *scenario) readState(image vfs.FS, rangeID uint64) *wire.RangeState {
-	engine, err := state.Open(state.Options{FS: image, Directory: s.getDirectory(image, "state"), CacheBytes: 1 << 20, IsDeterministic: true})
+	summary, err := apply.ReadSummary(pebbleengine.Open, storage.Options{
+		FS: image, Directory: s.getDirectory(image, "state"), MemoryBytes: 1 << 20, IsDeterministic: true,
+	})
 	require.NoError(s.t, err)
-	defer func() { require.NoError(s.t, engine.Close()) }()
-	ranges, _, err := engine.Load()
-	require.NoError(s.t, err)
-	for _, rangeState := range ranges {
+	for _, rangeState := range summary.Ranges {
 		if rangeState.Range.RangeId == rangeID {
 			return rangeState
 		}

@@ -1,6 +1,6 @@
 package simulation
 
-const dedupPackage, statePackage = "internal/store/dedup", "internal/store/state"
+const dedupPackage, statePackage = "internal/store/dedup", "internal/store/apply"
 
 // clockMutants remove the rules that make a retry safe under delays and wrong clocks, and its
 // record fair.
@@ -10,9 +10,9 @@ var clockMutants = []mutant{
 	{"expired-request-is-new", simulationPackage, replace("store/dedup/table.go", " || t.GetHistory().mayContain(hash.getDigest(), firstSent)", "")},
 	{"history-is-a-horizon", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
 	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
-	{"snapshot-omits-history", statePackage, replace("store/state/snapshot.go", "history: e.requests.table.GetHistory(),", "")},
-	{"history-is-not-loaded", statePackage, replace("store/state/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
-	{"future-horizon-is-kept", statePackage, replace("store/state/request_history.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
+	{"snapshot-omits-history", statePackage, replace("store/apply/snapshot.go", "history: m.requests.table.GetHistory(),", "")},
+	{"history-is-not-loaded", statePackage, replace("store/apply/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
+	{"future-horizon-is-kept", statePackage, replace("store/apply/request_history.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
 	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", "b.finished = b.Finish(nil)", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},

@@ -9,9 +9,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
 
-	"github.com/zephyrline/zephyr/internal/store/state"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // FileDamage durably changes the file or directory with the given path.
@@ -89,7 +90,7 @@ func (n *Node) ListFiles() []string {
 			continue
 		}
 		// Opening deletes the obsolete SSTs from image. It may fail for a damaged state.
-		if engine, openErr := state.Open(state.Options{FS: image, Directory: filePath, CacheBytes: 1 << 20, IsDeterministic: true}); openErr == nil {
+		if engine, openErr := pebbleengine.Open(storage.Options{FS: image, Directory: filePath, MemoryBytes: 1 << 20, IsDeterministic: true}); openErr == nil {
 			err = errors.Join(err, engine.Close())
 		}
 	}

@@ -1,0 +1,167 @@
+package apply
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// Outcome is the effect of one log entry. Every replica computes the same one.
+type Outcome struct {
+	// State is a new value. It shares the descriptor of the previous state if that is unchanged.
+	State *wire.RangeState
+	// IsRejected means that the entry changed only the applied position.
+	IsRejected bool
+	// Results has one element per write, if they were requested and the entry is not rejected.
+	Results []*wire.WriteResult
+	// Children are the ranges that a split created, in key order.
+	Children []*wire.RangeState
+}
+
+// Apply applies the entry at position to the range whose state is current. command is nil for an
+// empty entry. For a merge, absorbed is the local state of the frozen right range. Conditions see
+// the earlier writes of the batch. The batch retains no bytes of command.Writes.
+//
+// An error, such as a failed lookup, is local to this replica and ends the batch without effect.
+func (b *Batch) Apply(
+	current *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState, returnsResults bool,
+) (Outcome, error) {
+	if b.err != nil {
+		return Outcome{}, b.err
+	}
+	outcome := Outcome{
+		State:      &wire.RangeState{Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion},
+		IsRejected: isRejected(current.Range, command),
+	}
+	b.states[current.Range.RangeId] = outcome.State
+
+	var err error
+	switch {
+	case outcome.IsRejected:
+	case command.GetChange() != nil:
+		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
+	case len(command.GetWrites()) > 0:
+		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
+	}
+	if err != nil {
+		b.endOnError(fmt.Errorf("apply entry %v of range %d: %w", position, current.Range.RangeId, err))
+		return Outcome{}, b.err
+	}
+	return outcome, nil
+}
+
+// isRejected reports whether command was proposed for a descriptor that d has superseded.
+func isRejected(d *wire.Descriptor, command *wire.Command) bool {
+	if change := command.GetChange(); change != nil {
+		return change.BaseGeneration != d.Generation
+	}
+	if len(command.GetWrites()) == 0 {
+		return false
+	}
+	return command.WitnessEpoch != d.WitnessEpoch || d.FrozenFor != nil ||
+		slices.ContainsFunc(command.Writes, func(write *wire.Write) bool { return !routing.ContainsKey(d, write.Key) })
+}
+
+// applyChange updates state and returns the states of the children.
+func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbed *wire.RangeState) ([]*wire.RangeState, error) {
+	if change.Range.GetRangeId() != state.Range.RangeId {
+		return nil, fmt.Errorf("the change has a descriptor of range %d", change.Range.GetRangeId())
+	}
+	if right := change.Absorbed; right != nil {
+		if local := absorbed.GetRange(); local.GetRangeId() != right.RangeId || local.GetFrozenFor() == nil {
+			return nil, fmt.Errorf("the merge requires a frozen local replica of range %d", right.RangeId)
+		}
+		state.LastVersion = max(state.LastVersion, absorbed.LastVersion)
+		b.deleteRange(right.RangeId, math.MaxUint32)
+	}
+	state.Range = change.Range
+	err := b.putRange(state)
+
+	var children []*wire.RangeState
+	for _, d := range change.Children {
+		child := &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: state.LastVersion}
+		children = append(children, child)
+		err = errors.Join(err, b.putRange(child))
+	}
+	return children, err
+}
+
+// applyWrites evaluates the writes of command in order and advances state.LastVersion.
+func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, returnsResults bool) ([]*wire.WriteResult, error) {
+	if b.sectionRangeID != state.Range.RangeId {
+		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
+	}
+	b.entryCount++
+	var results []*wire.WriteResult
+	var resultValues []wire.WriteResult
+	if returnsResults {
+		results = make([]*wire.WriteResult, len(command.Writes))
+		resultValues = make([]wire.WriteResult, len(command.Writes))
+	}
+	for index, write := range command.Writes {
+		var result wire.WriteResult
+		buffered, err := b.applyWrite(state, write, command.UnixNanoseconds, &result)
+		if err != nil {
+			return nil, err
+		}
+		b.section.Add(write, &result)
+		if !returnsResults {
+			continue
+		}
+		results[index] = &resultValues[index]
+		resultValues[index] = wire.WriteResult{
+			Code: result.Code, Version: result.Version, ModifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
+			Previous: result.Previous, IsFinal: buffered != nil,
+		}
+		if buffered != nil {
+			if buffered.entryNumber == b.entryCount {
+				buffered.result.IsFinal = false
+			}
+			buffered.result, buffered.entryNumber = results[index], b.entryCount
+		}
+	}
+	return results, nil
+}
+
+// applyWrite fills result. It returns the key's new state, or nil if the condition failed.
+func (b *Batch) applyWrite(
+	state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult,
+) (*bufferedWrite, error) {
+	if write.IfVersion != 0 || write.IfAbsent || write.ReturnPrevious {
+		value, err := b.readValue(write.Key)
+		if err != nil {
+			return nil, err
+		}
+		if (write.IfAbsent && len(value) > 0) || (write.IfVersion != 0 && write.IfVersion != keys.GetVersion(value)) {
+			result.Code = wire.Code_CODE_FAILED_PRECONDITION
+			return nil, nil
+		}
+		if write.ReturnPrevious && len(value) > 0 {
+			result.Previous = bytes.Clone(value)
+		}
+	}
+	if !write.IsDelete && !keys.IsSystem(write.Key) {
+		state.LastVersion++
+		result.Version, result.ModifiedUnixNanoseconds = state.LastVersion, unixNanoseconds
+	}
+	return b.writes.addWrite(write, result.Version, unixNanoseconds), nil
+}
+
+// readValue returns the value of key after the earlier writes of the batch, empty if there is
+// none. It is valid until the next call.
+func (b *Batch) readValue(key []byte) ([]byte, error) {
+	if buffered := b.writes.findWrite(key); buffered != nil {
+		return buffered.Value, nil
+	}
+	lookups := []storage.Lookup{{Key: key}}
+	_, err := b.machine.engine.Get(lookups, nil)
+	return lookups[0].Value, err
+}

@@ -1,0 +1,125 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
+)
+
+// maxPooledArenaBytes keeps the buffers of an unusually large batch out of the pool.
+const maxPooledArenaBytes = 1 << 20
+
+var errBatchEnded = errors.New("the batch has already ended")
+
+// batchBuffers is the reusable memory of a Batch.
+type batchBuffers struct {
+	writes writeBuffer
+	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
+	changes storage.Batch
+	// states has the newest state of each range that the batch changed and did not destroy.
+	states map[uint64]*wire.RangeState
+	// section collects the deduplication records of sectionRangeID, and blob the finished sections.
+	section        dedup.SectionBuilder
+	sectionRangeID uint64
+	blob           []byte
+}
+
+var batchBufferPool = sync.Pool{New: func() any {
+	return &batchBuffers{states: map[uint64]*wire.RangeState{}}
+}}
+
+// Batch applies log entries of any number of ranges. Nothing is visible before Commit, which is
+// atomic. A batch belongs to one goroutine, and concurrent batches must touch different ranges.
+// It ends with Commit, Abort or its first error.
+type Batch struct {
+	*batchBuffers
+	machine *StateMachine
+	// entryCount numbers the entries with writes.
+	entryCount int
+	// err is set once the batch has ended.
+	err error
+}
+
+// NewBatch returns an empty batch.
+func (m *StateMachine) NewBatch() *Batch {
+	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), machine: m}
+}
+
+// CreateRange stores state as a new replica. An error is returned by Commit.
+func (b *Batch) CreateRange(state *wire.RangeState) {
+	if b.err == nil {
+		b.endOnError(b.putRange(state))
+	}
+}
+
+// DestroyRange deletes the replica of d, and its keys if deletesKeys is set. Unless tombstone is
+// 0, it is recorded as a destroyed replica ID.
+func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys bool) {
+	if b.err != nil {
+		return
+	}
+	b.deleteRange(d.RangeId, tombstone)
+	if deletesKeys {
+		b.writes.deleteSpan(d.StartKey, d.EndKey)
+		b.changes.DeletedSpans = append(b.changes.DeletedSpans, storage.Span{Start: d.StartKey, End: d.EndKey})
+	}
+}
+
+func (b *Batch) putRange(state *wire.RangeState) error {
+	b.states[state.Range.RangeId] = state
+	return putDescriptorRecord(&b.changes, state.Range)
+}
+
+func (b *Batch) deleteRange(rangeID uint64, tombstone uint32) {
+	delete(b.states, rangeID)
+	deleteRangeRecords(&b.changes, rangeID, tombstone)
+}
+
+// Commit makes the batch visible to new readers and to LookupRequest. It is durable after the
+// next flush. Commit blocks during a write stall.
+func (b *Batch) Commit() error {
+	if b.err != nil {
+		return b.err
+	}
+	defer b.Abort()
+	changesRanges := len(b.changes.Writes) > 0
+	for index := range b.writes.writes {
+		b.changes.Writes = append(b.changes.Writes, b.writes.writes[index].Write)
+	}
+	// The keys are distinct, so the order of iteration has no effect.
+	for _, state := range b.states {
+		putAppliedRecord(&b.changes, state)
+	}
+	b.blob = b.section.Finish(b.blob)
+	if err := b.machine.requests.commitBatch(&b.changes, b.blob); err != nil {
+		return fmt.Errorf("commit storage batch: %w", err)
+	}
+	if changesRanges {
+		b.machine.dependencies.changeCount.Add(1)
+	}
+	return nil
+}
+
+// Abort discards the batch. It has no effect on a batch that has ended.
+func (b *Batch) Abort() { b.endOnError(errBatchEnded) }
+
+// endOnError releases the batch's resources if err is its first error.
+func (b *Batch) endOnError(err error) {
+	if err == nil || b.err != nil {
+		return
+	}
+	b.err = err
+	if cap(b.writes.arena) <= maxPooledArenaBytes {
+		b.writes.reset()
+		clear(b.changes.Writes)
+		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
+		clear(b.states)
+		b.blob = b.section.Finish(b.blob)[:0]
+		batchBufferPool.Put(b.batchBuffers)
+	}
+	b.batchBuffers = nil
+}

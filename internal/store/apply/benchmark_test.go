@@ -1,0 +1,168 @@
+package apply
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+var (
+	benchmarkKeyCount   = flag.Int("key-count", 1_000_000, "keys that BenchmarkEngine preloads")
+	benchmarkCacheBytes = flag.Int64("cache-bytes", 0, "Options.MemoryBytes of BenchmarkEngine")
+)
+
+const (
+	benchmarkBucketCount = 4000
+	benchmarkBodyBytes   = 120
+	writesPerBatch       = 100
+	// writeInterval advances the clock of the deduplication table.
+	writeInterval = 10 * time.Microsecond
+)
+
+// workload generates the keys of a store with two kinds of buckets. Even ones have random keys,
+// and odd ones ascending keys. Both delete their oldest keys.
+type workload struct {
+	*testStore
+	random     *rand.ChaCha8
+	writeCount int
+	// A bucket has the keys with sequence numbers in [firstSequences, nextSequences).
+	firstSequences, nextSequences [benchmarkBucketCount]int
+	writes                        []*wire.Write
+}
+
+func (w *workload) pickIndex(count int) int { return int(w.random.Uint64() % uint64(count)) }
+
+func (w *workload) formatKey(bucket, sequence int) []byte {
+	hash := xxh3.Hash128(binary.AppendUvarint(binary.AppendUvarint(nil, uint64(bucket)), uint64(sequence)))
+	if bucket%2 == 0 {
+		return fmt.Appendf(nil, "tenant-%05d\x00media/%02x/%016x%016x.jpg", bucket, hash.Lo%16, hash.Hi, hash.Lo)
+	}
+	return fmt.Appendf(nil, "tenant-%05d\x00events/%06d/part-%09d-%016x.gz", bucket, sequence/1000, sequence, hash.Hi)
+}
+
+func (w *workload) addWrite(bucket int, isDelete bool) {
+	w.writeCount++
+	now := time.Duration(w.writeCount) * writeInterval
+	write := &wire.Write{
+		IsDelete: isDelete, RequestHashHigh: w.random.Uint64(), RequestHashLow: w.random.Uint64(),
+		FirstSentUnixMilliseconds: testTime.Add(now).UnixMilli(),
+	}
+	sequence := &w.firstSequences[bucket]
+	if !isDelete {
+		sequence, write.Body = &w.nextSequences[bucket], make([]byte, benchmarkBodyBytes)
+		_, _ = w.random.Read(write.Body)
+	}
+	write.Key = w.formatKey(bucket, *sequence)
+	*sequence++
+	if w.writes = append(w.writes, write); len(w.writes) == writesPerBatch {
+		batch := w.NewBatch()
+		outcome, err := batch.Apply(w.states[1], 1, newCommand(w.writes...), nil, false)
+		require.NoError(w.t, err)
+		require.NoError(w.t, batch.Commit())
+		w.states[1], w.writes = outcome.State, w.writes[:0]
+	}
+	if now%time.Second == 0 {
+		require.NoError(w.t, w.ExpireRequests(now, testTime.Add(now)))
+	}
+}
+
+// pickKeys returns existing keys, or keys that were never written.
+func (w *workload) pickKeys(count int, isMissing bool) (picked [][]byte) {
+	for range count {
+		bucket := w.pickIndex(benchmarkBucketCount)
+		key := w.formatKey(bucket, w.firstSequences[bucket]+w.pickIndex(w.nextSequences[bucket]-w.firstSequences[bucket]))
+		if isMissing {
+			key = append(key, '~')
+		}
+		picked = append(picked, key)
+	}
+	return picked
+}
+
+// measureCPU returns the CPU time of the process during run, in microseconds per operation.
+func measureCPU(b *testing.B, operationCount int, run func()) float64 {
+	var before, after syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	run()
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	return float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()) / 1000 / float64(operationCount)
+}
+
+func (w *workload) measureReads(b *testing.B, targets [][]byte, read func(key []byte) error) float64 {
+	return measureCPU(b, len(targets), func() {
+		for _, key := range targets {
+			if err := read(key); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
+
+// BenchmarkEngine preloads keys, and then alternates writes with uniform reads. The cost of a write
+// includes its generation, flushes and compactions. Run it with -benchtime 1x.
+func BenchmarkEngine(b *testing.B) {
+	const roundCount, getCount, scanCount = 8, 64_000, 3200
+	w := &workload{
+		testStore: openStore(b, storage.Options{Directory: b.TempDir(), MemoryBytes: *benchmarkCacheBytes}),
+		random:    rand.NewChaCha8([32]byte{}),
+	}
+	defer func() { require.NoError(b, w.Close()) }()
+	w.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	for index := range *benchmarkKeyCount {
+		w.addWrite(index*benchmarkBucketCount / *benchmarkKeyCount, false)
+	}
+
+	getKey := func(key []byte) error {
+		_, err := w.Get(key)
+		return err
+	}
+	scanFromKey := func(key []byte) error {
+		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd), nil)
+		return err
+	}
+	sums, writeCount := map[string]float64{}, *benchmarkKeyCount/16
+	for range roundCount {
+		sums["µs/write"] += measureCPU(b, writeCount, func() {
+			for index := range writeCount {
+				w.addWrite(w.pickIndex(benchmarkBucketCount), index%8 < 3)
+			}
+		})
+		w.measureReads(b, w.pickKeys(getCount, false), getKey)
+		sums["µs/get"] += w.measureReads(b, w.pickKeys(getCount, false), getKey)
+		sums["µs/missing"] += w.measureReads(b, w.pickKeys(getCount, true), getKey)
+		sums["µs/scan"] += w.measureReads(b, w.pickKeys(scanCount, false), scanFromKey)
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum/roundCount, unit)
+	}
+	size, err := w.engine.EstimateSize(GetSpan(w.states[1].Range))
+	require.NoError(b, err)
+	b.ReportMetric(float64(size)/float64(*benchmarkKeyCount+roundCount*writeCount/4), "bytes/key")
+}
+
+// BenchmarkScanTombstones measures one page that finds only deleted keys, before any compaction.
+func BenchmarkScanTombstones(b *testing.B) {
+	const keyCount = 1_000_000
+	s := openStore(b, storage.Options{Directory: b.TempDir(), IsDeterministic: true})
+	defer func() { require.NoError(b, s.Close()) }()
+	s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
+	s.writeSequence(keyCount, false)
+	s.writeSequence(keyCount, true)
+	for b.Loop() {
+		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil)
+		require.NoError(b, err)
+		require.NotEmpty(b, page.ResumeKey)
+	}
+}

@@ -1,0 +1,95 @@
+package apply
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// A RangeState is stored as two records, because every batch rewrites the applied position and
+// the version counter, while the much larger descriptor rarely changes.
+
+const appliedRecordBytes = 16
+
+func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
+	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
+	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), binary.BigEndian.AppendUint64(value, state.LastVersion))
+}
+
+func putDescriptorRecord(batch *storage.Batch, d *wire.Descriptor) error {
+	value, err := d.MarshalVT()
+	if err == nil {
+		batch.Set(encodeLocalKey(kindDescriptor, d.RangeId), value)
+	}
+	return err
+}
+
+// deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The
+// tombstone is part of the key, so that the highest one wins without a read.
+func deleteRangeRecords(batch *storage.Batch, rangeID uint64, tombstone uint32) {
+	batch.Delete(encodeLocalKey(kindApplied, rangeID))
+	batch.Delete(encodeLocalKey(kindDescriptor, rangeID))
+	if tombstone != 0 {
+		batch.Set(encodeLocalKey(kindTombstone, rangeID, uint64(tombstone)), nil)
+	}
+}
+
+func (r *Reader) readRangeState(rangeID uint64) (*wire.RangeState, error) {
+	descriptor, descriptorErr := r.Get(encodeLocalKey(kindDescriptor, rangeID))
+	applied, appliedErr := r.Get(encodeLocalKey(kindApplied, rangeID))
+	if err := errors.Join(descriptorErr, appliedErr); err != nil {
+		return nil, err
+	}
+	if descriptor == nil {
+		return nil, fmt.Errorf("the store has no replica of range %d", rangeID)
+	}
+	if len(applied) != appliedRecordBytes {
+		return nil, fmt.Errorf("the applied record of range %d has %d bytes, expected %d", rangeID, len(applied), appliedRecordBytes)
+	}
+	state := &wire.RangeState{
+		Range:           &wire.Descriptor{},
+		AppliedPosition: binary.BigEndian.Uint64(applied),
+		LastVersion:     binary.BigEndian.Uint64(applied[8:]),
+	}
+	if err := state.Range.UnmarshalVT(descriptor); err != nil {
+		return nil, fmt.Errorf("decode the descriptor of range %d: %w", rangeID, err)
+	}
+	return state, nil
+}
+
+// Load returns the state of every range in key order, and for each range with a destroyed replica
+// the highest destroyed replica ID.
+func (m *StateMachine) Load() (ranges []*wire.RangeState, tombstones map[uint64]uint32, err error) {
+	reader, err := m.NewReader(localSpan)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reader.Close()
+	return reader.readRanges()
+}
+
+func (r *Reader) readRanges() (ranges []*wire.RangeState, tombstones map[uint64]uint32, err error) {
+	var rangeIDs []uint64
+	start, end := getLocalSpan(kindDescriptor)
+	if err := r.ScanRaw(start, end, func(key, _ []byte) { rangeIDs = append(rangeIDs, getKeyComponent(key, 0)) }); err != nil {
+		return nil, nil, err
+	}
+	for _, rangeID := range rangeIDs {
+		state, err := r.readRangeState(rangeID)
+		if err != nil {
+			return nil, nil, err
+		}
+		ranges = append(ranges, state)
+	}
+	slices.SortStableFunc(ranges, func(a, b *wire.RangeState) int { return bytes.Compare(a.Range.StartKey, b.Range.StartKey) })
+
+	tombstones = map[uint64]uint32{}
+	start, end = getLocalSpan(kindTombstone)
+	err = r.ScanRaw(start, end, func(key, _ []byte) { tombstones[getKeyComponent(key, 0)] = uint32(getKeyComponent(key, 1)) })
+	return ranges, tombstones, err
+}

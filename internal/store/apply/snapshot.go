@@ -1,0 +1,116 @@
+package apply
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
+)
+
+// A chunk ends with the page or the blob that reaches targetChunkBytes.
+const targetChunkBytes = 256 << 10
+
+// Snapshot is a consistent view of one replica. It belongs to one goroutine at a time.
+type Snapshot struct {
+	reader *Reader
+	state  *wire.RangeState
+	// nextKey and nextBlobKey are where the next chunk starts. They are nil once all keys, or all
+	// deduplication records, have been returned.
+	nextKey, nextBlobKey []byte
+	// history is taken after the view, so it has every write whose record the view lacks.
+	history dedup.History
+}
+
+// NewSnapshot returns a view of the replica that includes every batch that has been committed.
+func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
+	reader, err := m.NewReader(storage.AllKeys)
+	if err != nil {
+		return nil, err
+	}
+	state, err := reader.readRangeState(rangeID)
+	if err != nil {
+		reader.Close()
+		return nil, fmt.Errorf("create snapshot: %w", err)
+	}
+	return &Snapshot{
+		reader: reader, state: state, nextKey: state.Range.StartKey, nextBlobKey: encodeLocalKey(kindRequestBlob),
+		history: m.requests.table.GetHistory(),
+	}, nil
+}
+
+// State returns the replica's state in this view.
+func (s *Snapshot) State() *wire.RangeState { return s.state }
+
+// NextChunk returns the next part of the keys, followed by the deduplication records. The last
+// chunk has IsLast set.
+func (s *Snapshot) NextChunk() (*wire.SnapshotChunk, error) {
+	chunk := &wire.SnapshotChunk{}
+	var err error
+	if s.nextKey != nil {
+		span := storage.Span{Start: s.nextKey, End: s.state.Range.EndKey}
+		chunk.Data, s.nextKey, err = s.reader.view.Export(span, targetChunkBytes)
+	}
+	if err == nil && s.nextKey == nil && s.nextBlobKey != nil {
+		chunk.RequestRecords, err = s.readRequestRecords(targetChunkBytes - len(chunk.Data))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read snapshot of range %d: %w", s.state.Range.RangeId, err)
+	}
+	chunk.IsLast = s.nextBlobKey == nil
+	return chunk, nil
+}
+
+// readRequestRecords returns the history, which is empty after the first call, followed by sections
+// that overlap the range.
+func (s *Snapshot) readRequestRecords(targetBytes int) (records []byte, err error) {
+	records = protowire.AppendBytes(nil, s.history.Encode())
+	s.history = dedup.History{}
+	start := s.nextBlobKey
+	_, end := getLocalSpan(kindRequestBlob)
+	s.nextBlobKey = nil
+	scanErr := s.reader.visitSpan(start, end, func(key, blob []byte) bool {
+		if len(records) >= targetBytes {
+			s.nextBlobKey = bytes.Clone(key)
+			return false
+		}
+		records, err = dedup.AppendOverlapping(records, blob, s.state.Range.StartKey, s.state.Range.EndKey)
+		return err == nil
+	})
+	return records, errors.Join(scanErr, err)
+}
+
+func appendPair(buffer, key, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(buffer, key), value)
+}
+
+// ComputeChecksum hashes the range state, keys and values. Replicas at the same position have the
+// same checksum. Deduplication records are excluded, because each store expires its own.
+func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err error) {
+	buffer, err := s.state.MarshalVT()
+	if err != nil {
+		return nil, 0, err
+	}
+	// Writes to a hasher cannot fail.
+	hasher := xxh3.New()
+	_, _ = hasher.Write(buffer)
+	err = s.reader.ScanRaw(s.state.Range.StartKey, s.state.Range.EndKey, func(key, value []byte) {
+		buffer = appendPair(buffer[:0], key, value)
+		_, _ = hasher.Write(buffer)
+		keyCount++
+	})
+	if err != nil {
+		return nil, 0, fmt.Errorf("compute checksum of range %d: %w", s.state.Range.RangeId, err)
+	}
+	sum := hasher.Sum128().Bytes()
+	return sum[:], keyCount, nil
+}
+
+// Close releases the view.
+func (s *Snapshot) Close() { s.reader.Close() }

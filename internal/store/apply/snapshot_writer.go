@@ -1,0 +1,133 @@
+package apply
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
+)
+
+var errSnapshotWriterEnded = errors.New("the snapshot writer has already ended")
+
+// SnapshotWriter writes a received snapshot to files and installs them. It belongs to one goroutine
+// at a time, and ends with Install, Abort or its first error.
+type SnapshotWriter struct {
+	machine           *StateMachine
+	state             *wire.RangeState
+	ingestion         storage.Ingestion
+	hasRequestRecords bool
+	hasLastChunk      bool
+	hasEnded          bool
+}
+
+// NewSnapshotWriter starts to receive the snapshot with the given state.
+func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWriter, error) {
+	d := state.GetRange()
+	if len(d.GetStartKey()) == 0 || d.StartKey[0] == keys.LocalPrefix || bytes.Compare(d.StartKey, d.EndKey) >= 0 {
+		return nil, fmt.Errorf("the snapshot of range %d has the invalid span [%q, %q)", d.GetRangeId(), d.GetStartKey(), d.GetEndKey())
+	}
+	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpan(d))}, nil
+}
+
+// Add validates and stores the next chunk.
+func (w *SnapshotWriter) Add(chunk *wire.SnapshotChunk) error {
+	if err := w.addChunk(chunk); err != nil {
+		w.Abort()
+		return fmt.Errorf("receive snapshot of range %d: %w", w.state.Range.RangeId, err)
+	}
+	return nil
+}
+
+func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
+	if w.hasEnded {
+		return errSnapshotWriterEnded
+	}
+	if w.hasLastChunk {
+		return errors.New("a chunk follows the last chunk")
+	}
+	w.hasLastChunk = chunk.IsLast
+	if err := w.ingestion.AddChunk(chunk.Data); err != nil {
+		return err
+	}
+	if chunk.IsLast {
+		if err := w.ingestion.Finish(); err != nil {
+			return err
+		}
+	}
+	if len(chunk.RequestRecords) == 0 {
+		return nil
+	}
+	encoded, historyBytes := protowire.ConsumeBytes(chunk.RequestRecords)
+	history, err := dedup.DecodeHistory(encoded) // also fails if ConsumeBytes did
+	if err != nil {
+		return err
+	}
+	w.hasRequestRecords = w.hasRequestRecords || len(chunk.RequestRecords) > historyBytes
+	return w.machine.requests.importRecords(history, chunk.RequestRecords[historyBytes:])
+}
+
+// Install replaces the range's keys and state, durably and in one step. replaced lists the local
+// replicas that the snapshot supersedes, each of which must overlap it: an older descriptor of the
+// same range, and ranges that were merged into it, which get a permanent tombstone. All their keys
+// are deleted, also those outside the new span. If disk space or file descriptors are exhausted,
+// nothing is installed, the writer has not ended, and Install may be repeated.
+//
+// The caller must discard a read or a Snapshot of the replaced ranges that began during the call. It
+// may see their old state without any keys.
+func (w *SnapshotWriter) Install(replaced []*wire.Descriptor) error {
+	err := w.install(replaced)
+	if !diskerror.IsExhaustion(err) {
+		w.Abort()
+	}
+	if err != nil {
+		return fmt.Errorf("install snapshot of range %d: %w", w.state.Range.RangeId, err)
+	}
+	return nil
+}
+
+func (w *SnapshotWriter) install(replaced []*wire.Descriptor) error {
+	if w.hasEnded {
+		return errSnapshotWriterEnded
+	}
+	if !w.hasLastChunk {
+		return errors.New("the last chunk is missing")
+	}
+	d := w.state.Range
+	span := GetSpan(d)
+	var records storage.Batch
+	putAppliedRecord(&records, w.state)
+	for _, old := range replaced {
+		if !routing.IsOverlapping(old, d) {
+			return fmt.Errorf("the replaced range %d does not overlap the snapshot", old.RangeId)
+		}
+		span = span.Extend(GetSpan(old))
+		if old.RangeId != d.RangeId {
+			deleteRangeRecords(&records, old.RangeId, math.MaxUint32)
+		}
+	}
+	if err := putDescriptorRecord(&records, d); err != nil {
+		return err
+	}
+	if err := w.flushDependencies(replaced); err != nil {
+		return err
+	}
+	return w.machine.generation.advance(func(key []byte) error {
+		records.Set(key, nil)
+		return w.ingestion.Install(span, records.Writes)
+	})
+}
+
+// Abort deletes the files that were not installed. It has no effect on a writer that has ended.
+func (w *SnapshotWriter) Abort() {
+	w.ingestion.Abort()
+	w.hasEnded = true
+}

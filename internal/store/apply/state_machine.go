@@ -1,0 +1,80 @@
+// Package apply is the replicated state machine of a store: the keys, range states and
+// deduplication records of all its ranges, in one storage.Engine.
+//
+// A crash loses a suffix of the committed batches. Each batch holds the applied position of its
+// ranges together with the effects, so the store recovers by replaying the Raft log from the
+// positions that Load returns.
+//
+// docs/formats.md describes the records.
+package apply
+
+import (
+	"fmt"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// formatVersion is that of the records, and independent of the engine's files.
+const formatVersion = "1"
+
+// StateMachine evaluates log entries and keeps their effects. It is safe for concurrent use.
+type StateMachine struct {
+	engine       storage.Engine
+	requests     *requestStore
+	dependencies installDependencies
+	generation   generationCounter
+}
+
+// New loads the state machine in engine, which stays the caller's to flush and to close. Above
+// maxRequestBytes, unless that is 0, the oldest deduplication records stay only on disk.
+func New(engine storage.Engine, maxRequestBytes int64) (*StateMachine, error) {
+	m := &StateMachine{engine: engine}
+	reader, err := m.NewReader(storage.AllKeys)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if err := m.recordFormat(reader); err != nil {
+		return nil, err
+	}
+	stamp, err := reader.readStamp()
+	if err != nil {
+		return nil, err
+	}
+	m.generation.durable.Store(stamp.Generation)
+	if m.requests, err = loadRequestStore(engine, reader, maxRequestBytes); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// recordFormat verifies the format version, or records it in an empty engine. As the first write,
+// the record is durable no later than any other.
+func (m *StateMachine) recordFormat(reader *Reader) error {
+	if isEmpty, err := reader.checkFormat(); err != nil || !isEmpty {
+		return err
+	}
+	m.dependencies.changeCount.Add(1)
+	return m.commitRecord(encodeLocalKey(kindFormat), []byte(formatVersion))
+}
+
+// checkFormat returns an error unless the engine is empty or has the current format version.
+func (r *Reader) checkFormat() (isEmpty bool, err error) {
+	version, err := r.Get(encodeLocalKey(kindFormat))
+	if err != nil || string(version) == formatVersion {
+		return false, err
+	}
+	keyCount, err := r.CountKeys(storage.AllKeys, 1)
+	if keyCount > 0 {
+		return false, fmt.Errorf("the data has format version %q, expected %q", version, formatVersion)
+	}
+	return true, err
+}
+
+func (m *StateMachine) commitRecord(key, value []byte) error {
+	return m.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value}}})
+}
+
+// GetSpan returns the keys of the range that d describes.
+func GetSpan(d *wire.Descriptor) storage.Span { return storage.Span{Start: d.StartKey, End: d.EndKey} }
