@@ -90,20 +90,36 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 		return "", 0, 0, err
 	}
 	reconnect, err := i.isolateNode(lagging)
-	time.Sleep(pickDuration(i.random, i.maxHoldTime/2)) // for elections without the lagging voter
+	holdTime := i.maxHoldTime/2 + pickDuration(i.random, i.maxHoldTime)
+	if i.random.IntN(3) > 0 {
+		// No mark reveals this rollback, so the guarantees for system ranges end at --dead-timeout.
+		err, holdTime = errors.Join(err, i.hideMarks(name, current)), min(holdTime, deadTimeout/2)
+	}
+	time.Sleep(time.Second + pickDuration(i.random, i.maxHoldTime/4)) // for elections without the lagging voter
 	age = pickDuration(i.random, pickElement(i.random, maxRollbackAges))
 	err = errors.Join(err, i.cluster.SaveDisk(name))
 	time.Sleep(age)
 	err = errors.Join(err, i.cluster.Kill(name))
 	i.logAction("alter the disk of %s, saved %v ago", name, age)
 	undo, stopError := i.startDisturbances([]string{current}, i.killNode, i.pauseNode, i.isolateNode)
-	err = errors.Join(err, stopError, alter(name), reconnect(), i.restartNode(name))
+	err = errors.Join(err, stopError, alter(name), reconnect(), i.cluster.Heal(name), i.restartNode(name))
 	if i.random.IntN(3) == 0 {
 		i.logAction("restart %s", lagging)
 		err = errors.Join(err, i.restartNode(lagging))
 	}
-	time.Sleep(i.maxHoldTime/2 + pickDuration(i.random, i.maxHoldTime))
+	time.Sleep(holdTime)
 	return name, oldID, age, errors.Join(err, undo())
+}
+
+// hideMarks lets the marks of the named store reach no node but peerName, until the store is healed.
+func (i *injector) hideMarks(name, peerName string) (err error) {
+	i.logAction("partition %s from all witnesses and stores but %s", name, peerName)
+	for _, node := range i.cluster.Nodes() {
+		if node.Role != localcluster.RoleCache && node.Name != name && node.Name != peerName {
+			err = errors.Join(err, i.cluster.Partition(name, node.Name))
+		}
+	}
+	return err
 }
 
 // replaceDisk returns once the store has a new ID. Until then the status can look healthy, and

@@ -21,6 +21,7 @@ const (
 	// progressTimeout only turns a hang into a finding. Nothing here asserts on speed.
 	progressTimeout = 90 * time.Second
 	pollInterval    = 100 * time.Millisecond
+	deadTimeout     = 4 * time.Second
 	cellCount       = 2
 	nativeCount     = 2
 )
@@ -29,7 +30,7 @@ const (
 // stores the smallest memtables, and make caches evict and shed.
 var nodeArguments = map[string][]string{
 	localcluster.RoleStore: {
-		"--memory=64MiB", "--dead-timeout=4s", "--witness-lease=1500ms",
+		"--memory=64MiB", "--dead-timeout=" + deadTimeout.String(), "--witness-lease=1500ms",
 		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s",
 	},
 	localcluster.RoleWitness: {"--memory=32MiB"},

@@ -134,7 +134,7 @@ func (c *Collector) useSource(node *wire.Member) *source {
 	s := c.findSource(node)
 	if s == nil {
 		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true}
-s.answeredAt = c.tickCount - c.host.CountSilentTicks(node.Id)
+		s.answeredAt = c.tickCount - c.host.CountSilentTicks(node.Id)
 		c.sources = append(c.sources, s)
 	}
 	s.neededAt = c.tickCount
