@@ -53,6 +53,12 @@ func (fs *tableFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 func (fs *tableFS) createMetadataFile(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file := &metadataFile{health: fs.health}
 	err := fs.health.retryWhileExhausted(func() (err error) {
+		// Pebble does not make a manifest's name durable before that of the marker which refers to it.
+		if strings.HasPrefix(fs.PathBase(name), "marker.") {
+			if err := syncAndClose(fs.OpenDir(fs.PathDir(name))); err != nil {
+				return err
+			}
+		}
 		file.File, err = fs.FS.Create(name, category)
 		return err
 	})
