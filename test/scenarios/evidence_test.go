@@ -428,3 +428,14 @@ func TestSilenceCountsForReplicasThatAppearLater(t *testing.T) {
 	s.RunFor(member.DefaultDeadTimeout)
 	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/3)
 }
+
+func TestLeaderThatHasAForgottenAcknowledgementRevealsTheRollback(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, restored, _ := s.getReplicas(leftKey)
+	s.dropMarks()
+	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
+	latest := s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	s.restartWithDisk(restored, image)
+	s.requireRebuilt(restored, d, latest)
+}
