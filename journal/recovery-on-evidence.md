@@ -42,7 +42,10 @@ rolls back past that, B returns and says "C is absent", and C is away.
 | The controller may call a store live once it has reported. | A test that restarts stores in turn stopped the second while the first was still absent. Stores now report that they are recovering. |
 | A learner's or an absent voter's position can set the floor like any other. | Found on paper. A replica that cannot campaign with the longest log blocks every election. So a learner sets no floor, and an absent voter campaigns without its own vote. |
 
-None of these lost a write. All cost availability.
+None of these lost a write. All cost availability. An independent review then found two holes that could.
+One is in the next section. The other needs two old disks of five: a voter answers and then receives an entry,
+which the leader commits before it crashes without its own sync, and answers too. No answer has the entry.
+So a new boot of any source now starts a new round of questions.
 
 ## The veto needs positions of unread ranges
 

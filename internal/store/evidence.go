@@ -52,7 +52,9 @@ func (s *Store) tickRecovery() {
 }
 
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
-	response := &wire.EvidenceResponse{StoreId: s.loop.GetIdentity().NodeID, Mark: s.peers.marks[request.From.GetId()]}
+	response := &wire.EvidenceResponse{
+		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.mark.BootEpoch, Mark: s.peers.marks[request.From.GetId()],
+	}
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
 		switch {

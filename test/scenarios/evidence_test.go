@@ -439,3 +439,25 @@ func TestLeaderThatHasAForgottenAcknowledgementRevealsTheRollback(t *testing.T) 
 	s.restartWithDisk(restored, image)
 	s.requireRebuilt(restored, d, latest)
 }
+
+// With five voters, two old disks and a leader that crashed before its own sync, the earlier answer
+// could lack a committed entry that the later one has lost.
+func TestAnswerFromBeforeAnotherVotersBootDoesNotCount(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	early, restarted, late := s.getReplicas(leftKey)
+	d := s.getRoute(leftKey).Range
+	late.Kill()
+	restarted.Kill()
+	restarted.Start()
+	s.RunFor(settleDelay)
+
+	questions := s.holdMessages(func(p *simloop.Packet) bool {
+		return p.From == restarted.Address && p.To == early.Address && p.Message.GetEvidenceRequest() != nil
+	})
+	late.Start()
+	s.RunFor(settleDelay)
+	s.requireError(s.startRead(restarted, d, leftKey, 0), wire.Code_CODE_UNAVAILABLE)
+	questions.release()
+	s.RunFor(settleDelay)
+	s.requireSuccess(s.startRead(restarted, d, leftKey, 0))
+}

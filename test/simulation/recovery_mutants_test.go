@@ -29,6 +29,7 @@ var recoveryMutants = []mutant{
 	{"learner-sets-floor", recoveryPackage, replace(verdictFile, "if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {", "{")},
 	{"loss-keeps-absent-voter-skipped", recoveryPackage, replace(verdictFile, "replica.IsAbsent && !needsAbsent", "replica.IsAbsent && (needsAbsent || true)")},
 
+	{"answer-outlasts-a-boot", scenariosPackage, replace(collectorFile, "\t\tc.startRound()\n", "")},
 	{"silent-voter-is-skipped-at-once", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "true")},
 	{"silent-voter-is-never-skipped", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.skipTicks", "false")},
 	{"empty-directory-is-not-a-loss", scenariosPackage, replace(collectorFile, "case s.isLost:", "case false:")},

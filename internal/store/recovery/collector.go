@@ -48,6 +48,11 @@ type Collector struct {
 	// sources has a few elements: the cell's witnesses, and the stores that somebody waits for.
 	sources []*source
 
+	// round rises whenever a store answers from a boot that is new to the collector. Only the answers
+	// to the questions of the current round count: before it crashed, that store may have committed an
+	// entry which it had not synced itself, and which the others received only after their answers.
+	round int
+
 	sentMark *wire.Mark
 	// hasAskedWitnesses is set once the reachable witnesses have had the chance to show a mark.
 	hasAskedWitnesses bool
@@ -194,16 +199,25 @@ func (c *Collector) sendCall(s *source) {
 		request.Mark = c.host.GetMark() // Sent any earlier, it would replace the proof of a rollback.
 	}
 	s.isCalling, s.isDue = true, false
+	round := c.round
 	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout, func(reply *wire.Message) {
 		s.isCalling = false
 		if !c.isClosed {
-			c.handleReply(s, request, reply.GetEvidenceResponse())
+			c.handleReply(s, round, request, reply.GetEvidenceResponse())
 		}
 	})
 }
 
+func (c *Collector) startRound() {
+	c.round++
+	for _, i := range c.ordered {
+		i.answers, i.asked = nil, nil
+		i.advance(false)
+	}
+}
+
 // handleReply takes a nil response for a failed call.
-func (c *Collector) handleReply(s *source, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
+func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequest, response *wire.EvidenceResponse) {
 	if s.isFailing = response == nil; s.isFailing {
 		s.isDue = true
 		for _, rangeID := range request.RangeIds {
@@ -217,8 +231,12 @@ func (c *Collector) handleReply(s *source, request *wire.EvidenceRequest, respon
 	}
 	s.isDue = s.isDue || s.storeID == 0 && request.Mark == nil
 	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
+	if !s.isLost && response.BootEpoch != s.bootEpoch {
+		s.bootEpoch = response.BootEpoch
+		c.startRound()
+	}
 	for _, evidence := range response.Replicas {
-		if i := c.inquiries[evidence.RangeId]; i != nil && !s.isLost {
+		if i := c.inquiries[evidence.RangeId]; i != nil && !s.isLost && (round == c.round || s.storeID == 0) {
 			i.record(s, evidence)
 		}
 	}

@@ -21,6 +21,8 @@ type source struct {
 	hasAnswered bool
 	// isLost means that the last answer came from another ID than storeID.
 	isLost bool
+	// bootEpoch is from the last answer of a store.
+	bootEpoch uint64
 	// isFailing means that the last call failed.
 	isFailing bool
 	// answeredAt is the tick of the last answer, or before that of the last heartbeat.

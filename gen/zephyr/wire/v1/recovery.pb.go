@@ -143,7 +143,9 @@ type EvidenceResponse struct {
 	// The newest mark of the asking store that the receiver had seen.
 	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// One per requested range, except those about which the receiver cannot tell yet.
-	Replicas      []*ReplicaEvidence `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []*ReplicaEvidence `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Of a store.
+	BootEpoch     uint64 `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *EvidenceResponse) GetReplicas() []*ReplicaEvidence {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *EvidenceResponse) GetBootEpoch() uint64 {
+	if x != nil {
+		return x.BootEpoch
+	}
+	return 0
 }
 
 // ReplicaEvidence is what a node knows about a range. A witness sets only last_position, and a
@@ -499,11 +508,13 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x0fEvidenceRequest\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12(\n" +
-	"\x04mark\x18\x03 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\x94\x01\n" +
+	"\x04mark\x18\x03 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\xb3\x01\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
 	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\x12;\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1f.zephyr.wire.v1.ReplicaEvidenceR\breplicas\"\xfb\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1f.zephyr.wire.v1.ReplicaEvidenceR\breplicas\x12\x1d\n" +
+	"\n" +
+	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xfb\x01\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

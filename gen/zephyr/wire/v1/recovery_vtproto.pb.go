@@ -69,6 +69,7 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 	r := new(EvidenceResponse)
 	r.StoreId = m.StoreId
 	r.Mark = m.Mark.CloneVT()
+	r.BootEpoch = m.BootEpoch
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaEvidence, len(rhs))
 		for k, v := range rhs {
@@ -272,6 +273,9 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.BootEpoch != that.BootEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -561,6 +565,11 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BootEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
@@ -899,6 +908,9 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.BootEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1381,6 +1393,25 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2336,6 +2367,25 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
