@@ -161,7 +161,13 @@ func execute[Request, Reply any](
 	results := make(chan result, 1)
 	var operation *clientcore.Operation
 	c.loop.Post(func() {
-		operation = start(c.core, request, timeout, func(reply *Reply, failure *wire.Error) { results <- result{reply, failure} })
+		operation = start(c.core, request, timeout, func(reply *Reply, failure *wire.Error) {
+			if borrowed, ok := any(reply).(*wire.GetReply); ok {
+				reply = any(borrowed.CloneVT()).(*Reply)
+			}
+			operation = nil
+			results <- result{reply, failure}
+		})
 	})
 	select {
 	case result := <-results:
@@ -171,7 +177,11 @@ func execute[Request, Reply any](
 		return result.reply, nil
 	case <-ctx.Done():
 		// The request aliases the caller's memory, so the loop must be done with it on return.
-		c.loop.Run(func() { operation.Cancel() })
+		c.loop.Run(func() {
+			if operation != nil {
+				operation.Cancel()
+			}
+		})
 		return nil, newContextError(ctx.Err())
 	case <-c.closed:
 		return nil, &Error{Code: CodeUnavailable, Message: ErrClosed.Error(), cause: ErrClosed}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/bench/checker"
@@ -95,11 +94,9 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if b.dataset, err = b.Workload.NewDataset(); err != nil {
 		return nil, err
 	}
-	ballast, err := newBallast(b.Workload.GetTotalRate() / float64(b.Share.Count))
-	if err != nil {
+	if err := tuneHeap(b.Workload.GetTotalRate() / float64(b.Share.Count)); err != nil {
 		return nil, err
 	}
-	defer runtime.KeepAlive(ballast)
 	defer func() {
 		b.disconnect()
 		err = errors.Join(err, b.cluster.close())

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
+	"github.com/zephyrline/zephyr/internal/base/goheap"
 )
 
 // getOwnCPUTime returns the CPU time that this process has used.
@@ -16,20 +18,28 @@ func getOwnCPUTime() time.Duration {
 }
 
 const (
-	// ballastBytesPerOperation spaces collections about 8 seconds apart. A mark phase takes tens of
+	// headroomBytesPerOperation spaces collections about 8 seconds apart. A mark phase takes tens of
 	// milliseconds at high rates, and must stay well under 1% of the time to stay out of the p99.
-	ballastBytesPerOperation = 6 << 10
-	// The ballast is at most the usable memory divided by ballastMemoryDivisor.
-	ballastMemoryDivisor = 32
+	headroomBytesPerOperation = 2 << 10
+	minHeadroomBytes          = 64 << 20
+	// The headroom is at most the usable memory divided by headroomMemoryDivisor.
+	headroomMemoryDivisor = 32
+	// The heap, with the checker's table, is expected to stay within heapHeadroomFactor times the headroom.
+	heapHeadroomFactor = 4
 )
 
-// newBallast returns an allocation that is never touched, so it takes no physical memory. While
-// it is reachable the collector waits for that much garbage. Without it the live heap is a few
-// megabytes at first, and a collection would delay the workers every few milliseconds.
-func newBallast(operationsPerSecond float64) ([]byte, error) {
+var heapTuning sync.Once
+
+// tuneHeap makes collections rare and gives the heap huge pages. Only the first call of a process has an effect.
+func tuneHeap(operationsPerSecond float64) error {
 	usableBytes, err := cgroup.GetUsableMemory()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return make([]byte, min(int64(operationsPerSecond*ballastBytesPerOperation), usableBytes/ballastMemoryDivisor)), nil
+	headroomBytes := min(max(int64(operationsPerSecond*headroomBytesPerOperation), minHeadroomBytes), usableBytes/headroomMemoryDivisor)
+	heapTuning.Do(func() {
+		goheap.UseHugePages(int(heapHeadroomFactor * headroomBytes))
+		goheap.KeepHeadroom(uint64(headroomBytes))
+	})
+	return nil
 }

@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/tableindex", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
-		"internal/net/budget", "internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/offheap",
+		"internal/net/budget", "internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",
 	},
 	{"internal/base/keys", "internal/base/event", "internal/base/intmap", "internal/base/queue", "internal/base/prefetch", "internal/storage/diskerror", "internal/storage"},
 	{"gen"},

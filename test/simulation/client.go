@@ -54,7 +54,7 @@ func (c *Cluster) NewClient() *Client {
 			core.Delete(body.Delete, timeout, finishWrite)
 		case *wire.Message_Get:
 			core.Get(body.Get, timeout, func(reply *wire.GetReply, failure *wire.Error) {
-				finish(&wire.Message{Body: &wire.Message_GetReply{GetReply: reply}}, failure)
+				finish(&wire.Message{Body: &wire.Message_GetReply{GetReply: reply.CloneVT()}}, failure)
 			})
 		case *wire.Message_List:
 			core.List(body.List, timeout, func(reply *wire.ListReply, failure *wire.Error) {

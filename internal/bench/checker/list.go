@@ -94,6 +94,7 @@ func (c *Checker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemC
 	} else {
 		p.checkCompleteness(&last)
 		listing.last = last
+		listing.last.text = bytes.Clone(last.text) // The caller may reuse page.
 		listing.pageStartedAt = c.table.clock.Add(1)
 	}
 	return p.objectCount + len(p.commonPrefixes)

@@ -1,24 +1,20 @@
 package checker
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 const (
-	shardBits = 10
+	// shardBits keeps the shards small, because one grows while its lock is held.
+	shardBits = 13
 	// filterWordBits makes the filter 16 MiB.
 	filterWordBits = 21
+	// multiplier is that of Fibonacci hashing.
+	multiplier = 0x9e3779b97f4a7c15
 )
 
 // table holds the state of each key that the run has written. Neither keys nor values contain
 // pointers, so the garbage collector does not scan them.
 type table struct {
-	shards [1 << shardBits]struct {
-		sync.Mutex
-		states map[uint64]keyState
-		_      [48]byte // One cache line for each shard.
-	}
+	shards [1 << shardBits]shard
 	// filter has a bit set for each key with a state, and for some others. Most reads are of keys
 	// that were never written, and taking a lock that another core held last costs a microsecond.
 	filter [1 << filterWordBits]atomic.Uint64
@@ -30,7 +26,6 @@ type table struct {
 // locateKey gives each run of 64 consecutive keys one shard and one word of the filter, since a
 // LIST reads them together.
 func locateKey(id uint64) (shardIndex, wordIndex, bit uint64) {
-	const multiplier = 0x9e3779b97f4a7c15
 	hash := id >> 6 * multiplier
 	hash = (hash ^ hash>>32) * multiplier
 	return hash >> (64 - shardBits), hash >> (64 - filterWordBits), 1 << (id % 64)
@@ -43,7 +38,7 @@ func (t *table) get(id uint64) keyState {
 	}
 	shard := &t.shards[shardIndex]
 	shard.Lock()
-	state := shard.states[id]
+	state := shard.get(id)
 	shard.Unlock()
 	return state
 }
@@ -57,13 +52,10 @@ func (t *table) update(id uint64, change func(keyState) keyState) keyState {
 	shard := &t.shards[shardIndex]
 	shard.Lock()
 	defer shard.Unlock()
-	if shard.states == nil {
-		shard.states = make(map[uint64]keyState)
-	}
-	previous := shard.states[id]
-	state := change(previous)
+	state := shard.findOrInsert(id)
+	previous := *state
+	*state = change(previous)
 	state.changedAt = t.clock.Load()
-	shard.states[id] = state
 	return previous
 }
 
@@ -72,8 +64,10 @@ func (t *table) appendIDs(ids []uint64, shardIndex int) []uint64 {
 	shard := &t.shards[shardIndex]
 	shard.Lock()
 	defer shard.Unlock()
-	for id := range shard.states {
-		ids = append(ids, id)
+	for _, slot := range shard.slots {
+		if slot.tag != 0 {
+			ids = append(ids, slot.tag-1)
+		}
 	}
 	return ids
 }

@@ -96,7 +96,7 @@ func (d *Driver) readMarker(key string) (*zephyrv1.Object, error) {
 	var value []byte
 	err := d.call("read marker "+key, func(client target.Client, done func(*wire.Error)) {
 		client.Get(&zephyrv1.GetRequest{Bucket: markerBucket, Key: key}, bulkRetryLimit, func(reply *wire.GetReply, failure *wire.Error) {
-			value = reply.GetValue()
+			value = bytes.Clone(reply.GetValue())
 			done(failure)
 		})
 	})

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -13,10 +12,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/bench/report"
 	"github.com/zephyrline/zephyr/internal/bench/workload"
 )
-
-// nextKeyInterval is the number of get_missing operations for each one that asks for the next key
-// to be created.
-const nextKeyInterval = 10
 
 // operation is what every request has.
 type operation struct {
@@ -106,38 +101,6 @@ func (g *generator) endRequest(o operation, kind report.Kind, failure *wire.Erro
 
 func formatCode(code wire.Code) string {
 	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
-}
-
-// sendGet reads key. then, unless nil, receives the version that was read, or 0 for no object.
-func (g *generator) sendGet(o operation, key keyspace.Key, then func(read checker.Read, version uint64)) {
-	read := g.checker.BeginRead(key)
-	g.getRequest.Bucket, g.getRequest.Key = key.GetBucket(), key.GetText()
-	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
-		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
-			if version := g.checker.EndRead(read, reply.GetValue()); then != nil {
-				then(read, version)
-			}
-		}
-	})
-}
-
-// sendMissingGet reads a key that is new each time and sorts next to a random stored key, so that
-// neither a cache nor a store finds it cheaper than a real miss.
-func (g *generator) sendMissingGet(o operation) {
-	account := o.class.space.SampleAccount(g.random)
-	if g.random.IntN(nextKeyInterval) == 0 {
-		g.sendGet(o, account.GetNextKey(), nil)
-		return
-	}
-	var scratch [128]byte
-	text := account.GetKey(g.random.Uint32N(account.GetKeyCount())).AppendText(scratch[:0])
-	bucket, key := account.GetBucket(), string(strconv.AppendUint(append(text, '~'), uint64(g.random.Uint32()), 36))
-	g.getRequest.Bucket, g.getRequest.Key = bucket, key
-	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
-		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
-			g.checker.CheckNeverWritten(bucket, key, reply.GetValue())
-		}
-	})
 }
 
 func (g *generator) sendRace(o operation, key keyspace.Key, race *checker.Race) {
@@ -250,12 +213,13 @@ func (g *generator) sendPage(o operation, request *zephyrv1.ListRequest, listing
 		if !g.endRequest(o, report.KindList, failure, false) {
 			return
 		}
-		request.PageToken = reply.GetNextPageToken()
+		request.PageToken = strings.Clone(reply.GetNextPageToken()) // It shares the buffer that is recycled below.
 		// Checking a full page takes half a millisecond, which would delay the loop's other requests.
 		var itemCount int
 		g.inFlightCount++
 		g.loop.Go(func() { itemCount = g.checker.EndPage(listing, reply.GetItems(), request.PageToken == "") }, func() {
 			g.inFlightCount--
+			g.loop.RecycleBuffer(reply.GetItems())
 			if o.scheduledAt = g.readClock(); request.PageToken != "" && needsMore(itemCount) && o.scheduledAt < g.recorder.duration {
 				g.sendPage(o, request, listing, needsMore)
 			}

@@ -90,6 +90,7 @@ type generator struct {
 	check                      report.Check
 	// getRequest is reused by all point reads.
 	getRequest zephyrv1.GetRequest
+	freeGets   []*pendingGet
 }
 
 // stream is the Poisson process of one class on one worker.

@@ -70,6 +70,8 @@ type Client struct {
 	outstandingCount int
 	longestAttempt   time.Duration
 	isClosed         bool
+	// freeGets holds zeroed allocations, at most as many as were once outstanding.
+	freeGets []*getAllocation
 
 	router        *router
 	watcher       *routingWatcher
@@ -160,6 +162,7 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
 	c.outstandingCount--
 	o.complete(reply, failure)
+	c.recycleOperation(o)
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
@@ -178,6 +181,7 @@ func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message
 		}
 		c.getRetryBudget(o.cell).recordSuccess(c.loop.Now())
 		c.finishOperation(o, reply, nil)
+		c.loop.RecycleMessage(reply)
 	case failure == nil:
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
 			"%s answered %T with %T", cache.peer.Address(), o.message.Body, reply.Body))

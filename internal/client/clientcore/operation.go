@@ -40,10 +40,14 @@ type Operation struct {
 	// hasLongAttempts is set once an attempt has timed out without retry budget.
 	hasLongAttempts bool
 	isCanceled      bool
+
+	// getAllocation contains the operation if that is a Get.
+	getAllocation *getAllocation
 }
 
 // Cancel prevents further attempts and the callback. The client no longer reads the request.
-// A write that was already sent may still be applied.
+// A write that was already sent may still be applied. Cancel must not be called once the callback
+// has started, or twice, because the client reuses a finished operation.
 func (o *Operation) Cancel() { o.isCanceled = true }
 
 func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
@@ -88,16 +92,36 @@ type allocation[Body, Request any] struct {
 	firstSentAt timestamppb.Timestamp
 }
 
-// Get reads a key. A missing key is a reply with an empty value, not an error.
+type getAllocation = allocation[wire.Message_Get, zephyrv1.GetRequest]
+
+func (c *Client) allocateGet() (a *getAllocation) {
+	if last := len(c.freeGets) - 1; last >= 0 {
+		a, c.freeGets = c.freeGets[last], c.freeGets[:last]
+	} else {
+		a = &getAllocation{}
+	}
+	a.operation.getAllocation = a
+	return a
+}
+
+// recycleOperation keeps the finished o for reuse, if it is a Get.
+func (c *Client) recycleOperation(o *Operation) {
+	if a := o.getAllocation; a != nil {
+		*a = getAllocation{}
+		c.freeGets = append(c.freeGets, a)
+	}
+}
+
+// Get reads a key. A missing key is a reply with an empty value, not an error. The reply and its value
+// are valid only until done returns.
 func (c *Client) Get(
 	request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error),
 ) *Operation {
 	if err := keys.ValidateGet(request); err != nil {
 		return c.rejectInvalidRequest(getReceiver(done), err)
 	}
-	a := &allocation[wire.Message_Get, zephyrv1.GetRequest]{
-		request: zephyrv1.GetRequest{Bucket: request.Bucket, Key: request.Key, Account: request.Account},
-	}
+	a := c.allocateGet()
+	a.request.Bucket, a.request.Key, a.request.Account = request.Bucket, request.Key, request.Account
 	o := &a.operation
 	a.body.Get, o.message.Body, o.receiver = &a.request, &a.body, getReceiver(done)
 	c.router.locateKey(o, request.Bucket, request.Key)

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -54,9 +52,8 @@ type Peer struct {
 	lastError error
 	redialAt  time.Duration
 
-	calls      map[uint64]call
-	lastCallID uint64
-	sweeper    *event.Trigger
+	calls   callTable
+	sweeper *event.Trigger
 	// silence is how long the peer has owed a reply and sent nothing. It counts sweeps, not
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
@@ -65,11 +62,6 @@ type Peer struct {
 	extraDelay time.Duration
 	// silentConnectionCount counts the connections closed for silence since the last message.
 	silentConnectionCount int
-}
-
-type call struct {
-	deadline time.Duration
-	done     func(reply *wire.Message)
 }
 
 // NewPeer returns a peer that dials address when it first sends, and accepts any node of the cluster there.
@@ -81,7 +73,7 @@ func NewMemberPeer(loop event.Loop, member *wire.Member) *Peer {
 }
 
 func newPeer(loop event.Loop, address string, nodeID uint32) *Peer {
-	p := &Peer{loop: loop, address: address, nodeID: nodeID, calls: map[uint64]call{}}
+	p := &Peer{loop: loop, address: address, nodeID: nodeID}
 	p.sweeper = event.NewTrigger(loop, p.sweepCalls)
 	return p
 }
@@ -128,9 +120,7 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 		p.loop.Post(func() { done(reply) })
 		return
 	}
-	p.lastCallID++
-	p.calls[p.lastCallID] = call{deadline: p.loop.Now() + timeout, done: done}
-	request.CallId = p.lastCallID
+	request.CallId = p.calls.add(p.loop.Now()+timeout, done)
 	request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
 	p.conn.Send(request)
 	p.sweeper.ScheduleAfter(sweepInterval)
@@ -142,7 +132,7 @@ func (p *Peer) TryDatagrams() bool { return p.conn != nil && p.conn.TryDatagrams
 // RepeatCall sends the request of a pending call again, this time reliably. The first reply to
 // either copy ends the call.
 func (p *Peer) RepeatCall(request *wire.Message) {
-	if pending, ok := p.calls[request.CallId]; ok {
+	if pending := p.calls.find(request.CallId); pending != nil {
 		request.MayBeLost = false
 		request.TimeoutMilliseconds = uint32(max(1, (pending.deadline - p.loop.Now()).Milliseconds()))
 		p.conn.Send(request)
@@ -189,7 +179,7 @@ func (p *Peer) getReconnectDelay() time.Duration {
 }
 
 func (p *Peer) sweepCalls() {
-	if len(p.calls) == 0 {
+	if p.calls.count == 0 {
 		p.silence = 0
 		return
 	}
@@ -204,23 +194,14 @@ func (p *Peer) sweepCalls() {
 	if p.silence >= pingDelay+p.extraDelay {
 		p.sendPing()
 	}
-	var expired []uint64
-	now := p.loop.Now()
-	for id, pending := range p.calls {
-		if pending.deadline <= now {
-			expired = append(expired, id)
-		}
-	}
-	slices.Sort(expired)
-	for _, id := range expired {
-		p.finishCall(id, NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "no reply from %s before the deadline", p.address))
+	for _, expired := range p.calls.findExpired(p.loop.Now()) {
+		p.finishCall(expired.id, NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "no reply from %s before the deadline", p.address))
 	}
 }
 
 func (p *Peer) finishCall(id uint64, reply *wire.Message) {
-	if pending, ok := p.calls[id]; ok {
-		delete(p.calls, id)
-		pending.done(reply)
+	if done := p.calls.remove(id); done != nil {
+		done(reply)
 	}
 }
 
@@ -233,14 +214,14 @@ func (p *Peer) disconnect(err error) {
 
 // detachConnection forgets the connection and returns a function that fails its calls.
 func (p *Peer) detachConnection(err error) (failCalls func()) {
-	calls := p.calls
-	p.conn, p.calls, p.silence = nil, map[uint64]call{}, 0
+	calls := p.calls.removeAll()
+	p.conn, p.silence = nil, 0
 	p.extraDelay = 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
 	failure := p.newConnectionError().GetError()
 	return func() {
-		for _, id := range slices.Sorted(maps.Keys(calls)) {
-			calls[id].done(WrapError(failure))
+		for _, pending := range calls {
+			pending.done(WrapError(failure))
 		}
 	}
 }

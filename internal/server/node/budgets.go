@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/net/budget"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
@@ -57,7 +58,7 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 func (c *Config) getRuntimeBytes() int64 {
 	shares := c.getBudgetBytes()
 	budgetBytes := int64(shares.nativeHandshakes + shares.httpHandshakes + shares.clients)
-	return max(baseRuntimeBytes+budgetBytes*(100+minGCPercent)/100, c.MemoryBytes/4-codeBytes)
+	return max(baseRuntimeBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
 }
 
 // getTableBytes returns the size of a cache's or witness's table.

@@ -17,6 +17,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -100,9 +101,9 @@ func Start(config Config) (*Node, error) {
 		fatalErrors: make(chan error, 1),
 	}}
 	if len(config.LoopCPUs) > 0 { // The node has CPUs of its own, so a few more resident megabytes do not matter.
-		backHeapWithHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
+		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
 	}
-	paceGarbageCollection(config.MemoryBytes)
+	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
 	if config.servesClients() {
 		limitRuntimeMemory(config.getRuntimeBytes())
 	}

@@ -1,4 +1,4 @@
-package node
+package goheap
 
 import (
 	"runtime/debug"
@@ -11,15 +11,13 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// The heap is expected to stay within heapHeadroomFactor times the garbage collector's headroom.
-	heapHeadroomFactor = 2
-	// 1/heapLeadDivisor of that size is kept resident beyond the used part, which is measured once per
+	// 1/heapLeadDivisor of the advised size is kept resident beyond the used part, which is measured once per
 	// heapPollInterval.
 	heapLeadDivisor  = 64
 	heapPollInterval = 100 * time.Millisecond
 )
 
-// backHeapWithHugePages asks for huge pages for the next sizeBytes of the Go heap. Connections and
+// UseHugePages asks for huge pages for the next sizeBytes of the Go heap. Connections and
 // pooled requests are spread over the heap, and with small pages most accesses to them also miss the
 // TLB and the caches of the page tables.
 //
@@ -27,7 +25,7 @@ const (
 // lowest free address, so the advice for one large object applies to the objects that replace it. If
 // that changes, or if the kernel has no huge pages, the only effect is on speed. See
 // journal/cache-memory-access.md.
-func backHeapWithHugePages(sizeBytes int) {
+func UseHugePages(sizeBytes int) {
 	start, end := reserveHugePages(sizeBytes)
 	debug.FreeOSMemory()
 	if start < end {

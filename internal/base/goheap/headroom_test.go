@@ -1,4 +1,4 @@
-package node
+package goheap
 
 import (
 	"runtime"
@@ -23,7 +23,7 @@ func TestHeadroomFollowsTheLiveHeap(t *testing.T) {
 	adjustGCPercent(headroomBytes)
 	waitForGCPercent(800, 1600)
 	live := make([]byte, 8*headroomBytes)
-	waitForGCPercent(minGCPercent, minGCPercent)
+	waitForGCPercent(MinGCPercent, MinGCPercent)
 	runtime.KeepAlive(live)
 	waitForGCPercent(800, 1600)
 }

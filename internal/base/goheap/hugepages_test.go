@@ -1,4 +1,4 @@
-package node
+package goheap
 
 import (
 	"fmt"
@@ -32,7 +32,7 @@ func TestHugePageAdviceOutlivesItsObject(t *testing.T) {
 		t.Skip("the kernel has no transparent huge pages")
 	}
 	const sizeBytes = 64 << 20
-	backHeapWithHugePages(sizeBytes)
+	UseHugePages(sizeBytes)
 	debug.FreeOSMemory()
 	object := make([]byte, sizeBytes/2)
 	require.True(t, isAdvisedHuge(t, uintptr(unsafe.Pointer(&object[len(object)-1]))))

@@ -1,0 +1,67 @@
+package driver
+
+import (
+	"strconv"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/bench/checker"
+	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/bench/report"
+)
+
+// nextKeyInterval is the number of get_missing operations for each one that asks for the next key
+// to be created.
+const nextKeyInterval = 10
+
+// pendingGet is a read of a key in flight. Reusing it saves a closure, in memory that no CPU cache holds.
+type pendingGet struct {
+	operation
+	read checker.Read
+	then func(read checker.Read, version uint64)
+	// done is bound once.
+	done func(*wire.GetReply, *wire.Error)
+}
+
+func (g *generator) allocateGet() (get *pendingGet) {
+	if last := len(g.freeGets) - 1; last >= 0 {
+		get, g.freeGets = g.freeGets[last], g.freeGets[:last]
+		return get
+	}
+	get = &pendingGet{}
+	get.done = func(reply *wire.GetReply, failure *wire.Error) {
+		if g.endRequest(get.operation, report.KindGet, failure, reply.GetIsCacheHit()) {
+			if version := g.checker.EndRead(get.read, reply.GetValue()); get.then != nil {
+				get.then(get.read, version)
+			}
+		}
+		g.freeGets = append(g.freeGets, get)
+	}
+	return get
+}
+
+// sendGet reads key. then, unless nil, receives the version that was read, or 0 for no object.
+func (g *generator) sendGet(o operation, key keyspace.Key, then func(read checker.Read, version uint64)) {
+	get := g.allocateGet()
+	get.operation, get.read, get.then = o, g.checker.BeginRead(key), then
+	g.getRequest.Bucket, g.getRequest.Key = key.GetBucket(), key.GetText()
+	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), get.done)
+}
+
+// sendMissingGet reads a key that is new each time and sorts next to a random stored key, so that
+// neither a cache nor a store finds it cheaper than a real miss.
+func (g *generator) sendMissingGet(o operation) {
+	account := o.class.space.SampleAccount(g.random)
+	if g.random.IntN(nextKeyInterval) == 0 {
+		g.sendGet(o, account.GetNextKey(), nil)
+		return
+	}
+	var scratch [128]byte
+	text := account.GetKey(g.random.Uint32N(account.GetKeyCount())).AppendText(scratch[:0])
+	bucket, key := account.GetBucket(), string(strconv.AppendUint(append(text, '~'), uint64(g.random.Uint32()), 36))
+	g.getRequest.Bucket, g.getRequest.Key = bucket, key
+	g.clients[o.clientIndex].Get(&g.getRequest, g.beginRequest(o), func(reply *wire.GetReply, failure *wire.Error) {
+		if g.endRequest(o, report.KindGet, failure, reply.GetIsCacheHit()) {
+			g.checker.CheckNeverWritten(bucket, key, reply.GetValue())
+		}
+	})
+}
