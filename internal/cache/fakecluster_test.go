@@ -43,8 +43,7 @@ type fakeStore struct {
 	*simloop.Process
 	member *wire.Member
 	// stalledAt, unless 0, is the position beyond which the store applies nothing.
-	stalledAt    routing.Position
-	isRecovering bool
+	stalledAt routing.Position
 	// intercept may return a reply in place of the normal one.
 	intercept func(request *wire.Message) *wire.Message
 	// With a serviceTime, the store serves keys one at a time from an unbounded queue.
@@ -227,7 +226,7 @@ func (c *fakeCluster) serveRead(store *fakeStore, request *wire.ReadRequest) *wi
 	case uint64(applied) < request.MinPosition:
 		return nil
 	}
-	response := &wire.ReadResponse{Position: uint64(applied), IsRecovering: store.isRecovering}
+	response := &wire.ReadResponse{Position: uint64(applied)}
 	for _, key := range request.Keys {
 		response.Values = append(response.Values, c.readValue(key, applied))
 	}

@@ -25,11 +25,6 @@ const (
 	hedgePrice     = 20
 	maxHedgeCredit = 256 * hedgePrice
 
-	// A recovering store gets one fetch per probeInterval, whose response tells when it has recovered.
-	// That holds while the range has another replica that has not been silent for maxRecoveredSilence.
-	probeInterval       = 250 * time.Millisecond
-	maxRecoveredSilence = 2 * maxHedgeDelay
-
 	inlineKeyBytes = 128
 )
 
@@ -38,16 +33,11 @@ type storeClient struct {
 	remote
 	limit   *admission.AdaptiveLimit
 	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
-	// isRecovering is that of the last response. A lost connection sets it, because the store may restart.
-	isRecovering bool
-	nextProbeAt  time.Duration
 }
 
 func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
-	store := &storeClient{remote: remote{id: id, peer: peer}, limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
-	peer.OnDisconnect = func(error) { store.isRecovering = true }
-	return store
+	return &storeClient{remote: remote{id: id, peer: peer}, limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
 }
 
 // fetch reads one key or scan from a replica, for one or more reads.
@@ -145,14 +135,9 @@ func (f *fetcher) startFallback(r *read) {
 // acquireHealthyReplica prefers the leader, which is freshest and so partitions the block caches.
 func (f *fetcher) acquireHealthyReplica(target *rangeState, account uint32, cost int, excluded *storeClient) *storeClient {
 	now := f.worker.loop.Now()
-	acquired := target.pickReplica(func(store *storeClient) bool {
-		isAvoided := store.isRecovering && now < store.nextProbeAt && target.hasRecoveredReplica(now)
-		return store != excluded && !isAvoided && store.isHealthy(now) && store.limiter.TryAcquire(account, cost)
+	return target.pickReplica(func(store *storeClient) bool {
+		return store != excluded && store.isHealthy(now) && store.limiter.TryAcquire(account, cost)
 	})
-	if acquired != nil && acquired.isRecovering {
-		acquired.nextProbeAt = now + probeInterval
-	}
-	return acquired
 }
 
 func (f *fetcher) newFetch(r *read, store *storeClient, minPosition routing.Position) *fetch {

@@ -98,12 +98,6 @@ func (s *rangeState) pickLeader() *storeClient {
 	return s.pickReplica(func(store *storeClient) bool { return store.peer.IsResponsive() })
 }
 
-func (s *rangeState) hasRecoveredReplica(now time.Duration) bool {
-	return slices.ContainsFunc(s.replicas, func(store *storeClient) bool {
-		return !store.isRecovering && store.isActiveWithin(maxRecoveredSilence, now)
-	})
-}
-
 func (s *rangeState) hasResponsiveMajority() bool {
 	count := 0
 	for _, store := range s.replicas {

@@ -122,7 +122,7 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 	if failure != nil {
 		f.worker.router.recordFailure(batch.target, batch.store, failure)
 	} else {
-		batch.target.mismatchCount, batch.store.isRecovering = 0, response.IsRecovering
+		batch.target.mismatchCount = 0
 		batch.target.recordPosition(position)
 	}
 	for i, pending := range batch.fetches {

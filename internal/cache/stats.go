@@ -65,6 +65,7 @@ const (
 	shedByFallbackLimit
 	shedByStore
 	shedByMemory
+	shedByFullDisk
 )
 
 var shedReasons = [...]struct{ name, message string }{
@@ -74,6 +75,7 @@ var shedReasons = [...]struct{ name, message string }{
 	shedByFallbackLimit: {"fallback_limit", "the range has no witness quorum, and too many ReadIndex reads are in flight"},
 	shedByStore:         {"store", "the store is overloaded"},
 	shedByMemory:        {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
+	shedByFullDisk:      {"disk_full", "the disk of the range's leader is full: it accepts only deletes until there is space again"},
 }
 
 // codeCount is the number of codes that a client can receive, success included.

@@ -121,7 +121,7 @@ func (w *write) pollAttempt(now time.Duration) {
 func (w *write) handleFailure(failure *wire.Error) {
 	switch failure.Code {
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
-		w.handleShed()
+		w.handleShed(shedByStore)
 		return
 	case wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_PERMISSION_DENIED:
 		w.fail(wire.Code_CODE_UNAVAILABLE, "the store refused the cache's request: "+failure.Message)
@@ -137,12 +137,12 @@ func (w *write) handleFailure(failure *wire.Error) {
 }
 
 // handleShed passes a refusal on to the client, unless only another attempt can tell the outcome.
-func (w *write) handleShed() {
+func (w *write) handleShed(reason shedReason) {
 	if w.hasUncertainAttempt {
 		w.isWaitingForLeader = false
-		w.retryLater(shedReasons[shedByStore].message)
+		w.retryLater(shedReasons[reason].message)
 	} else {
-		w.shed(shedByStore)
+		w.shed(reason)
 	}
 }
 
@@ -165,7 +165,11 @@ func (w *write) handleResult(result *wire.WriteResult, tag routing.Tag, position
 	case wire.Code_CODE_DEADLINE_EXCEEDED:
 		w.fail(result.Code, "first_sent_at is outside the 30 s retry window of the range's leader, by age or because a clock is wrong; this attempt was not applied")
 	case wire.Code_CODE_RESOURCE_EXHAUSTED:
-		w.handleShed()
+		if result.IsDiskFull {
+			w.handleShed(shedByFullDisk)
+		} else {
+			w.handleShed(shedByStore)
+		}
 	default:
 		w.recordUncertainAttempt()
 		w.retryLater("an earlier attempt is still in flight")

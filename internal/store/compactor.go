@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -17,8 +18,8 @@ const (
 	minDeleteCount = 1000
 )
 
-// compactor compacts spans that deletes have emptied. Pebble would otherwise keep their tombstones
-// until further writes reach them.
+// compactor compacts spans that deletes have emptied, and on a full disk those with any deletes. The
+// engine would otherwise keep their space until further writes reach them.
 type compactor struct {
 	store *Store
 	// deleting holds the ranges that have reached minDeleteCount and may get more deletes.
@@ -34,8 +35,9 @@ type deletingRange struct {
 }
 
 type compaction struct {
-	span        *wire.Descriptor
-	deleteCount int
+	span *wire.Descriptor
+	// maxKeyCount, unless it is 0, is the number of remaining keys at which the span is left alone.
+	maxKeyCount int
 }
 
 func (c *compactor) tick() {
@@ -43,6 +45,9 @@ func (c *compactor) tick() {
 		return
 	}
 	c.collectFinishedDeletes()
+	if c.store.disk.isFull && !c.isCompacting {
+		c.collectMostDeletes()
+	}
 	if !c.isCompacting && len(c.compactions) > 0 {
 		c.compact()
 	}
@@ -69,6 +74,20 @@ func (c *compactor) collectFinishedDeletes() {
 	}
 }
 
+func (c *compactor) collectMostDeletes() {
+	var most *replica
+	for _, r := range c.store.replicas.list() {
+		if r.apply.deleteCount > 0 && (most == nil || r.apply.deleteCount > most.apply.deleteCount) {
+			most = r
+		}
+	}
+	if most != nil {
+		c.compactions = append(c.compactions, compaction{span: most.descriptor()})
+		c.deleting = slices.DeleteFunc(c.deleting, func(entry deletingRange) bool { return entry.replica == most })
+		most.apply.deleteCount = 0
+	}
+}
+
 func (c *compactor) compact() {
 	s, compactions := c.store, c.compactions
 	c.compactions, c.isCompacting = nil, true
@@ -90,15 +109,17 @@ func (c *compactor) compact() {
 	})
 }
 
-// run compacts the span if its deletes outnumber its remaining keys.
 func (c compaction) run(engine storage.Engine, machine *apply.StateMachine) error {
 	span := apply.GetSpan(c.span)
+	if c.maxKeyCount == 0 {
+		return engine.Compact(span)
+	}
 	reader, err := machine.NewReader(span)
 	if err != nil {
 		return err
 	}
-	keyCount, err := reader.CountKeys(span, c.deleteCount)
-	if reader.Close(); err != nil || keyCount >= c.deleteCount {
+	keyCount, err := reader.CountKeys(span, c.maxKeyCount)
+	if reader.Close(); err != nil || keyCount >= c.maxKeyCount {
 		return err
 	}
 	return engine.Compact(span)

@@ -31,9 +31,7 @@ type degradationMonitor struct {
 	retryTick int
 }
 
-// isDegraded also holds until the SSTs are indexed after a boot, because reads cost several times as
-// much until then. That only keeps leaderships from being transferred to the store.
-func (m *degradationMonitor) isDegraded() bool { return m.score > 0 || !m.store.isWarm() }
+func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
 
 func (m *degradationMonitor) tick() {
 	s := m.store

@@ -110,7 +110,7 @@ func (p *proposer) admitWrites(c call, rangeID uint64, writes []*wire.Write) {
 		hasSpace := write.IsDelete || !s.disk.isFull
 		switch {
 		case !hasSpace || p.throttle.isThrottled(write) || !p.limiter.TryAcquire(write.Account, getWriteCost(write)):
-			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED}
+			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
 		default:

@@ -356,7 +356,6 @@ func (r *reader) finish(item *read, jobErr error) {
 
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
-	item.response.IsRecovering = !r.store.isWarm()
 	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -159,16 +158,10 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 	}
 }
 
-// IsReady reports whether the store has joined, has reached its controller, has a working disk,
-// has indexed its SSTs and counts in the quorums of its ranges.
+// IsReady reports whether the store has joined, has reached its controller, has a working disk
+// and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && s.isWarm() && !s.isStopping && !s.isHalted
-}
-
-// isWarm reports whether reads have reached their full speed after the boot.
-func (s *Store) isWarm() bool {
-	engine, isPebble := s.engine.(*pebbleengine.Engine)
-	return !isPebble || engine.IsWarm()
+	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.isHalted
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller

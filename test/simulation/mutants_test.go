@@ -132,7 +132,7 @@ var mutants = []mutant{
 	{"rejected-entry-has-results", "internal/store/apply", replace("store/apply/apply.go", "\tcase outcome.IsRejected:\n",
 		"case outcome.IsRejected:\noutcome.Results = slices.Repeat([]*wire.WriteResult{{IsFinal: true}}, len(command.Writes))\n")},
 	{"spilled-request-is-new", "internal/store/apply", replace("store/dedup/table.go", "if t.spilled.requestRecord(hash) {", "if false {")},
-	{"condition-misses-earlier-write", "internal/store/apply", replace("store/apply/apply.go", "b.writes.findWrite(key); buffered != nil", "b.writes.findWrite(key); false")},
+	{"condition-misses-earlier-write", "internal/store/apply", replace("store/apply/apply.go", "b.writes.findWrite(write.Key); buffered != nil", "b.writes.findWrite(write.Key); false")},
 	{"snapshot-omits-position", "internal/store/apply", replace("store/apply/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
 	{"floor-can-fall", "internal/witness", replace("witness/table.go", "= max(t.floor, position), ", "= position, ")},

@@ -10,9 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/tableindex"
 )
 
-// IsWarm reports whether reads have reached their full speed after the boot.
-func (e *Engine) IsWarm() bool { return e.index.IsWarm() }
-
 // TryGet implements storage.Engine.
 func (e *Engine) TryGet(lookups []storage.Lookup, buffer []byte) []byte {
 	for group := range slices.Chunk(lookups, tableindex.MaxPrefetchKeys) {

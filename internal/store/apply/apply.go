@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/storage"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -99,6 +97,9 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 	if b.sectionRangeID != state.Range.RangeId {
 		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
 	}
+	if err := b.conditions.readValues(b.machine.engine, command.Writes); err != nil {
+		return nil, err
+	}
 	b.entryCount++
 	var results []*wire.WriteResult
 	var resultValues []wire.WriteResult
@@ -108,10 +109,7 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 	}
 	for index, write := range command.Writes {
 		var result wire.WriteResult
-		buffered, err := b.applyWrite(state, write, command.UnixNanoseconds, &result)
-		if err != nil {
-			return nil, err
-		}
+		buffered := b.applyWrite(state, write, command.UnixNanoseconds, &result)
 		b.section.Add(write, &result)
 		if !returnsResults {
 			continue
@@ -132,17 +130,15 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 }
 
 // applyWrite fills result. It returns the key's new state, or nil if the condition failed.
-func (b *Batch) applyWrite(
-	state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult,
-) (*bufferedWrite, error) {
-	if write.IfVersion != 0 || write.IfAbsent || write.ReturnPrevious {
-		value, err := b.readValue(write.Key)
-		if err != nil {
-			return nil, err
+func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult) *bufferedWrite {
+	if needsValue(write) {
+		value := b.conditions.takeValue()
+		if buffered := b.writes.findWrite(write.Key); buffered != nil {
+			value = buffered.Value
 		}
 		if (write.IfAbsent && len(value) > 0) || (write.IfVersion != 0 && write.IfVersion != keys.GetVersion(value)) {
 			result.Code = wire.Code_CODE_FAILED_PRECONDITION
-			return nil, nil
+			return nil
 		}
 		if write.ReturnPrevious && len(value) > 0 {
 			result.Previous = bytes.Clone(value)
@@ -152,16 +148,5 @@ func (b *Batch) applyWrite(
 		state.LastVersion++
 		result.Version, result.ModifiedUnixNanoseconds = state.LastVersion, unixNanoseconds
 	}
-	return b.writes.addWrite(write, result.Version, unixNanoseconds), nil
-}
-
-// readValue returns the value of key after the earlier writes of the batch, empty if there is
-// none. It is valid until the next call.
-func (b *Batch) readValue(key []byte) ([]byte, error) {
-	if buffered := b.writes.findWrite(key); buffered != nil {
-		return buffered.Value, nil
-	}
-	lookups := []storage.Lookup{{Key: key}}
-	_, err := b.machine.engine.Get(lookups, nil)
-	return lookups[0].Value, err
+	return b.writes.addWrite(write, result.Version, unixNanoseconds)
 }

@@ -17,7 +17,8 @@ var errBatchEnded = errors.New("the batch has already ended")
 
 // batchBuffers is the reusable memory of a Batch.
 type batchBuffers struct {
-	writes writeBuffer
+	writes     writeBuffer
+	conditions conditionReader
 	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
 	changes storage.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.
@@ -113,8 +114,9 @@ func (b *Batch) endOnError(err error) {
 		return
 	}
 	b.err = err
-	if cap(b.writes.arena) <= maxPooledArenaBytes {
+	if cap(b.writes.arena)+cap(b.conditions.buffer) <= maxPooledArenaBytes {
 		b.writes.reset()
+		b.conditions.reset()
 		clear(b.changes.Writes)
 		b.changes = storage.Batch{Writes: b.changes.Writes[:0]}
 		clear(b.states)

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -124,10 +125,8 @@ type ReadResponse struct {
 	// One per key.
 	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
 	// Indexes of the keys that were shed and not read. A shed scan is an Error.
-	ShedIndexes []uint32  `protobuf:"varint,3,rep,packed,name=shed_indexes,json=shedIndexes,proto3" json:"shed_indexes,omitempty"`
-	Page        *ScanPage `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
-	// The store has restarted and has yet to index its SSTs. Another replica answers faster.
-	IsRecovering  bool `protobuf:"varint,5,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	ShedIndexes   []uint32  `protobuf:"varint,3,rep,packed,name=shed_indexes,json=shedIndexes,proto3" json:"shed_indexes,omitempty"`
+	Page          *ScanPage `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,13 +187,6 @@ func (x *ReadResponse) GetPage() *ScanPage {
 		return x.Page
 	}
 	return nil
-}
-
-func (x *ReadResponse) GetIsRecovering() bool {
-	if x != nil {
-		return x.IsRecovering
-	}
-	return false
 }
 
 type Scan struct {
@@ -584,7 +576,9 @@ type WriteResult struct {
 	Previous                []byte `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The write succeeded in this entry and no later write of the entry changed its key, so its
 	// effect is the key's state at the response's position.
-	IsFinal       bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,5,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// The reason for RESOURCE_EXHAUSTED is that the leader lacks disk space.
+	IsDiskFull    bool `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +648,13 @@ func (x *WriteResult) GetIsFinal() bool {
 	return false
 }
 
+func (x *WriteResult) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_data_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_data_proto_rawDesc = "" +
@@ -666,13 +667,12 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x0euse_read_index\x18\x04 \x01(\bR\fuseReadIndex\x12\x12\n" +
 	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
 	"\baccounts\x18\x06 \x03(\aR\baccounts\x12(\n" +
-	"\x04scan\x18\a \x01(\v2\x14.zephyr.wire.v1.ScanR\x04scan\"\xb8\x01\n" +
+	"\x04scan\x18\a \x01(\v2\x14.zephyr.wire.v1.ScanR\x04scan\"\x93\x01\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\x12#\n" +
-	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\"v\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"v\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
@@ -704,13 +704,15 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
-	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xc4\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xe6\x01\n" +
 	"\vWriteResult\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
 	"\x19modified_unix_nanoseconds\x18\x03 \x01(\x03R\x17modifiedUnixNanoseconds\x12\x1a\n" +
 	"\bprevious\x18\x04 \x01(\fR\bprevious\x12\x19\n" +
-	"\bis_final\x18\x05 \x01(\bR\aisFinalB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\bis_final\x18\x05 \x01(\bR\aisFinal\x12 \n" +
+	"\fis_disk_full\x18\x06 \x01(\bR\n" +
+	"isDiskFullB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_data_proto_rawDescOnce sync.Once
