@@ -66,7 +66,8 @@ func (c *checkpointer) isDue() bool {
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that
-// needed those entries get snapshots, so neither a dead store nor a stalled transfer pins a log.
+// needed those entries get snapshots, so neither a dead store nor a stalled transfer pins a log. The
+// entries that a transfer has yet to forward go last.
 func (c *checkpointer) limitLogMemory() {
 	s := c.store
 	if s.applier.retainedBytes <= s.config.MaxLogMemoryBytes {
@@ -78,14 +79,16 @@ func (c *checkpointer) limitLogMemory() {
 		total += r.log.byteCount
 	}
 	slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(b.log.byteCount, a.log.byteCount) })
-	for _, r := range replicas {
-		if total <= s.config.MaxLogMemoryBytes*3/4 {
-			break
+	truncateLogs := func(targetBytes int, getLimit func(*replica) uint64) {
+		for index := 0; index < len(replicas) && total > targetBytes; index++ {
+			r := replicas[index]
+			total -= r.log.byteCount
+			r.log.truncate(getLimit(r))
+			total += r.log.byteCount
 		}
-		total -= r.log.byteCount
-		r.log.truncate(r.getApplied().Index())
-		total += r.log.byteCount
 	}
+	truncateLogs(s.config.MaxLogMemoryBytes*3/4, s.sender.getTruncationLimit)
+	truncateLogs(s.config.MaxLogMemoryBytes, func(r *replica) uint64 { return r.getApplied().Index() })
 	s.applier.retainedBytes = total
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	CheckpointBytes int
 	// MaxLogMemoryBytes bounds the applied entries that are kept for lagging replicas.
 	MaxLogMemoryBytes int
+	// SnapshotChunkBytes is the size of the messages that carry a snapshot.
+	SnapshotChunkBytes int
 	// DeadTimeout is the silence after which a restarted replica stops waiting for a voter's evidence.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
@@ -65,6 +67,7 @@ func (c Config) applyDefaults() Config {
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.DeadTimeout = cmp.Or(c.DeadTimeout, member.DefaultDeadTimeout)
 	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, c.DeadTimeout/6)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))

@@ -42,6 +42,13 @@ type incomingSnapshot struct {
 	// isBusy means that a request is being served. isInstalling reserves the snapshot's keys.
 	isBusy, isInstalling, isAborted bool
 	requestCount                    int
+	// waiting has the chunks that have arrived during the current request.
+	waiting []receivedChunk
+}
+
+type receivedChunk struct {
+	call  call
+	chunk *wire.SnapshotChunk
 }
 
 // checkInstall returns the local replicas that a snapshot would replace, or why it must not.
@@ -111,15 +118,25 @@ func refuseSnapshot(c call, offered *wire.RangeState, err error) {
 
 func (s *snapshotReceiver) handleChunk(c call, chunk *wire.SnapshotChunk) {
 	transfer := s.find(c.conn)
-	if transfer == nil || transfer.isBusy || chunk == nil {
+	if transfer == nil || len(transfer.waiting) >= snapshotWindow || chunk == nil {
 		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "no snapshot on this connection expects a chunk")
 		return
 	}
+	if transfer.waiting = append(transfer.waiting, receivedChunk{c, chunk}); !transfer.isBusy {
+		s.writeNextChunk(transfer)
+	}
+}
+
+func (s *snapshotReceiver) writeNextChunk(transfer *incomingSnapshot) {
+	c, chunk := transfer.waiting[0].call, transfer.waiting[0].chunk
+	transfer.waiting = slices.Delete(transfer.waiting, 0, 1)
 	s.serve(c, transfer, func() error { return transfer.writer.Add(chunk) }, func() {
 		if chunk.IsLast {
 			s.installWhenIdle(c, transfer)
-		} else {
-			c.reply(&wire.Message{})
+			return
+		}
+		if c.reply(&wire.Message{}); len(transfer.waiting) > 0 {
+			s.writeNextChunk(transfer)
 		}
 	})
 }
@@ -188,7 +205,7 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 	}
 	// If the install has to wait for disk space, the replaced replicas stay stopped and all others carry on.
 	store.mustRunOnWorker("install a snapshot", func() error { return transfer.writer.Install(descriptors) }, func() {
-		transfer.writer = nil
+		transfer.state, transfer.writer = transfer.writer.State(), nil
 		s.discard(transfer)
 		for _, r := range replaced {
 			tombstone := r.getTombstone(d)
@@ -222,6 +239,9 @@ func (s *snapshotReceiver) abortTransfer(conn event.Conn) {
 
 func (s *snapshotReceiver) discard(transfer *incomingSnapshot) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(other *incomingSnapshot) bool { return other == transfer })
+	for _, waiting := range transfer.waiting {
+		waiting.call.fail(wire.Code_CODE_UNAVAILABLE, "the transfer of the snapshot has ended")
+	}
 	if transfer.writer != nil {
 		s.store.runOnWorker(func() error { transfer.writer.Abort(); return nil }, func(error) {})
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -19,8 +20,13 @@ const (
 	// one waits for a running one to end.
 	maxRetainedMemTables = 3
 	maxQueuedSnapshots   = 256
-	// snapshotBytesPerSecond is shared by all transfers from a store.
-	snapshotBytesPerSecond = 128 << 20
+	// snapshotWindow is the number of chunks that may be unanswered. Reading, sending and writing overlap,
+	// so a transfer runs at the speed of the slowest.
+	snapshotWindow = 4
+	// maxLogTailBytes is the size of a chunk's log tail beyond which it gets no further entry.
+	maxLogTailBytes = 256 << 10
+	// catchUpPeriod is how long a delivered snapshot still holds the log after its position.
+	catchUpPeriod = 10 * time.Second
 	// snapshotCallTimeout covers the last chunk, whose reply waits for a flush and an ingest.
 	snapshotCallTimeout = time.Minute
 	// snapshotRetryDelay follows a failed transfer.
@@ -37,8 +43,8 @@ type snapshotSender struct {
 	store   *Store
 	queued  []*outgoingSnapshot
 	running []*outgoingSnapshot
-	// nextChunkAt is when the rate limit admits another chunk.
-	nextChunkAt time.Duration
+	// delivered has the transfers that have succeeded within catchUpPeriod.
+	delivered []*outgoingSnapshot
 }
 
 type outgoingSnapshot struct {
@@ -46,6 +52,14 @@ type outgoingSnapshot struct {
 	target   *wire.Replica
 	snapshot *apply.Snapshot
 	peer     *rpc.Peer
+	// lastIndex is that of the snapshot or of its log tail so far, or 0 before the view exists.
+	lastIndex uint64
+	// unansweredCount counts the calls in flight.
+	unansweredCount int
+	// isReading means that a worker has the snapshot. A failure meanwhile waits in failure.
+	isReading                       bool
+	failure                         error
+	hasSentAll, isFinished, isTaken bool
 }
 
 // handleMissing reacts to a notice that the store of member has no replica of the range.
@@ -64,12 +78,38 @@ func (s *snapshotSender) request(r *replica, replicaID uint32) {
 	isSame := func(other *outgoingSnapshot) bool { return other.replica == r && other.target.Id == replicaID }
 	switch {
 	case slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
+	case s.takeDelivered(isSame, r.log.base.Index()):
+		r.reportSnapshot(replicaID, raft.SnapshotFinish)
 	case target == nil || len(s.queued) >= maxQueuedSnapshots:
 		r.reportSnapshot(replicaID, raft.SnapshotFailure)
 	default:
 		s.queued = append(s.queued, &outgoingSnapshot{replica: r, target: target})
 		s.startTransfers()
 	}
+}
+
+// takeDelivered reports whether a recent transfer has brought its receiver to baseIndex or beyond.
+// Raft asks again if the log has been truncated during the transfer. It counts only once, in case
+// the receiver has lost its replica since.
+func (s *snapshotSender) takeDelivered(isSame func(*outgoingSnapshot) bool, baseIndex uint64) bool {
+	for _, transfer := range s.delivered {
+		if isSame(transfer) && !transfer.isTaken && transfer.lastIndex >= baseIndex {
+			transfer.isTaken = true
+			return true
+		}
+	}
+	return false
+}
+
+// getTruncationLimit returns the highest index that r's log can forget without wasting a transfer.
+func (s *snapshotSender) getTruncationLimit(r *replica) uint64 {
+	limit := r.getApplied().Index()
+	for _, transfer := range slices.Concat(s.running, s.delivered) {
+		if transfer.replica == r && transfer.lastIndex >= r.log.base.Index() {
+			limit = min(limit, transfer.lastIndex)
+		}
+	}
+	return limit
 }
 
 func (r *replica) reportSnapshot(replicaID uint32, status raft.SnapshotStatus) {
@@ -107,6 +147,7 @@ func (s *snapshotSender) startTransfers() {
 				s.finish(transfer, err)
 				return
 			}
+			transfer.lastIndex = routing.Position(transfer.snapshot.State().AppliedPosition).Index()
 			offer := &wire.OfferSnapshot{
 				ToStoreId: transfer.target.Store.Id, ClusterId: s.store.clusterID, State: transfer.snapshot.State(),
 			}
@@ -115,9 +156,11 @@ func (s *snapshotSender) startTransfers() {
 	}
 }
 
-// call sends one request of the transfer, and continues with the next chunk when it is accepted.
+// call sends one request of the transfer, and continues when it is accepted.
 func (s *snapshotSender) call(transfer *outgoingSnapshot, request *wire.StoreRequest, isLast bool) {
+	transfer.unansweredCount++
 	transfer.peer.Call(wrapStoreRequest(request), snapshotCallTimeout, func(reply *wire.Message) {
+		transfer.unansweredCount--
 		switch {
 		case s.store.isHalted:
 		case reply.GetError() != nil:
@@ -125,32 +168,61 @@ func (s *snapshotSender) call(transfer *outgoingSnapshot, request *wire.StoreReq
 		case isLast || reply.GetRangeState() != nil:
 			s.finish(transfer, nil)
 		default:
-			s.store.loop.After(s.nextChunkAt-s.store.loop.Now(), func() { s.sendChunk(transfer) })
+			s.sendChunk(transfer)
 		}
 	})
 }
 
+// sendChunk reads and sends the next chunk, if the window has room for it.
 func (s *snapshotSender) sendChunk(transfer *outgoingSnapshot) {
+	if transfer.isReading || transfer.hasSentAll || transfer.isFinished || transfer.unansweredCount >= snapshotWindow {
+		return
+	}
 	var chunk *wire.SnapshotChunk
+	transfer.isReading = true
 	s.store.runOnWorker(func() (err error) {
-		chunk, err = transfer.snapshot.NextChunk()
+		chunk, err = transfer.snapshot.NextChunk(s.store.config.SnapshotChunkBytes)
 		return err
 	}, func(err error) {
 		if err == nil && routing.FindReplica(transfer.replica.descriptor(), transfer.target.Id) == nil {
 			err = errors.New("the receiver was removed from the range")
 		}
-		if err != nil {
+		transfer.isReading = false
+		if err := cmp.Or(transfer.failure, err); err != nil {
 			s.finish(transfer, err)
 			return
 		}
-		byteCount := len(chunk.Data) + len(chunk.RequestRecords)
-		s.store.metrics.snapshotBytes.Add(float64(byteCount))
-		s.nextChunkAt = max(s.nextChunkAt, s.store.loop.Now()) + time.Duration(byteCount)*time.Second/snapshotBytesPerSecond
+		chunk.LogTail, transfer.hasSentAll = transfer.takeLogTail(), chunk.IsLast
+		s.store.metrics.snapshotBytes.Add(float64(len(chunk.Data) + len(chunk.RequestRecords) + len(chunk.LogTail)))
 		s.call(transfer, &wire.StoreRequest{Operation: &wire.StoreRequest_SnapshotChunk{SnapshotChunk: chunk}}, chunk.IsLast)
+		s.sendChunk(transfer)
 	})
 }
 
+// takeLogTail encodes the next applied entries. The tail ends for good at an admin entry, which only a
+// running replica can apply, or where the log has been truncated.
+func (t *outgoingSnapshot) takeLogTail() (tail []byte) {
+	r := t.replica
+	for t.lastIndex >= r.log.base.Index() && t.lastIndex < r.getApplied().Index() && len(tail) < maxLogTailBytes {
+		entry := r.log.getEntriesAfter(t.lastIndex)[0]
+		if isAdminEntry(entry) {
+			break
+		}
+		tail = apply.AppendTailEntry(tail, getEntryPosition(entry), entry.Data[min(1, len(entry.Data)):])
+		t.lastIndex++
+	}
+	return tail
+}
+
 func (s *snapshotSender) finish(transfer *outgoingSnapshot, err error) {
+	if transfer.isFinished {
+		return
+	}
+	if transfer.isReading {
+		transfer.failure = err
+		return
+	}
+	transfer.isFinished = true
 	transfer.release()
 	status, delay := raft.SnapshotFinish, time.Duration(0)
 	if err != nil {
@@ -159,6 +231,10 @@ func (s *snapshotSender) finish(transfer *outgoingSnapshot, err error) {
 	}
 	s.store.loop.After(delay, func() {
 		s.running = slices.DeleteFunc(s.running, func(other *outgoingSnapshot) bool { return other == transfer })
+		if err == nil {
+			s.delivered = append(s.delivered, transfer)
+			s.store.loop.After(catchUpPeriod, func() { s.delivered = slices.Delete(s.delivered, 0, 1) })
+		}
 		transfer.replica.reportSnapshot(transfer.target.Id, status)
 		s.startTransfers()
 	})

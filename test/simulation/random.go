@@ -96,6 +96,7 @@ func chooseOptions(random *rand.Rand) Options {
 	options.Store.CheckpointBytes = pick(random, 0, 4<<10, 32<<10)
 	options.Store.MaxRangeBytes = pick[uint64](random, 0, 0, 0, 2<<10)
 	options.Store.MaxLogMemoryBytes = pick(random, 0, 1, 8<<10)
+	options.Store.SnapshotChunkBytes = pick(random, 0, 512)
 	options.Store.DeadTimeout = pick(random, longDeadTimeout, longDeadTimeout, shortDeadTimeout)
 	options.Store.AbsenceDelay = pick(random, 100*time.Millisecond, time.Second, 5*time.Second)
 	options.Witness.MaxSlotsPerRange = pick(random, 0, 0, 1, 2, 3)

@@ -55,9 +55,7 @@ func (fs *tableFS) createMetadataFile(name string, category vfs.DiskWriteCategor
 	err := fs.health.retryWhileExhausted(func() (err error) {
 		// Pebble does not make a manifest's name durable before that of the marker which refers to it.
 		if strings.HasPrefix(fs.PathBase(name), "marker.") {
-			if err := syncAndClose(fs.OpenDir(fs.PathDir(name))); err != nil {
-				return err
-			}
+			_ = syncAndClose(fs.OpenDir(fs.PathDir(name))) // Pebble would end the process.
 		}
 		file.File, err = fs.FS.Create(name, category)
 		return err

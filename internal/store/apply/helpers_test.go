@@ -18,7 +18,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-const testDirectory = "data/state"
+const (
+	testDirectory  = "data/state"
+	testChunkBytes = 256 << 10
+)
 
 var testTime = time.Unix(1_800_000_000, 0)
 

@@ -19,6 +19,7 @@ const (
 	kindFormat         localKind = 'f'
 	kindGeneration     localKind = 'g'
 	kindHorizon        localKind = 'h'
+	kindLogTail        localKind = 'l'
 	kindRequestBlob    localKind = 'q'
 	kindTombstone      localKind = 't'
 )

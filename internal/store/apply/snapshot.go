@@ -14,9 +14,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-// A chunk ends with the page or the blob that reaches targetChunkBytes.
-const targetChunkBytes = 256 << 10
-
 // Snapshot is a consistent view of one replica. It belongs to one goroutine at a time.
 type Snapshot struct {
 	reader *Reader
@@ -25,18 +22,14 @@ type Snapshot struct {
 	// deduplication records, have been returned.
 	nextKey, nextBlobKey []byte
 	// history is taken after the view, so it has every write whose record the view lacks.
-	history dedup.History
+	history    dedup.History
+	chunkCount uint64
 }
 
 // NewSnapshot returns a view of the replica that includes every batch that has been committed.
 func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
-	reader, err := m.NewReader(storage.AllKeys)
+	reader, state, err := m.openRange(rangeID)
 	if err != nil {
-		return nil, err
-	}
-	state, err := reader.readRangeState(rangeID)
-	if err != nil {
-		reader.Close()
 		return nil, fmt.Errorf("create snapshot: %w", err)
 	}
 	return &Snapshot{
@@ -45,20 +38,40 @@ func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 	}, nil
 }
 
+// openRange returns a view that pins the files of no other range. Only a view tells the range's span,
+// so the first one has just the local records, and a split or merge in between causes another.
+func (m *StateMachine) openRange(rangeID uint64) (*Reader, *wire.RangeState, error) {
+	for spans := []storage.Span{localSpan}; ; {
+		reader, err := m.NewReader(spans...)
+		if err != nil {
+			return nil, nil, err
+		}
+		state, err := reader.readRangeState(rangeID)
+		if err == nil && len(spans) > 1 && bytes.Equal(spans[1].Start, state.Range.StartKey) && bytes.Equal(spans[1].End, state.Range.EndKey) {
+			return reader, state, nil
+		}
+		if reader.Close(); err != nil {
+			return nil, nil, err
+		}
+		spans = []storage.Span{localSpan, GetSpan(state.Range)}
+	}
+}
+
 // State returns the replica's state in this view.
 func (s *Snapshot) State() *wire.RangeState { return s.state }
 
 // NextChunk returns the next part of the keys, followed by the deduplication records. The last
-// chunk has IsLast set.
-func (s *Snapshot) NextChunk() (*wire.SnapshotChunk, error) {
-	chunk := &wire.SnapshotChunk{}
+// chunk has IsLast set. A chunk ends with the page or the blob that reaches targetBytes.
+func (s *Snapshot) NextChunk(targetBytes int) (*wire.SnapshotChunk, error) {
+	chunk := &wire.SnapshotChunk{Index: s.chunkCount}
+	s.chunkCount++
 	var err error
 	if s.nextKey != nil {
 		span := storage.Span{Start: s.nextKey, End: s.state.Range.EndKey}
-		chunk.Data, s.nextKey, err = s.reader.view.Export(span, targetChunkBytes)
+		chunk.Data, s.nextKey, err = s.reader.view.Export(span, targetBytes)
 	}
 	if err == nil && s.nextKey == nil && s.nextBlobKey != nil {
-		chunk.RequestRecords, err = s.readRequestRecords(targetChunkBytes - len(chunk.Data))
+		chunk.RequestRecords, err = s.readRequestRecords(targetBytes - len(chunk.Data))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read snapshot of range %d: %w", s.state.Range.RangeId, err)
@@ -76,7 +89,7 @@ func (s *Snapshot) readRequestRecords(targetBytes int) (records []byte, err erro
 	_, end := getLocalSpan(kindRequestBlob)
 	s.nextBlobKey = nil
 	scanErr := s.reader.visitSpan(start, end, func(key, blob []byte) bool {
-		if len(records) >= targetBytes {
+		if len(records) >= targetBytes && !bytes.Equal(key, start) {
 			s.nextBlobKey = bytes.Clone(key)
 			return false
 		}

@@ -33,7 +33,7 @@ func (s *testStore) installSnapshot(snapshot *Snapshot, replaced ...*wire.Descri
 	writer, err := s.NewSnapshotWriter(snapshot.State())
 	require.NoError(s.t, err)
 	for isLast := false; !isLast; chunkCount++ {
-		chunk, err := snapshot.NextChunk()
+		chunk, err := snapshot.NextChunk(testChunkBytes)
 		require.NoError(s.t, err)
 		require.NoError(s.t, writer.Add(chunk))
 		isLast = chunk.IsLast
@@ -213,7 +213,10 @@ func TestSnapshotWriterRefusesInvalidInput(t *testing.T) {
 	pair := appendPair(nil, []byte("c"), []byte("value"))
 	for expectedError, chunks := range map[string][]*wire.SnapshotChunk{
 		"outside the span":          {{Data: appendPair(nil, []byte("d"), nil)}},
-		"does not sort after":       {{Data: pair}, {Data: pair}},
+		"does not sort after":       {{Data: pair}, {Data: pair, Index: 1}},
+		"index 2, expected 1":       {{}, {Index: 2}},
+		"log tail is malformed":     {{LogTail: []byte{1}}},
+		"does not follow":           {{LogTail: AppendTailEntry(nil, 2, nil)}},
 		"is truncated":              {{Data: pair[:len(pair)-1]}},
 		"malformed history":         {{RequestRecords: []byte{0x80}}},
 		"malformed blob":            {{RequestRecords: []byte{1, 0, 9}}},

@@ -24,6 +24,9 @@ type SnapshotWriter struct {
 	machine           *StateMachine
 	state             *wire.RangeState
 	ingestion         storage.Ingestion
+	tail              logTail
+	chunkCount        uint64
+	isIngested        bool
 	hasRequestRecords bool
 	hasLastChunk      bool
 	hasEnded          bool
@@ -35,8 +38,12 @@ func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWrite
 	if len(d.GetStartKey()) == 0 || d.StartKey[0] == keys.LocalPrefix || bytes.Compare(d.StartKey, d.EndKey) >= 0 {
 		return nil, fmt.Errorf("the snapshot of range %d has the invalid span [%q, %q)", d.GetRangeId(), d.GetStartKey(), d.GetEndKey())
 	}
-	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpan(d))}, nil
+	tail := logTail{machine: m, id: m.lastLogTailID.Add(1), lastPosition: routing.Position(state.AppliedPosition)}
+	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpan(d)), tail: tail}, nil
 }
+
+// State returns the snapshot's state, which Install advances to the end of the log tail.
+func (w *SnapshotWriter) State() *wire.RangeState { return w.state }
 
 // Add validates and stores the next chunk.
 func (w *SnapshotWriter) Add(chunk *wire.SnapshotChunk) error {
@@ -54,8 +61,14 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 	if w.hasLastChunk {
 		return errors.New("a chunk follows the last chunk")
 	}
-	w.hasLastChunk = chunk.IsLast
+	if chunk.Index != w.chunkCount {
+		return fmt.Errorf("the chunk has index %d, expected %d", chunk.Index, w.chunkCount)
+	}
+	w.chunkCount, w.hasLastChunk = w.chunkCount+1, chunk.IsLast
 	if err := w.ingestion.AddChunk(chunk.Data); err != nil {
+		return err
+	}
+	if err := w.tail.addPart(chunk.LogTail); err != nil {
 		return err
 	}
 	if chunk.IsLast {
@@ -75,11 +88,11 @@ func (w *SnapshotWriter) addChunk(chunk *wire.SnapshotChunk) error {
 	return w.machine.requests.importRecords(history, chunk.RequestRecords[historyBytes:])
 }
 
-// Install replaces the range's keys and state, durably and in one step. replaced lists the local
-// replicas that the snapshot supersedes, each of which must overlap it: an older descriptor of the
-// same range, and ranges that were merged into it, which get a permanent tombstone. All their keys
-// are deleted, also those outside the new span. If disk space or file descriptors are exhausted,
-// nothing is installed, the writer has not ended, and Install may be repeated.
+// Install replaces the range's keys and state, durably and in one step, and then applies the log tail.
+// replaced lists the local replicas that the snapshot supersedes, each of which must overlap it: an
+// older descriptor of the same range, and ranges that were merged into it, which get a permanent
+// tombstone. All their keys are deleted, also those outside the new span. If disk space or file
+// descriptors are exhausted, the writer has not ended, and Install must be repeated.
 //
 // The caller must discard a read or a Snapshot of the replaced ranges that began during the call. It
 // may see their old state without any keys.
@@ -101,6 +114,16 @@ func (w *SnapshotWriter) install(replaced []*wire.Descriptor) error {
 	if !w.hasLastChunk {
 		return errors.New("the last chunk is missing")
 	}
+	if !w.isIngested {
+		if err := w.ingest(replaced); err != nil {
+			return err
+		}
+		w.isIngested = true
+	}
+	return w.tail.applyParts(&w.state)
+}
+
+func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 	d := w.state.Range
 	span := GetSpan(d)
 	var records storage.Batch
@@ -129,5 +152,6 @@ func (w *SnapshotWriter) install(replaced []*wire.Descriptor) error {
 // Abort deletes the files that were not installed. It has no effect on a writer that has ended.
 func (w *SnapshotWriter) Abort() {
 	w.ingestion.Abort()
+	w.tail.deleteParts()
 	w.hasEnded = true
 }

@@ -10,6 +10,7 @@ package apply
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -20,10 +21,11 @@ const formatVersion = "1"
 
 // StateMachine evaluates log entries and keeps their effects. It is safe for concurrent use.
 type StateMachine struct {
-	engine       storage.Engine
-	requests     *requestStore
-	dependencies installDependencies
-	generation   generationCounter
+	engine        storage.Engine
+	requests      *requestStore
+	dependencies  installDependencies
+	generation    generationCounter
+	lastLogTailID atomic.Uint64
 }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close. Above
@@ -36,6 +38,9 @@ func New(engine storage.Engine, maxRequestBytes int64) (*StateMachine, error) {
 	}
 	defer reader.Close()
 	if err := m.recordFormat(reader); err != nil {
+		return nil, err
+	}
+	if err := m.deleteLogTails(reader); err != nil {
 		return nil, err
 	}
 	stamp, err := reader.readStamp()

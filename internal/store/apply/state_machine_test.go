@@ -117,7 +117,7 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 	snapshot := s.takeSnapshot(1)
 	defer snapshot.Close()
-	_, err = snapshot.NextChunk()
+	_, err = snapshot.NextChunk(testChunkBytes)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 	_, _, err = snapshot.ComputeChecksum()
 	require.ErrorIs(t, err, storage.ErrCorrupt)

@@ -7,11 +7,12 @@
 package wire
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -246,8 +247,12 @@ type SnapshotChunk struct {
 	Data           []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	RequestRecords []byte                 `protobuf:"bytes,2,opt,name=request_records,json=requestRecords,proto3" json:"request_records,omitempty"`
 	IsLast         bool                   `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The next entries that the sender has applied since the snapshot's position.
+	LogTail []byte `protobuf:"bytes,4,opt,name=log_tail,json=logTail,proto3" json:"log_tail,omitempty"`
+	// Counts from 0. Several chunks are in flight, so a refused one must not go unnoticed.
+	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -301,6 +306,20 @@ func (x *SnapshotChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetLogTail() []byte {
+	if x != nil {
+		return x.LogTail
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_zephyr_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_state_proto_rawDesc = "" +
@@ -322,11 +341,13 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12)\n" +
 	"\x10applied_position\x18\x02 \x01(\x04R\x0fappliedPosition\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"e\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\x96\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
 	"\x0frequest_records\x18\x02 \x01(\fR\x0erequestRecords\x12\x17\n" +
-	"\ais_last\x18\x03 \x01(\bR\x06isLastB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12\x19\n" +
+	"\blog_tail\x18\x04 \x01(\fR\alogTail\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05indexB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_state_proto_rawDescOnce sync.Once

@@ -1,0 +1,10 @@
+package simulation
+
+func init() { mutants = append(mutants, copyMutants...) }
+
+// copyMutants remove the rules by which a snapshot survives a long copy.
+var copyMutants = []mutant{
+	{"lost-chunk-goes-unnoticed", scenariosPackage, replace("store/apply/snapshot_writer.go", "chunk.Index != w.chunkCount", "false")},
+	{"log-tail-is-not-flushed", "internal/store/apply", replace("store/apply/log_tail.go", "return t.machine.FlushGeneration()", "return nil")},
+	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshotsender.go", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
+}
