@@ -77,6 +77,12 @@ func (r *Region) Release(part []byte) {
 	}()
 }
 
+// Discard returns Bytes[start:end] to the system at once. start is a multiple of the page size. The
+// part may be used again.
+func (r *Region) Discard(start, end int) {
+	_ = unix.Madvise(r.Bytes[start:end], unix.MADV_DONTNEED) // or the pages stay resident
+}
+
 // Close unmaps the region. It is idempotent.
 func (r *Region) Close() {
 	r.mutex.Lock()
