@@ -1,0 +1,289 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
+	"github.com/zephyrline/zephyr/internal/storage/page"
+)
+
+const (
+	// prefetchBatchSize is the number of lookups whose blocks fit the CPU's cache together.
+	prefetchBatchSize = 16
+	// readBatchSize is the number of lookups whose disk reads overlap.
+	readBatchSize = 128
+	// indexPrefetchBytes and pagePrefetchBytes are the start of a block that every search reads.
+	indexPrefetchBytes = 512
+	pagePrefetchBytes  = 1024
+)
+
+// Lookup is a point read of the first of several files that has a record of Key.
+type Lookup struct {
+	Key []byte
+	// Files loses its first element whenever that turns out to have no record of Key. So Files[0] is
+	// the file of the record or of the error.
+	Files []*File
+	// Value is valid once IsDone is set. It is nil if the record is a deletion or there is none.
+	Value  []byte
+	IsDone bool
+	Err    error
+}
+
+// TryGet completes the lookups that need no disk read, and skips those that are done or have failed.
+// It never waits. It appends the values to buffer, which may be nil, and returns the extended buffer.
+func (s *Store) TryGet(lookups []Lookup, buffer []byte) []byte {
+	return s.runLookups(lookups, buffer, false)
+}
+
+// Get is like TryGet, but each lookup ends with IsDone or Err. It overlaps their disk reads.
+func (s *Store) Get(lookups []Lookup, buffer []byte) []byte {
+	return s.runLookups(lookups, buffer, true)
+}
+
+// stage is the kind of frame that a cursor needs next.
+type stage uint8
+
+const (
+	stageRoot stage = iota
+	stageFilter
+	stageIndex
+	stagePage
+	stageEnd
+)
+
+// cursor is a lookup in progress. Each step needs one frame, from the cache or the disk. A batch takes
+// each step for all its cursors together, so their misses of the CPU's caches or disk reads overlap.
+type cursor struct {
+	*Lookup
+	file   *File
+	stage  stage
+	needed extent
+	// hash is 0 until a filter needs it.
+	hash uint64
+	// offset is that of the filter's line, or the first data block that the index block covers.
+	offset    uint32
+	candidate blockio.Frame
+}
+
+// lookupBatch is the reusable state of one call.
+type lookupBatch struct {
+	store   *Store
+	values  []byte
+	reader  page.Reader
+	cursors [readBatchSize]cursor
+	// blocked has the cursors that need the disk.
+	blocked []*cursor
+	reads   []blockio.Read
+	buffers []*blockio.Buffer
+}
+
+var batchPool = sync.Pool{New: func() any { return &lookupBatch{} }}
+
+func (s *Store) runLookups(lookups []Lookup, buffer []byte, mayWait bool) []byte {
+	b := batchPool.Get().(*lookupBatch)
+	b.store, b.values = s, buffer
+	for chunk := range slices.Chunk(lookups, readBatchSize) {
+		var memory [readBatchSize]*cursor
+		active := memory[:0]
+		for index := range chunk {
+			if lookup := &chunk[index]; !lookup.IsDone && lookup.Err == nil {
+				b.cursors[index] = cursor{Lookup: lookup}
+				b.cursors[index].startFile()
+				active = append(active, &b.cursors[index])
+			}
+		}
+		for b.runFromCache(active); mayWait && len(b.blocked) > 0; b.runFromCache(active) {
+			b.stepFromDisk()
+			active = append(active[:0], b.blocked...)
+		}
+		clear(b.cursors[:len(chunk)])
+	}
+	buffer, b.store, b.values = b.values, nil, nil
+	batchPool.Put(b)
+	return buffer
+}
+
+// runFromCache advances each cursor until it ends or is in blocked. It overwrites cursors.
+func (b *lookupBatch) runFromCache(cursors []*cursor) {
+	b.blocked = b.blocked[:0]
+	for active := range slices.Chunk(cursors, prefetchBatchSize) {
+		for len(active) > 0 {
+			for _, c := range active {
+				c.prefetchFrame(b.store.cache)
+			}
+			remaining := active[:0]
+			for _, c := range active {
+				if c.stage != stageEnd && !b.stepFromCache(c) {
+					b.blocked = append(b.blocked, c)
+				} else if c.stage != stageEnd {
+					remaining = append(remaining, c)
+				}
+			}
+			active = remaining
+		}
+	}
+}
+
+func (c *cursor) prefetchFrame(cache *blockio.Cache) {
+	if c.stage == stageEnd {
+		return
+	}
+	if c.candidate = cache.Find(c.file.getCacheKey(c.needed.start)); c.candidate == 0 {
+		return
+	}
+	switch block := cache.PrefetchFrame(c.candidate); c.stage {
+	case stageFilter:
+		prefetch.ForRead(&block[c.offset])
+	case stageIndex:
+		prefetch.BytesForRead(block, indexPrefetchBytes)
+	default:
+		prefetch.BytesForRead(block, pagePrefetchBytes)
+	}
+}
+
+// stepFromCache reports whether the needed frame was cached.
+func (b *lookupBatch) stepFromCache(c *cursor) bool {
+	if c.candidate == 0 {
+		return false
+	}
+	if c.needed.count > 1 {
+		buffer := blockio.AcquireBuffer(int(c.needed.count) * blockBytes)
+		defer buffer.Release()
+		data := buffer.Bytes[:int(c.needed.count)*blockBytes]
+		isCached := c.file.copyFromCache(data, c.needed.start, true)
+		if isCached {
+			b.step(c, data)
+		}
+		return isCached
+	}
+	block, pinned := b.store.cache.Pin(c.file.getCacheKey(c.needed.start), c.candidate, true)
+	if block != nil {
+		b.step(c, block[:])
+		b.store.cache.Unpin(pinned)
+	}
+	return block != nil
+}
+
+// stepFromDisk reads the frame of each blocked cursor, once for all that need it.
+func (b *lookupBatch) stepFromDisk() {
+	var readIndexes [readBatchSize]int
+	var readers [readBatchSize]*cursor
+	var space []byte
+	for position, c := range b.blocked {
+		index := slices.IndexFunc(readers[:len(b.reads)], func(other *cursor) bool { return other.needed == c.needed && other.file == c.file })
+		if index < 0 {
+			size := int(c.needed.count) * blockBytes
+			if size > len(space) {
+				b.buffers = append(b.buffers, blockio.AcquireBuffer(size))
+				space = b.buffers[len(b.buffers)-1].Bytes
+			}
+			index, readers[len(b.reads)] = len(b.reads), c
+			b.reads, space = append(b.reads, c.file.newRead(c.needed.start, space[:size])), space[size:]
+		}
+		readIndexes[position] = index
+	}
+	b.store.disk.ReadBatch(b.reads)
+	for index := range b.reads {
+		if read, c := &b.reads[index], readers[index]; read.Err != nil {
+			read.Err = c.file.wrapError(c.needed.start, read.Err)
+		} else {
+			read.Err = c.file.admitFrame(c.needed.start, read.Data)
+		}
+	}
+	for position, c := range b.blocked {
+		if read := &b.reads[readIndexes[position]]; read.Err != nil {
+			c.Err, c.stage = read.Err, stageEnd
+		} else {
+			b.step(c, read.Data)
+		}
+	}
+	for _, buffer := range b.buffers {
+		buffer.Release()
+	}
+	clear(b.reads)
+	clear(b.buffers)
+	b.reads, b.buffers = b.reads[:0], b.buffers[:0]
+}
+
+// step consumes the needed frame.
+func (b *lookupBatch) step(c *cursor, data frame) {
+	switch c.stage {
+	case stageFilter:
+		if (*filterLine)(data[c.offset:]).mayContain(c.hash) {
+			c.searchRoot()
+		} else {
+			c.skipFile()
+		}
+	case stageRoot:
+		c.startFile()
+	case stageIndex:
+		found := index(data[headerBytes:]).findKey(c.Key)
+		c.requestFrame(stagePage, extent{c.offset + found.start, found.count})
+	default:
+		b.searchPage(c, data)
+	}
+}
+
+func (b *lookupBatch) searchPage(c *cursor, data frame) {
+	values, result, err := b.reader.Find(data[headerBytes:], c.Key, b.values)
+	switch {
+	case err != nil:
+		c.Err, c.stage = c.file.wrapError(c.needed.start, err), stageEnd
+	case result == page.Absent:
+		c.skipFile()
+	case result == page.Deleted:
+		c.finish(nil)
+	case len(values) == len(b.values):
+		c.finish([]byte{})
+	default:
+		c.finish(slices.Clip(values[len(b.values):]))
+		b.values = values
+	}
+}
+
+func (c *cursor) finish(value []byte) { c.Value, c.IsDone, c.stage = value, true, stageEnd }
+
+func (c *cursor) skipFile() {
+	c.Files = c.Files[1:]
+	c.startFile()
+}
+
+// startFile begins with the first file whose bounds contain the key.
+func (c *cursor) startFile() {
+	for len(c.Files) > 0 && (bytes.Compare(c.Key, c.Files[0].FirstKey) < 0 || bytes.Compare(c.Key, c.Files[0].LastKey) > 0) {
+		c.Files = c.Files[1:]
+	}
+	if len(c.Files) == 0 {
+		c.finish(nil)
+		return
+	}
+	c.file = c.Files[0]
+	switch {
+	case c.file.root.Load() == nil:
+		// The root proves that this is the expected file, so it precedes the filter.
+		c.requestFrame(stageRoot, c.file.getRootExtent())
+	case c.file.filterStart == c.file.rootStart:
+		c.searchRoot()
+	default:
+		if c.hash == 0 {
+			c.hash = hashKey(c.Key)
+		}
+		var block uint32
+		block, c.offset = locateFilterLine(c.hash, c.file.rootStart-c.file.filterStart)
+		c.requestFrame(stageFilter, extent{c.file.filterStart + block, 1})
+	}
+}
+
+func (c *cursor) searchRoot() {
+	found := c.file.root.Load().findKey(c.Key)
+	c.offset = found.start
+	c.requestFrame(stageIndex, extent{c.file.indexStart + found.ordinal, 1})
+}
+
+func (c *cursor) requestFrame(next stage, needed extent) {
+	c.stage, c.needed = next, needed
+	c.file.store.cache.PrefetchKey(c.file.getCacheKey(needed.start))
+}

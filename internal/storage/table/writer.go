@@ -1,0 +1,231 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
+	"github.com/zephyrline/zephyr/internal/storage/page"
+)
+
+// MaxKeyBytes lets every separator fit an index block.
+const MaxKeyBytes = 4000
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	// HasFilter lets lookups of absent keys skip the file, for 1.5 bytes of memory per key.
+	HasFilter bool
+	// IsHot makes the pages displace others from the cache. Otherwise they enter it only if there is room.
+	IsHot bool
+	// PageBytes is the target size of a page. The default is MaxPageBytes. A lower one wastes space,
+	// and gives tests many pages.
+	PageBytes int
+}
+
+// Writer writes one file from ascending keys. After an error, only Abort may follow.
+type Writer struct {
+	options WriterOptions
+	// file has the metadata of what has been added. Its rootStart is the number of written blocks.
+	file   *File
+	output *blockio.Writer
+
+	builder page.Builder
+	reader  page.Reader
+	// separator and flags belong to the current page.
+	separator []byte
+	flags     uint32
+	frame     frame
+
+	indexBlock, root indexBuilder
+	// indexPayloads has the finished index blocks, which follow the last page.
+	indexPayloads [][]byte
+	keyHashes     []uint64
+}
+
+// NewWriter creates the file of id.
+func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
+	file := s.OpenFile(Metadata{ID: id})
+	output, err := blockio.CreateFile(s.options.FS, file.source.Path)
+	if err != nil {
+		return nil, err
+	}
+	options.PageBytes = cmp.Or(options.PageBytes, MaxPageBytes)
+	w := &Writer{options: options, file: file, output: output, frame: make(frame, headerBytes, blockBytes)}
+	w.builder.Reset(options.PageBytes)
+	return w, nil
+}
+
+// SetHot changes WriterOptions.IsHot for the following pages.
+func (w *Writer) SetHot(isHot bool) { w.options.IsHot = isHot }
+
+// IsEmpty reports whether no record has been added.
+func (w *Writer) IsEmpty() bool { return w.file.RecordCount == 0 }
+
+// GetSize returns the bytes of the complete pages.
+func (w *Writer) GetSize() int64 { return int64(w.file.rootStart) * blockBytes }
+
+// Add appends a record, whose key is above all earlier ones. It retains no argument.
+func (w *Writer) Add(key, value []byte, isDelete bool) error {
+	if err := w.checkKey(key); err != nil {
+		return err
+	}
+	if !w.builder.Add(key, value, isDelete) {
+		if err := w.finishPage(); err != nil {
+			return err
+		}
+		w.builder.Add(key, value, isDelete)
+	}
+	w.recordKey(key, isDelete, w.builder.Len() == 1)
+	return nil
+}
+
+// AddPage appends an encoded page without encoding its records again. It ends the current page,
+// however little that holds. It checks the keys, but not the values.
+func (w *Writer) AddPage(encoded []byte) error {
+	if err := w.finishPage(); err != nil {
+		return err
+	}
+	if w.reader.Reset(encoded) != nil || w.reader.Len() == 0 {
+		return page.ErrCorrupt
+	}
+	for w.reader.Next() {
+		if err := w.checkKey(w.reader.Key()); err != nil {
+			return err
+		}
+		w.recordKey(w.reader.Key(), w.reader.IsDelete(), w.reader.Index() == 0)
+	}
+	if err := w.reader.Err(); err != nil {
+		return err
+	}
+	return w.writePage(append(w.frame[:headerBytes], encoded...))
+}
+
+func (w *Writer) checkKey(key []byte) error {
+	if len(key) > MaxKeyBytes {
+		return fmt.Errorf("a key has %d bytes, and the limit is %d", len(key), MaxKeyBytes)
+	}
+	if bytes.Compare(key, w.file.LastKey) <= 0 {
+		return fmt.Errorf("the key %q is not above the previous key %q", key, w.file.LastKey)
+	}
+	return nil
+}
+
+func (w *Writer) recordKey(key []byte, isDelete, isFirstOfPage bool) {
+	file := w.file
+	if w.IsEmpty() {
+		// The first separator is empty, so every search has a result.
+		file.FirstKey = bytes.Clone(key)
+	} else if isFirstOfPage {
+		w.separator = append(w.separator[:0], key[:countCommonBytes(file.LastKey, key)+1]...)
+	}
+	file.LastKey = append(file.LastKey[:0], key...)
+	file.RecordCount++
+	if isDelete {
+		file.DeletionCount++
+		w.flags = deletionFlag
+	}
+	if w.options.HasFilter {
+		w.keyHashes = append(w.keyHashes, hashKey(key))
+	}
+}
+
+func (w *Writer) finishPage() error {
+	if w.builder.Len() == 0 {
+		return nil
+	}
+	data := w.builder.Finish(w.frame[:headerBytes])
+	w.builder.Reset(w.options.PageBytes)
+	return w.writePage(data)
+}
+
+func (w *Writer) writePage(data frame) error {
+	if w.indexBlock.entryCount > 0 && w.indexBlock.getSizeWith(w.separator) > w.options.PageBytes {
+		w.finishIndexBlock()
+	}
+	w.indexBlock.addEntry(w.separator, countBlocks(len(data)-headerBytes))
+	if w.options.IsHot {
+		return w.writeFrame(data, blockio.Hot)
+	}
+	return w.writeFrame(data, blockio.IfRoom)
+}
+
+func (w *Writer) finishIndexBlock() {
+	w.root.addEntry(w.indexBlock.firstSeparator, w.indexBlock.blockCount)
+	w.indexPayloads = append(w.indexPayloads, w.indexBlock.finish(nil))
+}
+
+// writeFrame seals, caches and writes a frame other than the root.
+func (w *Writer) writeFrame(data frame, priority blockio.Priority) error {
+	file := w.file
+	w.frame, w.flags = data.seal(file.ID, file.rootStart, w.flags), 0
+	file.store.cache.Insert(file.getCacheKey(file.rootStart), w.frame, priority)
+	file.digest = crc32.Update(file.digest, castagnoli, w.frame[:headerBytes])
+	file.rootStart += w.frame.getBlockCount()
+	return w.output.WriteBlocks(w.frame)
+}
+
+// Finish makes the content of the file durable. The caller syncs the directory. It fails for an empty file.
+func (w *Writer) Finish() (*File, error) {
+	if w.IsEmpty() {
+		return nil, errors.New("a table needs at least one record")
+	}
+	for _, step := range []func() error{w.finishPage, w.writeIndexBlocks, w.writeFilter, w.writeRoot, w.output.Finish} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	w.output = nil
+	return w.file, nil
+}
+
+func (w *Writer) writeIndexBlocks() error {
+	w.finishIndexBlock()
+	w.file.indexStart = w.file.rootStart
+	for _, payload := range w.indexPayloads {
+		if err := w.writeFrame(append(w.frame[:headerBytes], payload...), blockio.Essential); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) writeFilter() error {
+	w.file.filterStart = w.file.rootStart
+	blockCount := countFilterBlocks(len(w.keyHashes))
+	blocks := make([]byte, int(blockCount)*blockBytes)
+	for _, hash := range w.keyHashes {
+		block, offset := locateFilterLine(hash, blockCount)
+		(*filterLine)(blocks[int(block)*blockBytes+int(offset):]).addHash(hash)
+	}
+	for block := range slices.Chunk(blocks, blockBytes) {
+		if err := w.writeFrame(block, blockio.Essential); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRoot puts zeros between the root and the trailer, so that the trailer ends the file.
+func (w *Writer) writeRoot() error {
+	file := w.file
+	data := w.root.finish(w.frame[:headerBytes])
+	file.setRoot(data[headerBytes:])
+	usedBytes := len(data) + len(file.appendTrailer(nil))
+	blockCount := countBlocks(usedBytes - headerBytes)
+	file.blockCount = file.rootStart + blockCount
+	data = file.appendTrailer(append(data, make([]byte, int(blockCount)*blockBytes-usedBytes)...))
+	return w.output.WriteBlocks(frame(data).seal(file.ID, file.rootStart, 0))
+}
+
+// Abort deletes the file. It has no effect after a successful Finish, or a second time.
+func (w *Writer) Abort() {
+	if w.output != nil {
+		// The owner of the directory deletes a file that remains, as it does after a crash.
+		_, _ = w.output.Close(), w.file.Remove()
+		w.output = nil
+	}
+}
