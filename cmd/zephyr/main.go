@@ -86,7 +86,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 	addGroup("Run a cluster:", newDevCommand(), newStoreCommand(), newWitnessCommand(), newCacheCommand(),
 		newInitCommand(), newCertsCommand())
 	addGroup("Read and write:", newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand())
-	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newDrainCommand(),
+	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newImportCommand(), newDrainCommand(),
 		newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -16,56 +15,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
-
-// Field numbers of zephyr.v1.Object, and of a map entry.
-const (
-	sizeField         = 3
-	checksumField     = 4
-	locationField     = 5
-	userMetadataField = 7
-	mapKeyField       = 1
-	mapValueField     = 2
-)
-
-// getBodySize estimates the length of the body of put.
-func getBodySize(put *zephyrv1.PutRequest) int {
-	size := len(put.Checksum) + len(put.Location)
-	for name, value := range put.UserMetadata {
-		size += getMapEntrySize(name, value)
-	}
-	return size
-}
-
-// appendBody appends the fields of zephyr.v1.Object that a writer chooses. Unlike the generated
-// encoder it sorts the map, so a retry has the same payload hash through any cache.
-func appendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
-	if put.Size != 0 {
-		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sizeField, protowire.VarintType), put.Size)
-	}
-	if len(put.Checksum) > 0 {
-		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, checksumField, protowire.BytesType), put.Checksum)
-	}
-	if len(put.Location) > 0 {
-		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, locationField, protowire.BytesType), put.Location)
-	}
-	names := make([]string, 0, 8)
-	for name := range put.UserMetadata {
-		names = append(names, name)
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		value := put.UserMetadata[name]
-		buffer = protowire.AppendTag(buffer, userMetadataField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(getMapEntrySize(name, value)))
-		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapKeyField, protowire.BytesType), name)
-		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapValueField, protowire.BytesType), value)
-	}
-	return buffer
-}
-
-func getMapEntrySize(name, value string) int {
-	return 2 + protowire.SizeBytes(len(name)) + protowire.SizeBytes(len(value))
-}
 
 // decodeWrite returns a Put or Delete that a cache encodes as write.
 func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message {

@@ -32,10 +32,10 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, getBodySize(body), body.ReturnPrevious); put != nil {
+	if put := w.admitWrite(r, body.Account, body.Bucket, body.Key, keys.GetBodySize(body), body.ReturnPrevious); put != nil {
 		e := &put.encoded
 		put.identify(body.RequestId, body.FirstSentAt)
-		e.Body = appendBody(pickLastBuffer(put.requestID, e.Body), body)
+		e.Body = keys.AppendBody(pickLastBuffer(put.requestID, e.Body), body)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
 		e.PayloadHash = hashPayload(e)
 		put.startAttempt()

@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -119,9 +120,9 @@ func TestPayloadHashDependsOnlyOnPayload(t *testing.T) {
 	for i := range 20 {
 		put.UserMetadata[fmt.Sprint("name", i)] = "value"
 	}
-	body := appendBody(nil, put)
+	body := keys.AppendBody(nil, put)
 	for range 10 {
-		require.Equal(t, body, appendBody(nil, put.CloneVT()))
+		require.Equal(t, body, keys.AppendBody(nil, put.CloneVT()))
 	}
 	hashes := map[uint64]bool{}
 	variants := []*wire.Write{{}, {Body: body}, {IsDelete: true}, {IfAbsent: true}, {IfVersion: 1}, {ReturnPrevious: true}}

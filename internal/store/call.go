@@ -144,6 +144,8 @@ func (l *leadership) handleRequest(c call, request *wire.StoreRequest) {
 		l.handleCommitMerge(c, operation.CommitMerge.GetRight())
 	case *wire.StoreRequest_Unfreeze:
 		l.handleUnfreeze(c, operation.Unfreeze.GetEvidence())
+	case *wire.StoreRequest_Import:
+		l.handleImport(c, operation.Import)
 	case *wire.StoreRequest_Verify:
 		l.handleVerify(c)
 	default:

@@ -49,7 +49,7 @@ func (r *replica) finishAdminEntry(
 ) {
 	if command.ComputesChecksum {
 		r.computeChecksum()
-	} else if !outcome.IsRejected {
+	} else if command.Change != nil && !outcome.IsRejected {
 		r.adoptDescriptor(previous, outcome.Children, absorbed)
 	}
 	if l := r.leader; l != nil && l.change != nil && l.change.index == entry.GetIndex() {

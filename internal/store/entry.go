@@ -21,7 +21,7 @@ const (
 func encodeCommand(command *wire.Command) []byte {
 	data := make([]byte, 1+command.SizeVT())
 	data[0] = writeEntryKind
-	if command.Change != nil || command.ComputesChecksum {
+	if command.Change != nil || command.ComputesChecksum || command.Import != nil {
 		data[0] = adminEntryKind
 	}
 	if _, err := command.MarshalToSizedBufferVT(data[1:]); err != nil {
@@ -73,7 +73,7 @@ func decodeCommandInto(command *wire.Command, entry *raftpb.Entry) (*wire.Comman
 // newAnnouncement returns what the witnesses must know about command, or nil if it changes
 // neither a key nor the tag.
 func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Command) *wire.Announcement {
-	raisesFloor := command.GetChange() != nil && command.Change.Range.WitnessEpoch != command.WitnessEpoch
+	raisesFloor := command.GetImport() != nil || command.GetChange() != nil && command.Change.Range.WitnessEpoch != command.WitnessEpoch
 	if !raisesFloor && len(command.GetWrites()) == 0 {
 		return nil
 	}

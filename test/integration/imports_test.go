@@ -18,7 +18,7 @@ const modulePrefix = "github.com/zephyrline/zephyr/"
 var layers = [][]string{
 	{"cmd/zephyr"},
 	{"internal/bench", "internal/server/node"},
-	{"internal/bench/localcluster"},
+	{"internal/bench/localcluster", "internal/client/importer"},
 	{"client", "internal/control/bootstrap", "internal/client/adminclient", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/net/transport", "internal/testutil/simloop"},

@@ -33,6 +33,12 @@ func AppendValue(buffer []byte, version uint64, modifiedUnixNanoseconds int64, b
 	return append(buffer, body...)
 }
 
+// AppendWithVersion appends a stored value to buffer, with another version.
+func AppendWithVersion(buffer, value []byte, version uint64) []byte {
+	_, versionBytes := protowire.ConsumeVarint(value[1:])
+	return append(protowire.AppendVarint(append(buffer, value[0]), version), value[1+versionBytes:]...)
+}
+
 // GetVersion returns the version of a stored value, or 0 for the empty value of a missing key.
 func GetVersion(value []byte) uint64 {
 	if len(value) == 0 {

@@ -50,6 +50,7 @@ func NewHTTPClientForRole(certificateDirectory, role string) (*http.Client, erro
 		TLSClientConfig:     credentials.ClientConfig(),
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSHandshakeTimeout: connectTimeout,
+		MaxIdleConnsPerHost: maxConcurrentSplits,
 		IdleConnTimeout:     time.Minute,
 	}}, nil
 }

@@ -46,6 +46,8 @@ func (b *Batch) Apply(
 	case outcome.IsRejected:
 	case command.GetChange() != nil:
 		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
+	case command.GetImport() != nil:
+		err = b.applyImport(outcome.State, command.Import)
 	case len(command.GetWrites()) > 0:
 		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
 	}
@@ -60,6 +62,9 @@ func (b *Batch) Apply(
 func isRejected(d *wire.Descriptor, command *wire.Command) bool {
 	if change := command.GetChange(); change != nil {
 		return change.BaseGeneration != d.Generation
+	}
+	if load := command.GetImport(); load != nil {
+		return load.Generation != d.Generation
 	}
 	if len(command.GetWrites()) == 0 {
 		return false

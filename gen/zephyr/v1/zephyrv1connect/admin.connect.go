@@ -47,6 +47,8 @@ const (
 	AdminServiceVerifyProcedure = "/zephyr.v1.AdminService/Verify"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/zephyr.v1.AdminService/Recover"
+	// AdminServiceImportProcedure is the fully-qualified name of the AdminService's Import RPC.
+	AdminServiceImportProcedure = "/zephyr.v1.AdminService/Import"
 )
 
 // AdminServiceClient is a client for the zephyr.v1.AdminService service.
@@ -64,6 +66,8 @@ type AdminServiceClient interface {
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
+	Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the zephyr.v1.AdminService service. By default, it
@@ -119,6 +123,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
+		_import: connect.NewClient[v1.ImportRequest, v1.ImportResponse](
+			httpClient,
+			baseURL+AdminServiceImportProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("Import")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -131,6 +141,7 @@ type adminServiceClient struct {
 	remove     *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
 	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
 	recover    *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	_import    *connect.Client[v1.ImportRequest, v1.ImportResponse]
 }
 
 // GetStatus calls zephyr.v1.AdminService.GetStatus.
@@ -168,6 +179,11 @@ func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[v
 	return c.recover.CallUnary(ctx, req)
 }
 
+// Import calls zephyr.v1.AdminService.Import.
+func (c *adminServiceClient) Import(ctx context.Context, req *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error) {
+	return c._import.CallUnary(ctx, req)
+}
+
 // AdminServiceHandler is an implementation of the zephyr.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
@@ -183,6 +199,8 @@ type AdminServiceHandler interface {
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
+	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
+	Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -234,6 +252,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceImportHandler := connect.NewUnaryHandler(
+		AdminServiceImportProcedure,
+		svc.Import,
+		connect.WithSchema(adminServiceMethods.ByName("Import")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -250,6 +274,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceVerifyHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceImportProcedure:
+			adminServiceImportHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -285,4 +311,8 @@ func (UnimplementedAdminServiceHandler) Verify(context.Context, *connect.Request
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Recover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Import is not implemented"))
 }

@@ -530,6 +530,7 @@ type StoreRequest struct {
 	//	*StoreRequest_Bootstrap
 	//	*StoreRequest_DeclareLost
 	//	*StoreRequest_GetRecoveryStatus
+	//	*StoreRequest_Import
 	//	*StoreRequest_Describe
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -724,6 +725,15 @@ func (x *StoreRequest) GetGetRecoveryStatus() *GetRecoveryStatus {
 	return nil
 }
 
+func (x *StoreRequest) GetImport() *Import {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 func (x *StoreRequest) GetDescribe() *Describe {
 	if x != nil {
 		if x, ok := x.Operation.(*StoreRequest_Describe); ok {
@@ -801,6 +811,10 @@ type StoreRequest_GetRecoveryStatus struct {
 	GetRecoveryStatus *GetRecoveryStatus `protobuf:"bytes,17,opt,name=get_recovery_status,json=getRecoveryStatus,proto3,oneof"`
 }
 
+type StoreRequest_Import struct {
+	Import *Import `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
+}
+
 type StoreRequest_Describe struct {
 	Describe *Describe `protobuf:"bytes,18,opt,name=describe,proto3,oneof"`
 }
@@ -836,6 +850,8 @@ func (*StoreRequest_Bootstrap) isStoreRequest_Operation() {}
 func (*StoreRequest_DeclareLost) isStoreRequest_Operation() {}
 
 func (*StoreRequest_GetRecoveryStatus) isStoreRequest_Operation() {}
+
+func (*StoreRequest_Import) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Describe) isStoreRequest_Operation() {}
 
@@ -1660,7 +1676,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xd7\b\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x89\t\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -1679,7 +1695,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x05probe\x18\x0e \x01(\v2\x15.zephyr.wire.v1.ProbeH\x00R\x05probe\x129\n" +
 	"\tbootstrap\x18\x0f \x01(\v2\x19.zephyr.wire.v1.BootstrapH\x00R\tbootstrap\x12@\n" +
 	"\fdeclare_lost\x18\x10 \x01(\v2\x1b.zephyr.wire.v1.DeclareLostH\x00R\vdeclareLost\x12S\n" +
-	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatus\x126\n" +
+	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatus\x120\n" +
+	"\x06import\x18\x1e \x01(\v2\x16.zephyr.wire.v1.ImportH\x00R\x06import\x126\n" +
 	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribeB\v\n" +
 	"\toperation\"\xcf\x01\n" +
 	"\vReconfigure\x12\x1e\n" +
@@ -1773,8 +1790,9 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),     // 23: zephyr.wire.v1.SnapshotChunk
 	(*DeclareLost)(nil),       // 24: zephyr.wire.v1.DeclareLost
 	(*GetRecoveryStatus)(nil), // 25: zephyr.wire.v1.GetRecoveryStatus
-	(*Describe)(nil),          // 26: zephyr.wire.v1.Describe
-	(*RangeState)(nil),        // 27: zephyr.wire.v1.RangeState
+	(*Import)(nil),            // 26: zephyr.wire.v1.Import
+	(*Describe)(nil),          // 27: zephyr.wire.v1.Describe
+	(*RangeState)(nil),        // 28: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -1801,23 +1819,24 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	18, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	24, // 22: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
 	25, // 23: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	26, // 24: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	19, // 25: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	19, // 26: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 27: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 28: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 29: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 30: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	19, // 31: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	19, // 32: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	27, // 33: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	18, // 34: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	19, // 35: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 24: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
+	27, // 25: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	19, // 26: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	19, // 27: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	22, // 28: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	22, // 29: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	22, // 30: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 31: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	19, // 32: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	19, // 33: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	28, // 34: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	18, // 35: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	19, // 36: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1846,6 +1865,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_Bootstrap)(nil),
 		(*StoreRequest_DeclareLost)(nil),
 		(*StoreRequest_GetRecoveryStatus)(nil),
+		(*StoreRequest_Import)(nil),
 		(*StoreRequest_Describe)(nil),
 	}
 	type x struct{}

@@ -315,6 +315,15 @@ func (m *StoreRequest_GetRecoveryStatus) CloneVT() isStoreRequest_Operation {
 	return r
 }
 
+func (m *StoreRequest_Import) CloneVT() isStoreRequest_Operation {
+	if m == nil {
+		return (*StoreRequest_Import)(nil)
+	}
+	r := new(StoreRequest_Import)
+	r.Import = m.Import.CloneVT()
+	return r
+}
+
 func (m *StoreRequest_Describe) CloneVT() isStoreRequest_Operation {
 	if m == nil {
 		return (*StoreRequest_Describe)(nil)
@@ -1288,6 +1297,31 @@ func (this *StoreRequest_Describe) EqualVT(thatIface isStoreRequest_Operation) b
 		}
 		if q == nil {
 			q = &Describe{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *StoreRequest_Import) EqualVT(thatIface isStoreRequest_Operation) bool {
+	that, ok := thatIface.(*StoreRequest_Import)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Import, that.Import; p != q {
+		if p == nil {
+			p = &Import{}
+		}
+		if q == nil {
+			q = &Import{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2517,6 +2551,27 @@ func (m *StoreRequest_Describe) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *StoreRequest_Import) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *StoreRequest_Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Import != nil {
+		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reconfigure) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3601,6 +3656,18 @@ func (m *StoreRequest_Describe) SizeVT() (n int) {
 	_ = l
 	if m.Describe != nil {
 		l = m.Describe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *StoreRequest_Import) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Import != nil {
+		l = m.Import.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5767,6 +5834,47 @@ func (m *StoreRequest) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_Describe{Describe: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_Import); ok {
+				if err := oneof.Import.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Import{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_Import{Import: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -9155,6 +9263,47 @@ func (m *StoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &StoreRequest_Describe{Describe: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Import", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*StoreRequest_Import); ok {
+				if err := oneof.Import.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Import{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &StoreRequest_Import{Import: v}
 			}
 			iNdEx = postIndex
 		default:

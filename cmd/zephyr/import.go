@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/net/certs"
+)
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Load objects in bulk from JSON lines",
+		Long: `Load one object per line, in any order. The FILE - is standard input. A line has
+"bucket" and "key", and optionally "size", "checksum", "location", "user_metadata"
+and "modified_at", as in the API's JSON.
+
+All input is checked before anything is loaded. The buckets must be empty, or hold
+only objects of this input, so repeating the command completes an interrupted run.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
+	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
+	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about twice the size of the input")
+
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		var inputs []importer.Input
+		for _, path := range paths {
+			if path == "-" {
+				inputs = append(inputs, importer.Input{Name: "standard input", Reader: command.InOrStdin()})
+				continue
+			}
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			inputs = append(inputs, importer.Input{Name: path, Reader: file})
+		}
+		result, err := importer.Run(command.Context(), importer.Config{
+			Admin: endpoint.admin, Metadata: endpoint.metadata, Timeout: endpoint.timeout,
+			TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
+		}, inputs)
+		if err != nil {
+			return err
+		}
+		if endpoint.isJSON {
+			return printJSON(command.OutOrStdout(), result)
+		}
+		fmt.Fprintf(command.OutOrStdout(), "imported %d objects, of which an earlier run had loaded %d\n", result.ObjectCount, result.ExistingCount)
+		return nil
+	}
+	return command
+}
