@@ -85,6 +85,7 @@ func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags.Var((*positiveCount)(&f.options.PreloadStreamCount), "preload-streams",
 		"ascending key sequences that each generator preloads at once")
 	flags.DurationVar(&f.options.SettleTimeout, "settle-timeout", 2*time.Minute, "longest wait for compactions and moves after the preload")
+	flags.BoolVar(&f.options.ImportsPreload, "import", false, "preload by import, with the times and versions of an old store")
 	flags.BoolVar(&f.options.PreloadOnly, "preload-only", false, "stop after the preload")
 	flags.BoolVar(&f.options.SkipPreload, "skip-preload", false, "use the keys of an earlier --preload-only")
 	flags.BoolVar(&f.options.SkipReadBack, "skip-read-back", false, "do not read the written keys back at the end")

@@ -60,6 +60,8 @@ type Options struct {
 	// start of the warm-up. The zero time means as soon as possible.
 	Share   keyspace.Share
 	StartAt time.Time
+	// ImportsPreload loads the keys as "zephyr import" does, instead of by puts.
+	ImportsPreload bool
 	// ThreadCount, PreloadStreamCount and Timeout are those of driver.Config.
 	ThreadCount, PreloadStreamCount int
 	Timeout                         time.Duration
@@ -164,7 +166,7 @@ func (b *benchmark) preload(ctx context.Context) error {
 		return err
 	}
 	startedAt := time.Now()
-	if err := b.driver.Preload(ctx); err != nil {
+	if err := b.driver.Preload(ctx, b.cluster.importers); err != nil {
 		return err
 	}
 	b.preloadDuration = time.Since(startedAt)

@@ -9,10 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -27,6 +29,8 @@ type cluster struct {
 	// admin and monitor are nil if this process does not observe the servers.
 	admin   *monitor.Admin
 	monitor *monitor.Monitor
+	// importers has one client per endpoint if the preload is an import.
+	importers []zephyrv1connect.AdminServiceClient
 	// local is nil unless this process started the cluster.
 	local *localcluster.Cluster
 	// temporaryDirectory, if set, is removed by close.
@@ -54,6 +58,11 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 	}
 	if c.preloadTarget, err = target.NewNative(ctx, endpoints, certificateDirectory); err != nil {
 		return err
+	}
+	if options.ImportsPreload {
+		if c.importers, err = adminclient.NewForEach(endpoints, certificateDirectory); err != nil {
+			return err
+		}
 	}
 	newTarget := target.Interfaces[options.Interface]
 	if c.target, err = newTarget(ctx, endpoints, certificateDirectory); err != nil || options.Share.Index > 0 {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/bench/checker"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
@@ -47,14 +48,27 @@ type bulkJob struct {
 	completedCount atomic.Uint64
 }
 
-// Preload stores this generator's part of the preloaded keys.
-func (d *Driver) Preload(ctx context.Context) error {
-	// Retries are deduplicated. Otherwise a late first attempt could undo a write of the run.
-	requestID := rand.Text()
-	if err := d.beginPreload(ctx); err != nil {
+// Preload stores this generator's part of the preloaded keys: by import through admins, or by puts
+// if there are none.
+func (d *Driver) Preload(ctx context.Context, admins []zephyrv1connect.AdminServiceClient) error {
+	err := d.beginPreload(ctx)
+	switch {
+	case err != nil:
+	case len(admins) > 0:
+		err = d.importKeys(ctx, admins)
+	default:
+		err = d.putKeys(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	err := d.runBulkJob(ctx, &bulkJob{
+	return d.endPreload()
+}
+
+func (d *Driver) putKeys(ctx context.Context) error {
+	// Retries are deduplicated. Otherwise a late first attempt could undo a write of the run.
+	requestID := rand.Text()
+	return d.runBulkJob(ctx, &bulkJob{
 		name: "preload", window: preloadWindow, streamCount: d.config.PreloadStreamCount,
 		getKeys: func(stream keyspace.Share) iter.Seq[keyspace.Key] {
 			return d.config.Dataset.GetPreloadedKeys(d.config.Share, stream)
@@ -65,10 +79,6 @@ func (d *Driver) Preload(ctx context.Context) error {
 			client.Put(request, bulkRetryLimit, func(_ *wire.WriteReply, failure *wire.Error) { done(failure) })
 		},
 	})
-	if err != nil {
-		return err
-	}
-	return d.endPreload()
 }
 
 // ReadBack checks every key that the run wrote, and a sample of the preloaded keys. It returns

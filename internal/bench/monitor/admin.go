@@ -25,15 +25,8 @@ type Admin struct {
 
 // NewAdmin returns a client of the caches with the HTTP addresses endpoints.
 func NewAdmin(endpoints []string, certificateDirectory string) (*Admin, error) {
-	admin := &Admin{}
-	for _, endpoint := range endpoints {
-		client, err := adminclient.New(endpoint, certificateDirectory)
-		if err != nil {
-			return nil, err
-		}
-		admin.clients = append(admin.clients, client)
-	}
-	return admin, nil
+	clients, err := adminclient.NewForEach(endpoints, certificateDirectory)
+	return &Admin{clients: clients}, err
 }
 
 // ListRanges returns the user ranges.

@@ -34,6 +34,18 @@ func New(endpoint, certificateDirectory string) (zephyrv1connect.AdminServiceCli
 	return zephyrv1connect.NewAdminServiceClient(httpClient, GetBaseURL(endpoint, certificateDirectory)), nil
 }
 
+// NewForEach returns one client per endpoint.
+func NewForEach(endpoints []string, certificateDirectory string) (clients []zephyrv1connect.AdminServiceClient, err error) {
+	for _, endpoint := range endpoints {
+		client, err := New(endpoint, certificateDirectory)
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, client)
+	}
+	return clients, nil
+}
+
 // NewHTTPClient returns a client that presents the admin certificate in certificateDirectory,
 // or a plaintext client if certificateDirectory is empty.
 func NewHTTPClient(certificateDirectory string) (*http.Client, error) {

@@ -55,7 +55,7 @@ type Result struct {
 // Run imports the objects of inputs.
 func Run(ctx context.Context, config Config, inputs []Input) (result Result, err error) {
 	var staged *stagingFile
-	err = reportProgress(config.Progress, "read", 0, func(count *atomic.Int64) (err error) {
+	err = ReportProgress(config.Progress, "read", 0, func(count *atomic.Int64) (err error) {
 		staged, err = stageInputs(ctx, inputs, config.TemporaryDirectory, count)
 		return err
 	})
@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	defer staged.close()
 	result.ObjectCount = countObjects(staged.segments)
 
-	err = reportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
+	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
 		return checkBuckets(ctx, config, staged, count)
 	})
 	if err != nil {
@@ -77,7 +77,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 			missing = append(missing, s)
 		}
 	}
-	return result, reportProgress(config.Progress, "loaded", countObjects(missing), func(count *atomic.Int64) error {
+	return result, ReportProgress(config.Progress, "loaded", countObjects(missing), func(count *atomic.Int64) error {
 		return loadSegments(ctx, config, staged, missing, count)
 	})
 }
@@ -126,8 +126,8 @@ func prepareStreams(ctx context.Context, config Config, segments []*segment) (st
 	return streams, err
 }
 
-// reportProgress prints the count of objects that work has finished, of total unless that is 0.
-func reportProgress(output io.Writer, verb string, total int64, work func(count *atomic.Int64) error) error {
+// ReportProgress prints the count of objects that work has finished, of total unless that is 0.
+func ReportProgress(output io.Writer, verb string, total int64, work func(count *atomic.Int64) error) error {
 	var count atomic.Int64
 	startedAt, result := time.Now(), make(chan error)
 	printCount := func() {

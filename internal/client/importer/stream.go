@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
@@ -19,6 +20,11 @@ const (
 	MaxSegmentBytes = 220 << 10
 	retryDelay      = 50 * time.Millisecond
 )
+
+// GetEncodedSize returns what object adds to a request.
+func GetEncodedSize(object *zephyrv1.ImportedObject) int {
+	return protowire.SizeTag(objectsField) + protowire.SizeBytes(object.SizeVT())
+}
 
 // Stream sends segments one at a time. It is fastest if they ascend.
 type Stream struct {
