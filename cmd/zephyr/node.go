@@ -33,7 +33,7 @@ func newStoreCommand() *cobra.Command {
 The first stores of a cell wait for "zephyr init". Later ones register through
 --join.` + signalHelp
 	flags := command.Flags()
-	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 1GiB)")
+	flags.Var((*byteSize)(&config.Store.MaxRangeBytes), "max-range-size", "size on disk at which a range splits (default 16GiB)")
 	flags.BoolVar(&config.Store.DisableLoadSplits, "no-load-splits", false, "split ranges only by size and by command")
 	flags.DurationVar(&config.Store.DeadTimeout, "dead-timeout", 0,
 		"silence after which a store's replicas are rebuilt; half of it for a witness (default 30s)")
@@ -92,7 +92,7 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 	flags.StringVar(&config.Name, "name", "", "name in status and logs (default: ROLE@ADDRESS)")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a range is spread over zones")
 	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
-	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for tables and caches (default: half of the machine's or cgroup's)")
+	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the node (default: half of the machine's or cgroup's)")
 	flags.Var((*cpuList)(&config.LoopCPUs), "loop-cpus", "pin each event loop to one of the CPUs in `LIST`, such as 0-3")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")
 	var logLevel slog.Level

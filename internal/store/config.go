@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,8 +31,10 @@ type Config struct {
 	// ClusterID is that of member.LinkConfig.
 	ClusterID uint64
 
-	// MemoryBytes is divided among the block cache, the memtables and the Raft logs.
+	// MemoryBytes is that of the whole node. See GetHeapBytes.
 	MemoryBytes int64
+	// EngineBytes is the part of MemoryBytes that the storage engine may use. The default is half.
+	EngineBytes int64
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
 	// concurrent apply batches.
 	WorkerCount int
@@ -63,10 +67,11 @@ type Config struct {
 
 func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
+	c.EngineBytes = cmp.Or(c.EngineBytes, c.MemoryBytes/2)
 	c.WorkerCount = cmp.Or(c.WorkerCount, 32)
-	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, 1<<30)
+	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, splitpolicy.DefaultMaxRangeBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
-	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(min(c.MemoryBytes/8, 1<<30)))
+	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(getMaxLogBytes(c.MemoryBytes)))
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.DeadTimeout = cmp.Or(c.DeadTimeout, member.DefaultDeadTimeout)
 	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, c.DeadTimeout/6)
@@ -75,11 +80,4 @@ func (c Config) applyDefaults() Config {
 		c.FS = vfs.Default
 	}
 	return c
-}
-
-func (c Config) getMemTableBytes() int64 {
-	if c.IsDeterministic {
-		return 1 << 20
-	}
-	return min(max(c.MemoryBytes/16, 4<<20), 256<<20)
 }

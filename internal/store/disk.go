@@ -66,7 +66,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	}
 	stateOptions := storage.Options{
 		FS: config.FS, Directory: config.FS.PathJoin(directory, "state"),
-		MemoryBytes: config.MemoryBytes / 2, MemTableBytes: config.getMemTableBytes(),
+		MemoryBytes: config.EngineBytes, MemTableBytes: config.getMemTableBytes(),
 		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
 	}
 	d, storeID := &disk{}, config.Identity.Get().NodeId

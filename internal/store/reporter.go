@@ -92,7 +92,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 		}
 		return
 	}
-	if response.IsFullyReplicated && s.isCorrupt() {
+	if response.IsFullyReplicated && s.repairer.needsRebuild() {
 		s.retire("a data file is corrupt") // only now, when no range depends on the rest of the data
 		return
 	}

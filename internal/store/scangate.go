@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// The pages that workers are building take 1/scanMemoryDivisor of the memory if all are full.
-	scanMemoryDivisor   = 16
 	minRunningScanCount = 16
 	// A scan waits while its connection has maxScanBacklogBytes unsent, and is tested again after
 	// scanRetryDelay.
@@ -27,7 +25,7 @@ type scanGate struct {
 
 func newScanGate(loop event.Loop, memoryBytes int64, retry func()) *scanGate {
 	return &scanGate{
-		freeCount: max(minRunningScanCount, int(memoryBytes/scanMemoryDivisor/keys.MaxPageBytes)),
+		freeCount: max(minRunningScanCount, int(getMaxPageBytes(memoryBytes)/keys.MaxPageBytes)),
 		retry:     event.NewTrigger(loop, retry),
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
-	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
 const (
@@ -64,6 +63,10 @@ func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*r
 		isSameReplica := r.getRangeID() == d.RangeId && r.id == replicaID
 		r.drainReady()
 		switch absorber := r.getAbsorber(); {
+		case isSameReplica && r == store.repairer.stopped:
+			if position < r.getApplied() { // After a crash, its log would not continue the state.
+				return nil, fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.getApplied())
+			}
 		case isSameReplica && (position <= r.getApplied() || r.log.contains(position)):
 			// Installing would drop later entries that this replica has acknowledged.
 			return nil, errSnapshotNotNeeded
@@ -75,10 +78,20 @@ func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*r
 			err = errReplicaBusy
 		}
 	}
-	if slices.ContainsFunc(s.transfers, func(t *incomingSnapshot) bool { return t.isInstalling && routing.IsOverlapping(t.state.Range, d) }) {
+	if s.isInstalling(d) {
 		err = errReplicaBusy
 	}
 	return replaced, err
+}
+
+// isInstalling reports whether a snapshot has reserved any key of d.
+func (s *snapshotReceiver) isInstalling(d *wire.Descriptor) bool {
+	return slices.ContainsFunc(s.transfers, func(t *incomingSnapshot) bool { return t.isInstalling && routing.IsOverlapping(t.state.Range, d) })
+}
+
+// isReceiving reports whether a snapshot of the range is in transit.
+func (s *snapshotReceiver) isReceiving(rangeID uint64) bool {
+	return slices.ContainsFunc(s.transfers, func(t *incomingSnapshot) bool { return t.state.Range.RangeId == rangeID })
 }
 
 func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
@@ -194,13 +207,13 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 	store, d := s.store, transfer.state.Range
 	transfer.isInstalling = true
 	var descriptors []*wire.Descriptor
-	var previous *raftlog.Recovered
+	var previous *replica
 	fence := store.getFenceOfNewReplica(d)
 	for _, r := range replaced {
 		r.stop()
 		descriptors = append(descriptors, r.descriptor())
 		if r.getGroupID() == getGroupID(d, store.self.Id) {
-			previous, fence = &raftlog.Recovered{Term: r.log.term, Vote: r.log.vote}, r.fence
+			previous = r
 		}
 	}
 	// If the install has to wait for disk space, the replaced replicas stay stopped and all others carry on.
@@ -214,7 +227,11 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 			}
 			store.forgetReplica(r, tombstone)
 		}
-		store.addReplica(transfer.state, previous, fence).resetLeaderTimeout()
+		if previous != nil {
+			store.continueReplica(previous, transfer.state).resetLeaderTimeout()
+		} else {
+			store.addReplica(transfer.state, nil, fence).resetLeaderTimeout()
+		}
 		store.metrics.snapshots.Inc()
 		c.reply(&wire.Message{})
 	})

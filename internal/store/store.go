@@ -57,6 +57,7 @@ type Store struct {
 	disk        *diskMonitor
 	degradation *degradationMonitor
 	compactor   *compactor
+	repairer    *repairer
 	reporter    *reporter
 	controllers *controllerHost
 
@@ -99,6 +100,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.disk = newDiskMonitor(s)
 	s.degradation = &degradationMonitor{store: s}
 	s.compactor = &compactor{store: s}
+	s.repairer = &repairer{store: s}
 	s.reporter = &reporter{store: s}
 	s.controllers = &controllerHost{store: s}
 	s.announcer = witness.NewAnnouncer(loop, witness.AnnouncerConfig{

@@ -47,6 +47,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.load.tick()
 	s.disk.tick()
 	s.compactor.tick()
+	s.repairer.tick()
 	if s.onDrained != nil {
 		s.transferLeaderships()
 	}

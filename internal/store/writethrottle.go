@@ -6,9 +6,6 @@ import (
 )
 
 const (
-	// Deduplication records may take a third of a store's memory, or minRecordLimit records.
-	recordMemoryDivisor = 3
-	minRecordLimit      = 1 << 20
 	// The first quarter of the records may arrive at any rate.
 	recordBurstDivisor = 4
 	// The ranges that a store leads may always use a third of its rate, whatever it receives as a follower.
@@ -40,10 +37,6 @@ type writeThrottle struct {
 	// chargedBytes is the sum of the charges since the last tick.
 	chargedBytes      int64
 	lastInsertedBytes int64
-}
-
-func getMaxRecordBytes(memoryBytes int64) int64 {
-	return max(memoryBytes/recordMemoryDivisor, minRecordLimit*dedup.RecordBytes)
 }
 
 func newWriteThrottle(memoryBytes int64) *writeThrottle {

@@ -118,7 +118,7 @@ func (p Policy) applyDefaults() Policy {
 	p.MinStoreBytes = cmp.Or(p.MinStoreBytes, 128<<20)
 	p.MinStoreLoad = cmp.Or(p.MinStoreLoad, 40_000)
 	p.MinSplitBytes = cmp.Or(p.MinSplitBytes, 8<<20)
-	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, 1<<30)
+	p.MaxRangeBytes = cmp.Or(p.MaxRangeBytes, splitpolicy.DefaultMaxRangeBytes)
 	p.MergeDelay = cmp.Or(p.MergeDelay, defaultMergeDelay)
 	return p
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/store"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
@@ -53,20 +55,28 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 	return budgetShares{descriptorLimit / 8, descriptorLimit / 16, descriptorLimit / 16}
 }
 
-// getRuntimeBytes returns the memory of the Go runtime of a cache: its budgets and their
-// garbage, or more if the table leaves more.
+// getRuntimeBytes returns the memory of the Go runtime of a store or cache: what it may keep on
+// the heap and the garbage of that, or more if a cache's table leaves more.
 func (c *Config) getRuntimeBytes() int64 {
 	shares := c.getBudgetBytes()
 	budgetBytes := int64(shares.nativeHandshakes + shares.httpHandshakes + shares.clients)
+	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
+		heapBytes := store.GetHeapBytes(c.MemoryBytes)
+		return baseRuntimeBytes + budgetBytes + heapBytes + heapBytes/minGarbageDivisor
+	}
 	return max(baseRuntimeBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
 }
 
-// getTableBytes returns the size of a cache's or witness's table.
+// getTableBytes returns the size of a cache's or witness's table, or the memory of a store's engine.
 func (c *Config) getTableBytes() int64 {
-	if !c.servesClients() {
+	if c.Role == wire.NodeRole_NODE_ROLE_WITNESS {
 		return c.MemoryBytes / 4 * 3
 	}
-	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), c.MemoryBytes/4)
+	minBytes := c.MemoryBytes / 4
+	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
+		minBytes = c.MemoryBytes / 8
+	}
+	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), minBytes)
 }
 
 func (n *Node) applyBudgets() error {

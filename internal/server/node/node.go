@@ -104,7 +104,7 @@ func Start(config Config) (*Node, error) {
 		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
 	}
 	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
-	if config.servesClients() {
+	if config.Role != wire.NodeRole_NODE_ROLE_WITNESS {
 		limitRuntimeMemory(config.getRuntimeBytes())
 	}
 	// The ports come first, so that a failed start binds no new data directory to a bad address.

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
+)
+
+const (
+	// repairOfferTicks is how long a stopped replica waits for its snapshot to start.
+	repairOfferTicks = int(3 * time.Second / tickInterval)
+	// repairRetryTicks lets the range work with all its voters between two attempts.
+	repairRetryTicks = int(2 * time.Second / tickInterval)
+	// After maxRepairFailures in a row, the store gives up its ID and is rebuilt as a whole.
+	maxRepairFailures = 6
+)
+
+// repairer replaces the keys of the replicas that a damaged file covers, one replica at a time.
+//
+// The replica keeps its ID, because it keeps every promise: its term, vote and log stay, and its
+// state only moves forward. To that end it stops, as if its store were down, and asks another voter
+// for a snapshot at or after its applied position. If none comes, it continues as it was.
+type repairer struct {
+	store *Store
+	// stopped is the replica under repair, or nil.
+	stopped *replica
+	// waitTicks counts down to the end of the current attempt, or else to the next.
+	waitTicks    int
+	failureCount int
+}
+
+// hasLocalRecords reports whether span has keys that belong to no range.
+func hasLocalRecords(span storage.Span) bool {
+	return bytes.Compare(span.Start, []byte{keys.LocalPrefix + 1}) < 0
+}
+
+// needsRebuild reports whether the store has damage that no repair removes.
+func (p *repairer) needsRebuild() bool {
+	spans := p.store.engine.GetStatus().DamagedSpans
+	return len(spans) > 0 && p.failureCount >= maxRepairFailures || slices.ContainsFunc(spans, hasLocalRecords)
+}
+
+func (p *repairer) tick() {
+	p.waitTicks = max(0, p.waitTicks-1)
+	if p.stopped != nil {
+		p.watchAttempt()
+	} else if p.waitTicks == 0 {
+		p.startAttempt()
+	}
+}
+
+func (p *repairer) startAttempt() {
+	s := p.store
+	spans := s.engine.GetStatus().DamagedSpans
+	if len(spans) == 0 || slices.ContainsFunc(spans, hasLocalRecords) {
+		return
+	}
+	for _, r := range s.replicas.list() {
+		if sources := p.listSources(r); len(sources) > 0 && slices.ContainsFunc(spans, apply.GetSpan(r.descriptor()).Overlaps) && r.canStopForRepair() {
+			source := sources[p.failureCount%len(sources)]
+			s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
+			r.drainReady()
+			r.stop()
+			s.peers.send(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
+			p.stopped, p.waitTicks = r, repairOfferTicks
+			return
+		}
+	}
+}
+
+// listSources returns the other voters of r's range, or none unless all of them are live.
+func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
+	for _, member := range r.descriptor().Replicas {
+		if member.Id == r.id || !routing.IsVoter(member) {
+			continue
+		}
+		if member.IsAbsent || !p.store.peers.isLive(member.Store.Id) {
+			return nil
+		}
+		sources = append(sources, member)
+	}
+	return sources
+}
+
+// canStopForRepair leaves splits and merges to a running replica. A leader first hands its range
+// off, because its store is degraded.
+func (r *replica) canStopForRepair() bool {
+	return r.isActive() && r.leader == nil && !r.apply.isRunning && r.descriptor().FrozenFor == nil &&
+		!slices.ContainsFunc(r.log.getEntriesAfter(r.getApplied().Index()), isAdminEntry)
+}
+
+func (p *repairer) watchAttempt() {
+	s, r := p.store, p.stopped
+	switch {
+	case s.replicas.get(r.getRangeID()) != r:
+		s.logger.Info("replaced a replica's damaged data", "range", r.getRangeID())
+		p.stopped, p.waitTicks, p.failureCount = nil, 0, 0
+	case s.receiver.isInstalling(r.descriptor()):
+	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.isReceiving(r.getRangeID()):
+		s.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.getRangeID())
+		p.stopped, p.waitTicks = nil, repairRetryTicks
+		p.failureCount++
+		s.forgetReplica(r, 0)
+		s.continueReplica(r, r.state)
+	}
+}
+
+// continueReplica starts a replica with state, and with the term, vote and log of the stopped one.
+// It drops the entries unless they continue state.
+func (s *Store) continueReplica(stopped *replica, state *wire.RangeState) *replica {
+	log := &stopped.log
+	r := s.addReplica(state, &raftlog.Recovered{Term: log.term, Vote: log.vote, Commit: log.commit, Base: log.base, Entries: log.entries}, stopped.fence)
+	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
+	return r
+}
