@@ -22,7 +22,7 @@ func getMaxRecordBytes(memoryBytes int64) int64 {
 }
 
 // getMaxLogBytes limits the applied Raft entries that are kept for lagging replicas.
-func getMaxLogBytes(memoryBytes int64) int64 { return min(memoryBytes/16, 1<<30) }
+func getMaxLogBytes(memoryBytes int64) int64 { return min(max(memoryBytes/16, 1<<20), 1<<30) }
 
 // getMaxPageBytes limits the LIST pages that workers are building.
 func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<20) }

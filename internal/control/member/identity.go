@@ -26,8 +26,8 @@ const (
 	// the number before it writes anything else, so that an earlier release refuses the directory.
 	diskFormatVersion = 2
 
-	// The identity file holds an encoded wire.Identity and then its xxh3 checksum.
-	identityFileName  = "IDENTITY"
+	// IdentityFileName is the file that holds an encoded wire.Identity and then its xxh3 checksum.
+	IdentityFileName  = "IDENTITY"
 	temporaryFileName = "IDENTITY.tmp"
 	lockFileName      = "LOCK"
 	checksumBytes     = 8
@@ -40,7 +40,7 @@ const (
 )
 
 // ownFileNames are the other entries that the data directory of a store or witness may have.
-var ownFileNames = []string{identityFileName, temporaryFileName, damagedFileName, lockFileName, "lost+found"}
+var ownFileNames = []string{IdentityFileName, temporaryFileName, damagedFileName, lockFileName, "lost+found"}
 
 var dataDirectoryPattern = regexp.MustCompile("^" + DataDirectoryPrefix + `[0-9a-f]{16}(\.|$)`)
 
@@ -49,7 +49,7 @@ func IsDataDirectoryName(name string) bool { return dataDirectoryPattern.MatchSt
 
 var (
 	errIdentityClosed  = errors.New("the identity file is closed")
-	errIdentityCorrupt = errors.New(identityFileName + " is corrupt")
+	errIdentityCorrupt = errors.New(IdentityFileName + " is corrupt")
 )
 
 // IdentityFile is the locked data directory of a store or witness, and the identity in it.
@@ -104,7 +104,7 @@ func (f *IdentityFile) open() error {
 			return identity
 		})
 	}
-	err = f.fs.Rename(f.fs.PathJoin(f.directory, identityFileName), f.fs.PathJoin(f.directory, damagedFileName))
+	err = f.fs.Rename(f.fs.PathJoin(f.directory, IdentityFileName), f.fs.PathJoin(f.directory, damagedFileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -129,7 +129,7 @@ func (f *IdentityFile) createDirectory(directory string) error {
 // inspectDirectory returns the identity, or nil if the node needs a new one. It returns an error for
 // a foreign directory.
 func (f *IdentityFile) inspectDirectory() (*wire.Identity, error) {
-	identity, err := f.read()
+	identity, err := ReadIdentity(f.fs, f.fs.PathJoin(f.directory, IdentityFileName))
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, errIdentityCorrupt) {
 		return nil, f.checkFileNames()
 	}
@@ -148,14 +148,15 @@ func (f *IdentityFile) checkFileNames() error {
 	slices.Sort(names)
 	for _, name := range names {
 		if !slices.Contains(ownFileNames, name) {
-			return fmt.Errorf("not empty and not a Zephyr data directory: it has %q and no valid %s file", name, identityFileName)
+			return fmt.Errorf("not empty and not a Zephyr data directory: it has %q and no valid %s file", name, IdentityFileName)
 		}
 	}
 	return nil
 }
 
-func (f *IdentityFile) read() (*wire.Identity, error) {
-	file, err := f.fs.Open(f.fs.PathJoin(f.directory, identityFileName))
+// ReadIdentity returns the content of the identity file at path, without locking its directory.
+func ReadIdentity(fs vfs.FS, path string) (*wire.Identity, error) {
+	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +170,7 @@ func (f *IdentityFile) read() (*wire.Identity, error) {
 	}
 	identity := &wire.Identity{}
 	if err := identity.UnmarshalVT(data[:length]); err != nil {
-		return nil, fmt.Errorf("decode %s: %w", identityFileName, err)
+		return nil, fmt.Errorf("decode %s: %w", IdentityFileName, err)
 	}
 	return identity, nil
 }
@@ -235,7 +236,7 @@ func (f *IdentityFile) Update(modify func(*wire.Identity) *wire.Identity) error 
 	}
 	identity := modify(f.Get().CloneVT())
 	if err := f.write(identity); err != nil {
-		return fmt.Errorf("write %s: %w", identityFileName, err)
+		return fmt.Errorf("write %s: %w", IdentityFileName, err)
 	}
 	f.current.Store(identity)
 	return nil
@@ -255,7 +256,7 @@ func (f *IdentityFile) write(identity *wire.Identity) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := f.fs.Rename(temporaryPath, f.fs.PathJoin(f.directory, identityFileName)); err != nil {
+	if err := f.fs.Rename(temporaryPath, f.fs.PathJoin(f.directory, IdentityFileName)); err != nil {
 		return err
 	}
 	return f.syncDirectory(f.directory)

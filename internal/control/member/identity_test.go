@@ -54,12 +54,12 @@ func TestOpenIdentityNamesTheCause(t *testing.T) {
 		"created for cell 1, not 2":              func(_ vfs.FS, node *wire.Node) { node.Cell = 2 },
 		"created for address node:1, not node:2": func(_ vfs.FS, node *wire.Node) { node.Address = "node:2" },
 		`it has "CURRENT" and no valid IDENTITY file`: func(fs vfs.FS, _ *wire.Node) {
-			writeFile(fs, identityFileName)
+			writeFile(fs, IdentityFileName)
 			writeFile(fs, "CURRENT")
 		},
 		"role store, not witness": func(fs vfs.FS, node *wire.Node) {
 			node.Role = wire.NodeRole_NODE_ROLE_WITNESS
-			writeFile(fs, identityFileName)
+			writeFile(fs, IdentityFileName)
 			require.NoError(t, fs.MkdirAll(fs.PathJoin(testDirectory, "data-0123456789abcdef"), 0o700))
 		},
 		"locked by another process": func(fs vfs.FS, node *wire.Node) {
@@ -73,7 +73,7 @@ func TestOpenIdentityNamesTheCause(t *testing.T) {
 			require.NoError(t, file.Close())
 		},
 		`not a Zephyr data directory: it has "notes.txt"`: func(fs vfs.FS, _ *wire.Node) {
-			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, identityFileName)))
+			require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, IdentityFileName)))
 			writeFile(fs, "notes.txt")
 		},
 	} {
@@ -101,7 +101,7 @@ func TestOpenRaisesTheFormatVersion(t *testing.T) {
 	require.NoError(t, errors.Join(file.Save(older), file.Close()))
 	require.NoError(t, open().Close())
 
-	saved, err := (&IdentityFile{fs: fs, directory: "/data"}).read()
+	saved, err := ReadIdentity(fs, "/data/"+IdentityFileName)
 	require.NoError(t, err)
 	older.FormatVersion = diskFormatVersion
 	require.True(t, older.EqualVT(saved))
