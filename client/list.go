@@ -7,6 +7,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // ListRequest selects keys, as S3's ListObjectsV2 does. Bucket and Account are as in GetRequest.
@@ -23,6 +24,8 @@ type ListRequest struct {
 	MaxKeys int
 	// PageToken is the NextPageToken of the previous page.
 	PageToken string
+	// SummaryOnly leaves out the Location and UserMetadata of each object, as an S3 listing does.
+	SummaryOnly bool
 }
 
 // ListPage is one page of a listing. A page before the last may be short or empty.
@@ -46,13 +49,13 @@ func (c *Client) List(ctx context.Context, request ListRequest) (*ListPage, erro
 	reply, err := execute(ctx, c, &zephyrv1.ListRequest{
 		Bucket: request.Bucket, Account: request.Account,
 		Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
-		MaxKeys: int32(max(min(request.MaxKeys, keys.MaxListKeys), -1<<31)), PageToken: request.PageToken,
+		MaxKeys: int32(max(min(request.MaxKeys, keys.MaxListKeys), -1<<31)), PageToken: request.PageToken, SummaryOnly: request.SummaryOnly,
 	}, (*clientcore.Client).List)
 	if err != nil {
 		return nil, err
 	}
 	var items zephyrv1.ListResponse
-	if err := items.UnmarshalVT(reply.Items); err != nil {
+	if err := listing.Unmarshal(reply.Items, &items); err != nil {
 		return nil, newDecodingError(err)
 	}
 	page := &ListPage{Objects: make([]Object, len(items.Objects)), CommonPrefixes: items.CommonPrefixes, NextPageToken: reply.NextPageToken}

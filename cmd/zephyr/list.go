@@ -31,6 +31,7 @@ continue with --page-token.`,
 	flags.StringVar(&request.StartAfter, "start-after", "", "list only keys above this `KEY`")
 	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
 	flags.StringVar(&request.Account, "account", "", accountHelp)
+	flags.BoolVar(&request.SummaryOnly, "summary-only", false, "with --json, leave out each object's location and user metadata")
 	var maxItemCount int
 	flags.Var((*positiveCount)(&maxItemCount), "max-keys", "stop after this many objects and common prefixes (default: no limit)")
 
@@ -39,6 +40,7 @@ continue with --page-token.`,
 		if err := keys.ValidateList(request); err != nil {
 			return usageError{err}
 		}
+		request.SummaryOnly = request.SummaryOnly || !endpoint.isJSON // The table shows neither field.
 		combined := &zephyrv1.ListResponse{}
 		for itemCount := 0; maxItemCount == 0 || itemCount < maxItemCount; {
 			if maxItemCount > 0 {

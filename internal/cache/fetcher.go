@@ -98,8 +98,11 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 		return
 	}
 	var store *storeClient
-	if minPosition == 0 { // a follower learns of a commit only with the next append or heartbeat
-		store = f.acquireHealthyReplica(r.target, r.account, r.cost, nil)
+	switch {
+	case r.scan != nil && r.retryCount == 0:
+		store = f.acquireHealthyReplica(r.target, r.target.getScanReplicaIndex(r.key), r.account, r.cost, nil)
+	case minPosition == 0: // a follower learns of a commit a round trip after the leader
+		store = f.acquireHealthyReplica(r.target, r.target.leaderIndex, r.account, r.cost, nil)
 	}
 	if store == nil {
 		// A replica that is only slow is still better than a refusal.
@@ -132,10 +135,11 @@ func (f *fetcher) startFallback(r *read) {
 	}
 }
 
-// acquireHealthyReplica prefers the leader, which is freshest and so partitions the block caches.
-func (f *fetcher) acquireHealthyReplica(target *rangeState, account uint32, cost int, excluded *storeClient) *storeClient {
+// acquireHealthyReplica prefers the replica at firstIndex. For a key that is the leader, which is
+// freshest and so partitions the page caches.
+func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int, excluded *storeClient) *storeClient {
 	now := f.worker.loop.Now()
-	return target.pickReplica(func(store *storeClient) bool {
+	return target.pickReplica(firstIndex, func(store *storeClient) bool {
 		return store != excluded && store.isHealthy(now) && store.limiter.TryAcquire(account, cost)
 	})
 }
@@ -170,7 +174,7 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 			return
 		}
 	}
-	if store := f.acquireHealthyReplica(pending.target, pending.account, pending.cost, pending.store); store != nil {
+	if store := f.acquireHealthyReplica(pending.target, pending.target.leaderIndex, pending.account, pending.cost, pending.store); store != nil {
 		pending.isHedged = true
 		f.hedgeCredit -= price
 		f.worker.stats.hedgedFetches.Add(1)

@@ -29,10 +29,11 @@ const (
 type list struct {
 	read
 	body *zephyrv1.ListRequest
-	// items is an encoded zephyr.v1.ListResponse with everything before scan.StartKey.
-	items      []byte
-	itemCount  uint32
-	rangeCount int
+	// items has everything before scan.StartKey, in the encoding of package listing.
+	items        []byte
+	decodedBytes uint32
+	itemCount    uint32
+	rangeCount   int
 }
 
 func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
@@ -54,10 +55,11 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 	l.initialize(w, l, r, account, cost)
 	l.reader, l.key = l, startKey
 	l.scan = &wire.Scan{
-		StartKey:  startKey,
-		Prefix:    keys.Encode(body.Bucket, body.Prefix),
-		Delimiter: []byte(body.Delimiter),
-		MaxItems:  uint32(maxItems),
+		SummaryOnly: body.SummaryOnly,
+		StartKey:    startKey,
+		Prefix:      keys.Encode(body.Bucket, body.Prefix),
+		Delimiter:   []byte(body.Delimiter),
+		MaxItems:    uint32(maxItems),
 	}
 	if startKey == nil {
 		l.finishPage("")
@@ -86,6 +88,7 @@ func (l *list) serveCandidate(routing.Position) {
 	l.appendItems(page.Items)
 	l.rangeCount++
 	l.itemCount += page.ItemCount
+	l.decodedBytes += page.DecodedBytes
 	// A resume key inside the range means that the store has reached its limit on work per page.
 	isRangeFinished := bytes.Compare(page.ResumeKey, l.target.route.Range.EndKey) >= 0
 	switch {
@@ -96,14 +99,15 @@ func (l *list) serveCandidate(routing.Position) {
 	default:
 		// A hedged fetch may still refer to the old scan, so it is replaced and not modified.
 		l.key = page.ResumeKey
-		l.scan = &wire.Scan{StartKey: l.key, Prefix: l.scan.Prefix, Delimiter: l.scan.Delimiter, MaxItems: l.scan.MaxItems - page.ItemCount}
+		l.scan = l.scan.CloneVT()
+		l.scan.StartKey, l.scan.MaxItems = l.key, l.scan.MaxItems-page.ItemCount
 		l.attempt++
 		l.startAttempt()
 	}
 }
 
 func (l *list) isSufficient() bool {
-	return l.rangeCount == maxRangesPerPage || l.itemCount >= sufficientItemCount || len(l.items) >= keys.MaxPageBytes
+	return l.rangeCount == maxRangesPerPage || l.itemCount >= sufficientItemCount || l.decodedBytes >= keys.MaxPageBytes
 }
 
 // forwardTo implements task. The other cell completes the page.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -82,10 +83,16 @@ func (s *rangeState) getPathLatency() time.Duration {
 	return getMedian(s.witnesses[0].latency, s.witnesses[1].latency, s.witnesses[2].latency)
 }
 
-// pickReplica returns the first acceptable replica, starting at the presumed leader, or nil.
-func (s *rangeState) pickReplica(isAcceptable func(*storeClient) bool) *storeClient {
+// getScanReplicaIndex spreads scans over the replicas. Those with one start key go to one replica,
+// so that the stores' page caches hold different data.
+func (s *rangeState) getScanReplicaIndex(startKey []byte) int {
+	return int(keys.Hash(startKey) >> 32 * uint64(len(s.replicas)) >> 32)
+}
+
+// pickReplica returns the first acceptable replica, starting at firstIndex, or nil.
+func (s *rangeState) pickReplica(firstIndex int, isAcceptable func(*storeClient) bool) *storeClient {
 	for offset := range s.replicas {
-		if store := s.replicas[(s.leaderIndex+offset)%len(s.replicas)]; isAcceptable(store) {
+		if store := s.replicas[(firstIndex+offset)%len(s.replicas)]; isAcceptable(store) {
 			return store
 		}
 	}
@@ -95,7 +102,7 @@ func (s *rangeState) pickReplica(isAcceptable func(*storeClient) bool) *storeCli
 // pickLeader returns the presumed leader, or, if that is unresponsive, a replica that can name its
 // successor. It returns nil if no replica is responsive.
 func (s *rangeState) pickLeader() *storeClient {
-	return s.pickReplica(func(store *storeClient) bool { return store.peer.IsResponsive() })
+	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.IsResponsive() })
 }
 
 func (s *rangeState) hasResponsiveMajority() bool {

@@ -56,6 +56,7 @@ type leadership struct {
 	blockedTicks, blockedTickLimit int
 	blockedIndex                   uint64
 	gateMonitor                    witness.GateMonitor
+	commitWaiters                  []commitWaiter
 }
 
 func (r *replica) startLeadership() {

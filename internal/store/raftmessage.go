@@ -126,6 +126,10 @@ func (r *replica) receive(fromStoreID uint32, message *wire.RaftMessage) {
 		}
 	case sender == nil && message.From < d.NextReplicaId:
 		r.store.sendRemovalNotice(fromStoreID, message.From, d)
+	case message.AwaitedIndex != 0:
+		if r.leader != nil && sender != nil {
+			r.leader.addCommitWaiter(commitWaiter{message.From, message.AwaitedIndex})
+		}
 	default:
 		r.receiveFromMember(message)
 	}

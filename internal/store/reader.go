@@ -21,7 +21,7 @@ const (
 	// would cap the read rate while CPUs are idle.
 	minReadJobCost = 4
 	// typicalItemBytes sizes the buffer of a page.
-	typicalItemBytes = 224
+	typicalItemBytes = 128
 	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
 	maxLoopReads = 256
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
@@ -85,9 +85,17 @@ func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
 		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
 	case request.UseReadIndex:
 		r.confirmAndRead(item)
-	case !r.tryStart(item):
+	case r.tryStart(item):
+	case request.Scan != nil && item.replica.isTrailing(routing.Position(request.MinPosition)):
+		r.redirect(item, wire.Code_CODE_NOT_LEADER)
+	default:
 		r.wait(item)
 	}
+}
+
+// isTrailing reports whether the replica follows a leader that will apply position much sooner.
+func (r *replica) isTrailing(position routing.Position) bool {
+	return r.leader == nil && r.leaderID != 0 && (r.log.getLastPosition() < position || r.countUnappliedEntries() >= maxUnappliedEntries/2)
 }
 
 func (i *read) getKeys() [][]byte {
@@ -132,6 +140,7 @@ func (r *reader) wait(item *read) {
 	r.waitingCount++
 	item.replica.waitingReads = append(item.replica.waitingReads, item)
 	item.replica.wake()
+	item.replica.requestCommitNotice(routing.Position(item.request.MinPosition).Index())
 	r.store.applier.schedule(item.replica)
 }
 
@@ -211,7 +220,7 @@ func (r *reader) admit(item *read) {
 	for index, key := range item.getKeys() {
 		if r.limiter.TryAcquire(item.request.Accounts[index], unitCost) {
 			item.cost += unitCost
-			r.store.load.recordRead(item.replica.leader, key, unitCost)
+			r.store.load.recordRead(item.replica.leader, key, 1)
 		} else {
 			item.response.ShedIndexes = append(item.response.ShedIndexes, uint32(index))
 		}
@@ -359,5 +368,7 @@ func (r *reader) reply(item *read) {
 	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)
+		// The leader serves only its share of the scans, so each stands for one per replica.
+		r.store.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.descriptor().Replicas))
 	}
 }

@@ -40,6 +40,8 @@ type replica struct {
 	lastWrite uint64
 	// replicatedIndex is the highest index that the leader knows all replicas to have.
 	replicatedIndex uint64
+	// awaitedIndex is the highest index for which the replica has requested a commit notice.
+	awaitedIndex uint64
 	// replayIndex is the commit index that the replica started with.
 	replayIndex uint64
 	createdAt   time.Duration

@@ -129,6 +129,7 @@ func (r *replica) handleReady(ready raft.Ready) {
 	if r.leader != nil {
 		r.leader.mayBeProbing = false
 		r.leader.announceNewEntries()
+		r.leader.sendCommitNotices()
 		r.leader.finishReadRound(ready.ReadStates)
 	}
 	if storageApply != nil {

@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/net/transport", "internal/testutil/simloop"},
 	{"internal/storage/lsm", "internal/storage/pebbleengine", "internal/storage/storagetest"},
-	{"internal/storage/table"},
+	{"internal/storage/table", "internal/net/listing"},
 	{"internal/storage/page", "internal/storage/blockio"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/tableindex", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{

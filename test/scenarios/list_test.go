@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -17,7 +18,7 @@ func (s *scenario) fetchPage(request *zephyrv1.ListRequest) *zephyrv1.ListRespon
 	request.Bucket = simulation.Bucket
 	reply := s.requireSuccess(s.startCall(s.readerCache, &wire.Message{Body: &wire.Message_List{List: request.CloneVT()}}, callTimeout)).GetListReply()
 	page := &zephyrv1.ListResponse{}
-	require.NoError(s.t, page.UnmarshalVT(reply.Items))
+	require.NoError(s.t, listing.Unmarshal(reply.Items, page))
 	request.PageToken = reply.NextPageToken
 	return page
 }

@@ -10,6 +10,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -160,6 +161,6 @@ func TestListChecksEveryRangeThatItCrosses(t *testing.T) {
 	appends.release()
 
 	page := &zephyrv1.ListResponse{}
-	require.NoError(t, page.UnmarshalVT(s.requireSuccess(call).GetListReply().Items))
+	require.NoError(t, listing.Unmarshal(s.requireSuccess(call).GetListReply().Items, page))
 	require.EqualValues(t, latest, page.Objects[1].Size)
 }

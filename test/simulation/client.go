@@ -12,6 +12,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -111,7 +112,7 @@ func (c *Client) listPage(remainingKeys []string, request *zephyrv1.ListRequest,
 			return
 		}
 		page := &zephyrv1.ListResponse{}
-		if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil || len(page.Objects) > int(request.MaxKeys) {
+		if err := listing.Unmarshal(reply.GetListReply().GetItems(), page); err != nil || len(page.Objects) > int(request.MaxKeys) {
 			c.cluster.Failf("a LIST page for max_keys %d has %d objects and decoding error %v", request.MaxKeys, len(page.Objects), err)
 		}
 		skipKeys := func(count int) {

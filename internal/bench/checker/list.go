@@ -8,6 +8,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // maxCandidateCount bounds the keys that are examined for omission from one page.
@@ -60,6 +61,8 @@ type pageChecker struct {
 	checker *Checker
 	listing *Listing
 	keyText []byte
+	// response is the page as an encoded zephyr.v1.ListResponse.
+	response []byte
 	// numbers are those of the identified objects.
 	numbers        map[uint32]struct{}
 	objectCount    int
@@ -73,7 +76,7 @@ type pageChecker struct {
 
 var pageCheckers = sync.Pool{New: func() any { return &pageChecker{numbers: make(map[uint32]struct{})} }}
 
-// EndPage checks one page, an encoded zephyr.v1.ListResponse, and returns its number of items.
+// EndPage checks one page, the items of a wire.ListReply, and returns its number of items.
 // It must be called before the next page is requested.
 func (c *Checker) EndPage(listing *Listing, page []byte, isLastPage bool) (itemCount int) {
 	p := pageCheckers.Get().(*pageChecker)
@@ -106,9 +109,12 @@ func (p *pageChecker) reportShape(err error) {
 }
 
 // checkItems checks the items that the page contains. It returns an error if their shape is wrong.
-func (p *pageChecker) checkItems(page []byte) error {
+func (p *pageChecker) checkItems(items []byte) (err error) {
+	if p.response, err = listing.AppendResponse(p.response[:0], items); err != nil {
+		return err
+	}
 	lastPrefix := p.listing.last.text
-	reader := fieldReader{rest: page}
+	reader := fieldReader{rest: p.response}
 	for reader.readNext() {
 		switch reader.number {
 		case pageObjectField:
@@ -124,7 +130,7 @@ func (p *pageChecker) checkItems(page []byte) error {
 		}
 	}
 	if reader.isMalformed {
-		return fmt.Errorf("page is malformed at byte %d", len(page)-len(reader.rest))
+		return fmt.Errorf("page is malformed at byte %d", len(p.response)-len(reader.rest))
 	}
 	if count := p.objectCount + len(p.commonPrefixes); count > p.listing.maxItemCount {
 		return fmt.Errorf("page has %d items, but max_keys is %d", count, p.listing.maxItemCount)

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 // Field numbers of zephyr.v1.ListResponse, zephyr.v1.Object, a map entry and a timestamp.
@@ -33,12 +32,15 @@ const (
 	secondsField, nanosecondsField  = 1, 2
 )
 
+// typicalExpansion is by how much the items of a LIST reply grow when their objects are decompressed.
+const typicalExpansion = 3
+
 // newEncodedPage returns a response whose items stay encoded, as its unknown fields. The binary
 // codec copies those, and appendPageJSON transcodes them. Decoding a page and encoding it again
 // would cost several times as much as reading it from the store.
-func newEncodedPage(reply *wire.ListReply) *zephyrv1.ListResponse {
-	page := &zephyrv1.ListResponse{NextPageToken: reply.GetNextPageToken()}
-	page.ProtoReflect().SetUnknown(reply.GetItems())
+func newEncodedPage(items []byte, nextPageToken string) *zephyrv1.ListResponse {
+	page := &zephyrv1.ListResponse{NextPageToken: nextPageToken}
+	page.ProtoReflect().SetUnknown(items)
 	return page
 }
 

@@ -12,7 +12,6 @@ import (
 	"pgregory.net/rapid"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 func drawObject(t *rapid.T) *zephyrv1.Object {
@@ -45,7 +44,7 @@ func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
 		require.NoError(t, page.UnmarshalVT(items))
 		expected, err := protojson.Marshal(page)
 		require.NoError(t, err)
-		actual, err := appendPageJSON(nil, newEncodedPage(&wire.ListReply{Items: items, NextPageToken: page.NextPageToken}))
+		actual, err := appendPageJSON(nil, newEncodedPage(items, page.NextPageToken))
 		require.NoError(t, err)
 		require.JSONEq(t, string(expected), string(actual))
 	})
@@ -58,7 +57,7 @@ func TestMalformedPageIsAnError(t *testing.T) {
 		"\x80":             "decode the page",
 		"\x12\x02\xff\xfe": "invalid UTF-8",
 	} {
-		_, err := appendPageJSON(nil, newEncodedPage(&wire.ListReply{Items: []byte(items)}))
+		_, err := appendPageJSON(nil, newEncodedPage([]byte(items), ""))
 		require.ErrorContains(t, err, expected)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 const (
@@ -84,7 +85,15 @@ func (s service) List(
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(newEncodedPage(reply.GetListReply())), nil
+	items := reply.GetListReply().GetItems()
+	decoded, err := listing.AppendResponse(make([]byte, 0, typicalExpansion*len(items)), items)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	if !getReservation(ctx).tryGrow(replyCopyCount * max(0, len(decoded)-len(items))) {
+		return nil, newMemoryError()
+	}
+	return connect.NewResponse(newEncodedPage(decoded, reply.GetListReply().GetNextPageToken())), nil
 }
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.

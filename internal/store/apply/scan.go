@@ -3,17 +3,13 @@ package apply
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"slices"
-
-	"github.com/zephyrline/zephyr/internal/storage"
-
-	"google.golang.org/protobuf/encoding/protowire"
+	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const (
@@ -23,65 +19,34 @@ const (
 	maxPageSteps = 16 << 10
 	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
 	maxPagePrefixes = 256
-	// writeAheadBytes is the distance at which a page prefetches its buffer.
-	writeAheadBytes = 2 << 10
 )
 
-// Field numbers of zephyr.v1.ListResponse and zephyr.v1.Object.
+// The work of a scan is measured in point lookups.
 const (
-	objectsField        = 1
-	commonPrefixesField = 2
-	keyField            = 1
+	scanBaseCost          = 4
+	encodedObjectsPerCost = 8
+	skippedKeysPerCost    = 32
 )
 
-// pageBuilder encodes a zephyr.v1.ListResponse without decoding the stored values.
-type pageBuilder struct {
-	items       []byte
-	itemCount   uint32
-	prefixCount int
-	// nextKey is the lowest key that the items do not cover, unless lastObjectKey is set.
+// scanner builds one page of a listing.
+type scanner struct {
+	scanProgress
+	writer listing.Writer
+	// nextKey is the lowest key that the items do not cover.
 	nextKey []byte
-	// lastObjectKey is the key of the last item, without its bucket, if that is an object.
-	lastObjectKey []byte
+	summary []byte
 }
 
-func (p *pageBuilder) addObject(storageKey []byte, keyOffset int, value []byte) {
-	key := storageKey[keyOffset:]
-	p.reserve(len(key) + len(value))
-	items := binary.AppendUvarint(append(p.items, objectsField<<3|byte(protowire.BytesType)), uint64(1+protowire.SizeBytes(len(key))+len(value)))
-	items = binary.AppendUvarint(append(items, keyField<<3|byte(protowire.BytesType)), uint64(len(key)))
-	keyStart := len(items)
-	p.items = append(append(items, key...), value...)
-	p.lastObjectKey = p.items[keyStart:][:len(key)]
-	p.itemCount++
-	if ahead := len(p.items) + writeAheadBytes; ahead < cap(p.items) {
-		prefetch.BytesForWrite(&p.items[:ahead+1][ahead], len(p.items)-keyStart)
-	}
+type scanProgress struct {
+	scan *wire.Scan
+	// keyOffset is the length of the bucket and its terminator in a storage key.
+	keyOffset int
+
+	itemCount, decodedBytes                          int
+	prefixCount, encodedObjectCount, skippedKeyCount int
 }
 
-func (p *pageBuilder) hasWorkLeft() bool {
-	return len(p.items) < maxPageBytes && p.prefixCount < maxPagePrefixes
-}
-
-// reserve lets a page grow in at most two steps, because each copies it into untouched memory.
-func (p *pageBuilder) reserve(itemBytes int) {
-	const headerBytes, smallPageBytes = 16, 32 << 10
-	if neededBytes := len(p.items) + headerBytes + itemBytes; neededBytes > cap(p.items) {
-		capacity := smallPageBytes
-		if neededBytes > capacity {
-			capacity = maxPageBytes + maxPageBytes/8
-		}
-		p.items = append(make([]byte, 0, max(capacity, neededBytes)), p.items...)
-	}
-}
-
-func (p *pageBuilder) addCommonPrefix(storagePrefix []byte, keyOffset int) {
-	p.items = protowire.AppendTag(p.items, commonPrefixesField, protowire.BytesType)
-	p.items = protowire.AppendBytes(p.items, storagePrefix[keyOffset:])
-	p.itemCount++
-	p.prefixCount++
-	p.nextKey, p.lastObjectKey = keys.GetPrefixEnd(storagePrefix), nil
-}
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
 
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
 // bytes and work are bounded, so it may be short or empty. Its resume key is empty if the prefix
@@ -92,62 +57,92 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.Sca
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
 	prefixEnd := keys.GetPrefixEnd(scan.Prefix)
-	page := &pageBuilder{items: buffer[:0], nextKey: bytes.Clone(storage.GetMaxKey(scan.StartKey, scan.Prefix))}
-	if span := (storage.Span{Start: bytes.Clone(page.nextKey), End: storage.GetMinKey(prefixEnd, rangeEnd)}); !span.IsEmpty() {
+	s := scanners.Get().(*scanner)
+	defer scanners.Put(s)
+	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1}
+	s.writer.Reset(buffer)
+	span := storage.Span{Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd)}
+	s.nextKey = append(s.nextKey[:0], span.Start...)
+	if !span.IsEmpty() {
 		view, err := m.engine.NewView(span)
 		if err != nil {
 			return nil, err
 		}
 		defer view.Close()
-		if err := page.fill(view, scan, span, prefixEnd); err != nil {
+		if err := s.addItems(view, span, prefixEnd); err != nil {
 			return nil, err
 		}
 	}
-	result := &wire.ScanPage{Items: page.items, ItemCount: page.itemCount}
-	if bytes.Compare(page.nextKey, prefixEnd) < 0 {
-		result.ResumeKey = page.nextKey
+	result := &wire.ScanPage{
+		Items: s.writer.Finish(), ItemCount: uint32(s.itemCount), DecodedBytes: uint32(s.decodedBytes), Cost: uint32(s.getCost()),
+	}
+	if bytes.Compare(s.nextKey, prefixEnd) < 0 {
+		result.ResumeKey = bytes.Clone(s.nextKey)
 	}
 	return result, nil
 }
 
-// fill adds the items of span that fit, and advances p.nextKey from the start of span.
-func (p *pageBuilder) fill(view storage.View, scan *wire.Scan, span storage.Span, prefixEnd []byte) error {
-	maxItems := getMaxItems(scan)
-	keyOffset := bytes.IndexByte(scan.Prefix, 0) + 1
-	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: int(maxItems), MaxSkipCount: maxPageSteps})
+// addItems adds the items of span that fit, and advances s.nextKey from the start of span.
+func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byte) error {
+	maxItems := getMaxItems(s.scan)
+	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
 	key, value := iterator.Seek(span.Start)
-	for value != nil && p.itemCount < maxItems && p.hasWorkLeft() {
-		if commonPrefix := findCommonPrefix(key, scan); commonPrefix != nil {
-			p.addCommonPrefix(commonPrefix, keyOffset)
-			key, value = iterator.Seek(p.nextKey)
+	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.prefixCount < maxPagePrefixes {
+		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
+			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
 		} else {
-			p.addObject(key, keyOffset, value)
+			s.addObject(key, value)
 			key, value = iterator.Next()
 		}
-	}
-	if p.lastObjectKey != nil {
-		p.nextKey = slices.Concat(scan.Prefix[:keyOffset], p.lastObjectKey, []byte{0})
 	}
 
 	// A full page resumes directly after its last item, so that the next page includes a key that
 	// is written there in the meantime.
-	isFull := p.itemCount == maxItems
+	isFull := s.itemCount == maxItems
 	switch {
 	case key == nil && (!isFull || bytes.Equal(span.End, prefixEnd)):
-		p.skipTo(span.End)
+		s.skipTo(span.End)
 	case key != nil && value == nil && !isFull:
-		p.skipTo(key)
+		s.skipTo(key)
+		s.skippedKeyCount = maxPageSteps
 	}
 	return iterator.Close()
 }
 
-func getMaxItems(scan *wire.Scan) uint32 {
-	return min(cmp.Or(scan.MaxItems, maxPageItems), maxPageItems)
+func getMaxItems(scan *wire.Scan) int {
+	return int(min(cmp.Or(scan.MaxItems, maxPageItems), maxPageItems))
+}
+
+func (s *scanner) addObject(storageKey, value []byte) {
+	if s.scan.SummaryOnly {
+		s.summary = listing.AppendSummary(s.summary[:0], value)
+		value = s.summary
+	}
+	s.writer.AddObject(storageKey, value)
+	s.itemCount++
+	s.encodedObjectCount++
+	s.decodedBytes += len(storageKey) + len(value)
+	s.nextKey = append(append(s.nextKey[:0], storageKey...), 0)
+}
+
+// addCommonPrefix returns the lowest key above all those with storagePrefix.
+func (s *scanner) addCommonPrefix(storagePrefix []byte) []byte {
+	s.writer.AddCommonPrefix(storagePrefix[s.keyOffset:])
+	s.itemCount++
+	s.prefixCount++
+	s.decodedBytes += len(storagePrefix)
+	end := keys.GetPrefixEnd(storagePrefix)
+	s.nextKey = append(s.nextKey[:0], end...)
+	return end
 }
 
 // skipTo records that no item precedes key.
-func (p *pageBuilder) skipTo(key []byte) {
-	p.nextKey = append(p.nextKey[:0], storage.GetMaxKey(p.nextKey, key)...)
+func (s *scanner) skipTo(key []byte) {
+	s.nextKey = append(s.nextKey[:0], storage.GetMaxKey(s.nextKey, key)...)
+}
+
+func (p *scanProgress) getCost() int {
+	return scanBaseCost + p.prefixCount + p.encodedObjectCount/encodedObjectsPerCost + p.skippedKeyCount/skippedKeysPerCost
 }
 
 // findCommonPrefix returns key up to and including the first delimiter after the prefix, or nil.

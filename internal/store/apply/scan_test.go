@@ -17,11 +17,12 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // scanPages pages through ranges that end at the ascending rangeEnds.
-func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wire.ScanPage, listing *zephyrv1.ListResponse) {
-	listing = &zephyrv1.ListResponse{}
+func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wire.ScanPage, response *zephyrv1.ListResponse) {
+	response = &zephyrv1.ListResponse{}
 	for scan = scan.CloneVT(); len(scan.StartKey) > 0; {
 		rangeEnd := rangeEnds[slices.IndexFunc(rangeEnds, func(end string) bool { return end > string(scan.StartKey) })]
 		page, err := s.Scan(scan, []byte(rangeEnd), nil)
@@ -30,12 +31,12 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 		if len(page.ResumeKey) > 0 {
 			require.Greater(s.t, string(page.ResumeKey), string(scan.StartKey))
 		}
-		previousCount := len(listing.Objects) + len(listing.CommonPrefixes)
-		require.NoError(s.t, listing.UnmarshalVT(page.Items))
-		require.EqualValues(s.t, page.ItemCount, len(listing.Objects)+len(listing.CommonPrefixes)-previousCount)
+		previousCount := len(response.Objects) + len(response.CommonPrefixes)
+		require.NoError(s.t, listing.Unmarshal(page.Items, response))
+		require.EqualValues(s.t, page.ItemCount, len(response.Objects)+len(response.CommonPrefixes)-previousCount)
 		pages, scan.StartKey = append(pages, page), page.ResumeKey
 	}
-	return pages, listing
+	return pages, response
 }
 
 // runWithAndWithoutIndex runs test on a store with the table index, and on one that has no memory for
@@ -96,17 +97,17 @@ func testScanMatchesModel(t *testing.T, options storage.Options) {
 			}
 			slices.Sort(rangeEnds)
 
-			_, listing := s.scanPages(&wire.Scan{
+			_, response := s.scanPages(&wire.Scan{
 				StartKey: keys.Encode("bucket", start), Prefix: keys.Encode("bucket", prefix),
 				Delimiter: []byte(delimiter), MaxItems: rapid.Uint32Range(1, 10).Draw(t, "maxItems"),
 			}, rangeEnds)
 			var actualKeys []string
-			for _, object := range listing.Objects {
+			for _, object := range response.Objects {
 				actualKeys = append(actualKeys, object.Key)
 				require.Equal(t, versions[object.Key], object.Version)
 			}
 			require.Equal(t, expectedKeys, actualKeys)
-			require.Equal(t, expectedPrefixes, listing.CommonPrefixes)
+			require.Equal(t, expectedPrefixes, response.CommonPrefixes)
 		}
 	})
 }
@@ -148,11 +149,11 @@ func testScanBoundsWork(t *testing.T, options storage.Options) {
 		for _, delimiter := range []string{"", "/"} {
 			scan := newBucketScan(1000)
 			scan.Delimiter = []byte(delimiter)
-			pages, listing := s.scanPages(scan, []string{keys.UserEnd})
+			pages, response := s.scanPages(scan, []string{keys.UserEnd})
 			if delimiter == "" { // An engine may remember the deleted keys for the second scan.
 				require.Len(t, pages, 6)
 			}
-			require.Equal(t, 1, len(listing.Objects)+len(listing.CommonPrefixes))
+			require.Equal(t, 1, len(response.Objects)+len(response.CommonPrefixes))
 		}
 		require.NoError(t, s.Close())
 	}
@@ -176,8 +177,8 @@ func testScanMergesKeys(t *testing.T, options storage.Options) {
 	for _, index := range indexes {
 		s.applyWrites(1, &wire.Write{Key: formatKey(index)})
 	}
-	_, listing := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
-	require.Len(t, listing.Objects, len(indexes))
+	_, response := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
+	require.Len(t, response.Objects, len(indexes))
 }
 
 func TestScanBoundsPageBytes(t *testing.T) {
@@ -187,10 +188,10 @@ func TestScanBoundsPageBytes(t *testing.T) {
 	for index := range 200 {
 		s.applyWrites(1, &wire.Write{Key: formatKey(index), Body: body})
 	}
-	pages, listing := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
+	pages, response := s.scanPages(newBucketScan(1000), []string{keys.UserEnd})
 	require.Len(t, pages, 200*9000/maxPageBytes+1)
-	require.Less(t, len(pages[0].Items), maxPageBytes+10_000)
-	require.Len(t, listing.Objects, 200)
+	require.Less(t, int(pages[0].DecodedBytes), maxPageBytes+10_000)
+	require.Len(t, response.Objects, 200)
 }
 
 func TestScanBoundsCommonPrefixes(t *testing.T) {
@@ -200,9 +201,9 @@ func TestScanBoundsCommonPrefixes(t *testing.T) {
 	for index := range prefixCount {
 		s.applyWrites(1, &wire.Write{Key: fmt.Appendf(bytes.Clone(scan.Prefix), "%04d/a", index)})
 	}
-	pages, listing := s.scanPages(scan, []string{keys.UserEnd})
+	pages, response := s.scanPages(scan, []string{keys.UserEnd})
 	require.Len(t, pages, 3)
-	require.Len(t, listing.CommonPrefixes, prefixCount)
+	require.Len(t, response.CommonPrefixes, prefixCount)
 }
 
 func TestScanRefusesPrefixWithoutBucket(t *testing.T) {

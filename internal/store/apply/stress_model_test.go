@@ -7,8 +7,11 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 const modelKeyCount = 200
@@ -127,17 +130,31 @@ func (m *rangeModel) readContent(reader *Reader) (matches func(*modelState) bool
 	}, err
 }
 
-// encodeItems returns the items of the page that scan must return in state.
-func (m *rangeModel) encodeItems(state *modelState, scan *wire.Scan) []byte {
-	page := pageBuilder{nextKey: bytes.Clone(scan.StartKey)}
+// encodeResponse returns the objects and common prefixes that scan must return in state.
+func (m *rangeModel) encodeResponse(state *modelState, scan *wire.Scan) [2][]byte {
+	s := scanner{scanProgress: scanProgress{scan: scan, keyOffset: len(m.prefix)}, nextKey: bytes.Clone(scan.StartKey)}
+	s.writer.Reset(nil)
 	for index, key := range m.keys {
 		switch commonPrefix := findCommonPrefix(key, scan); {
-		case state.values[index] == nil || bytes.Compare(key, page.nextKey) < 0 || page.itemCount == scan.MaxItems || len(page.items) >= maxPageBytes:
+		case state.values[index] == nil || bytes.Compare(key, s.nextKey) < 0 || s.itemCount == int(scan.MaxItems) || s.decodedBytes >= maxPageBytes:
 		case commonPrefix != nil:
-			page.addCommonPrefix(commonPrefix, len(m.prefix))
+			s.addCommonPrefix(commonPrefix)
 		default:
-			page.addObject(key, len(m.prefix), state.values[index])
+			s.addObject(key, state.values[index])
 		}
 	}
-	return page.items
+	return decodeItems(s.writer.Finish())
+}
+
+// decodeItems returns the two repeated fields of the response in items. It leaves the values encoded.
+func decodeItems(items []byte) (fields [2][]byte) {
+	response, err := listing.AppendResponse(nil, items)
+	if err != nil {
+		panic(err)
+	}
+	for len(response) > 0 {
+		number, _, length := protowire.ConsumeField(response)
+		fields[number-1], response = append(fields[number-1], response[:length]...), response[length:]
+	}
+	return fields
 }

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -261,7 +262,8 @@ func (s *stressTest) readRange(m *rangeModel) error {
 		scan := &wire.Scan{StartKey: m.keys[index], Prefix: m.prefix, MaxItems: 1 + rand.Uint32N(modelKeyCount), Delimiter: []byte("/")[:rand.IntN(2)]}
 		return m.checkRead("a scan", func() (func(*modelState) bool, error) {
 			page, err := s.Scan(scan, m.descriptor.EndKey, nil)
-			return func(state *modelState) bool { return bytes.Equal(m.encodeItems(state, scan), page.Items) }, err
+			actual := decodeItems(page.GetItems())
+			return func(state *modelState) bool { return reflect.DeepEqual(m.encodeResponse(state, scan), actual) }, err
 		})
 	default:
 		return m.checkRead("a reader", func() (func(*modelState) bool, error) {

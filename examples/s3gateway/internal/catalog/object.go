@@ -58,14 +58,15 @@ func (b *Bucket) DeleteObject(ctx context.Context, key string, condition Conditi
 	return b.getObjects().remove(ctx, key, condition)
 }
 
-// ListObjects returns one page. It reads one item beyond the page to learn whether another follows.
+// ListObjects returns one page, whose objects have no location and no attributes. It reads one item
+// beyond the page to learn whether another follows.
 func (b *Bucket) ListObjects(ctx context.Context, query Query) (Page, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
 	objects := b.getObjects()
 	request := client.ListRequest{
 		Bucket: objects.namespace, Account: objects.account,
-		Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After,
+		Prefix: query.Prefix, Delimiter: query.Delimiter, StartAfter: query.After, SummaryOnly: true,
 	}
 	var page Page
 	for {

@@ -138,7 +138,7 @@ func (x *WriteReply) GetPrevious() []byte {
 
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded zephyr.v1.ListResponse without a token.
+	// In the encoding of package listing.
 	Items         []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -7,12 +7,11 @@
 package wire
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -197,6 +196,7 @@ type Scan struct {
 	Prefix        []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Delimiter     []byte `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	MaxItems      uint32 `protobuf:"varint,4,opt,name=max_items,json=maxItems,proto3" json:"max_items,omitempty"`
+	SummaryOnly   bool   `protobuf:"varint,5,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,13 +259,24 @@ func (x *Scan) GetMaxItems() uint32 {
 	return 0
 }
 
+func (x *Scan) GetSummaryOnly() bool {
+	if x != nil {
+		return x.SummaryOnly
+	}
+	return false
+}
+
 type ScanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded zephyr.v1.ListResponse without a token. Pages can be concatenated.
+	// In the encoding of package listing. Items can be concatenated.
 	Items     []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	ItemCount uint32 `protobuf:"varint,2,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
 	// The start_key that continues the scan, possibly in a later range. Empty at the end.
-	ResumeKey     []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	ResumeKey []byte `protobuf:"bytes,3,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// The bytes of the items' keys and values once they are decoded.
+	DecodedBytes uint32 `protobuf:"varint,4,opt,name=decoded_bytes,json=decodedBytes,proto3" json:"decoded_bytes,omitempty"`
+	// The work of the scan, in point lookups.
+	Cost          uint32 `protobuf:"varint,5,opt,name=cost,proto3" json:"cost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +330,20 @@ func (x *ScanPage) GetResumeKey() []byte {
 		return x.ResumeKey
 	}
 	return nil
+}
+
+func (x *ScanPage) GetDecodedBytes() uint32 {
+	if x != nil {
+		return x.DecodedBytes
+	}
+	return 0
+}
+
+func (x *ScanPage) GetCost() uint32 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
 }
 
 // WriteRequest carries writes to the leader of one range.
@@ -672,18 +697,21 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"v\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\x99\x01\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x1b\n" +
-	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\"^\n" +
+	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
+	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\"\x97\x01\n" +
 	"\bScanPage\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x1d\n" +
 	"\n" +
 	"item_count\x18\x02 \x01(\rR\titemCount\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x03 \x01(\fR\tresumeKey\"X\n" +
+	"resume_key\x18\x03 \x01(\fR\tresumeKey\x12#\n" +
+	"\rdecoded_bytes\x18\x04 \x01(\rR\fdecodedBytes\x12\x12\n" +
+	"\x04cost\x18\x05 \x01(\rR\x04cost\"X\n" +
 	"\fWriteRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12-\n" +
 	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\x83\x03\n" +

@@ -279,8 +279,10 @@ type RaftMessage struct {
 	ReplicatedIndex uint64 `protobuf:"varint,17,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// From a follower: the number of committed entries that it has yet to apply.
 	UnappliedCount uint64 `protobuf:"varint,18,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Notice from a follower: a read waits for the commit of this index.
+	AwaitedIndex  uint64 `protobuf:"varint,19,opt,name=awaited_index,json=awaitedIndex,proto3" json:"awaited_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -435,6 +437,13 @@ func (x *RaftMessage) GetReplicatedIndex() uint64 {
 func (x *RaftMessage) GetUnappliedCount() uint64 {
 	if x != nil {
 		return x.UnappliedCount
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetAwaitedIndex() uint64 {
+	if x != nil {
+		return x.AwaitedIndex
 	}
 	return 0
 }
@@ -1648,7 +1657,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x18receiver_lag_nanoseconds\x18\n" +
 	" \x01(\x12R\x16receiverLagNanoseconds\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
-	"isDegraded\"\xb0\x04\n" +
+	"isDegraded\"\xd5\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1671,7 +1680,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"removed_by\x18\x0f \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12!\n" +
 	"\fis_destroyed\x18\x10 \x01(\bR\visDestroyed\x12)\n" +
 	"\x10replicated_index\x18\x11 \x01(\x04R\x0freplicatedIndex\x12'\n" +
-	"\x0funapplied_count\x18\x12 \x01(\x04R\x0eunappliedCount\"]\n" +
+	"\x0funapplied_count\x18\x12 \x01(\x04R\x0eunappliedCount\x12#\n" +
+	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

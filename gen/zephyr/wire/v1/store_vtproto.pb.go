@@ -102,6 +102,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.IsDestroyed = m.IsDestroyed
 	r.ReplicatedIndex = m.ReplicatedIndex
 	r.UnappliedCount = m.UnappliedCount
+	r.AwaitedIndex = m.AwaitedIndex
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -809,6 +810,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.UnappliedCount != that.UnappliedCount {
+		return false
+	}
+	if this.AwaitedIndex != that.AwaitedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1984,6 +1988,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.UnappliedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedCount))
@@ -3412,6 +3423,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.UnappliedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnappliedCount))
+	}
+	if m.AwaitedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4932,6 +4946,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnappliedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedIndex", wireType)
+			}
+			m.AwaitedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8364,6 +8397,25 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnappliedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedIndex", wireType)
+			}
+			m.AwaitedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

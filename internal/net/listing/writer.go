@@ -1,0 +1,94 @@
+// Package listing encodes the items of a LIST on their way from a store to a client.
+//
+// Items are a zephyr.v1.ListResponse without a token, with one more repeated field: a page of
+// objects in the storage engine's encoding, with storage keys. So a store can copy a page from its
+// files, and a cache can concatenate the items of several ranges without decoding them.
+package listing
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zephyrline/zephyr/internal/storage/page"
+)
+
+// Field numbers of zephyr.v1.ListResponse, which reserves pagesField, and of zephyr.v1.Object.
+const (
+	objectsField        = 1
+	commonPrefixesField = 2
+	pagesField          = 15
+
+	keyField          = 1
+	locationField     = 5
+	userMetadataField = 7
+)
+
+// targetPageBytes spreads a page's header over many objects, and keeps its builder in the CPU's cache.
+const targetPageBytes = 16 << 10
+
+// Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
+type Writer struct {
+	items []byte
+	// builder has the objects that follow those in items.
+	builder     page.Builder
+	encodedPage []byte
+}
+
+// Reset starts an empty list of items, which overwrites buffer if it fits.
+func (w *Writer) Reset(buffer []byte) {
+	w.items = buffer[:0]
+	w.builder.Reset(targetPageBytes)
+}
+
+// AddObject adds a stored record, whose key is above those of all earlier objects.
+func (w *Writer) AddObject(storageKey, value []byte) {
+	if !w.builder.Add(storageKey, value, false) {
+		w.flushBuilder()
+		w.builder.Add(storageKey, value, false)
+	}
+}
+
+// AddPage is like AddObject for each record of encodedPage, which has no deletion.
+func (w *Writer) AddPage(encodedPage []byte) {
+	w.flushBuilder()
+	w.items = appendBytesField(w.items, pagesField, encodedPage)
+}
+
+// AddCommonPrefix adds a common prefix, which has no bucket.
+func (w *Writer) AddCommonPrefix(prefix []byte) {
+	w.items = appendBytesField(w.items, commonPrefixesField, prefix)
+}
+
+// Finish returns the items, to which the writer keeps no reference.
+func (w *Writer) Finish() []byte {
+	w.flushBuilder()
+	items := w.items
+	w.items = nil
+	return items
+}
+
+func (w *Writer) flushBuilder() {
+	if w.builder.Len() > 0 {
+		w.encodedPage = w.builder.Finish(w.encodedPage[:0])
+		w.items = appendBytesField(w.items, pagesField, w.encodedPage)
+		w.builder.Reset(targetPageBytes)
+	}
+}
+
+func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(buffer, number, protowire.BytesType), data)
+}
+
+// AppendSummary appends a stored value to buffer, without its location and user metadata.
+func AppendSummary(buffer, value []byte) []byte {
+	for len(value) > 0 {
+		number, _, length := protowire.ConsumeField(value)
+		if length < 0 {
+			return append(buffer, value...) // The client reports the malformed value, as it does for a Get.
+		}
+		if number != locationField && number != userMetadataField {
+			buffer = append(buffer, value[:length]...)
+		}
+		value = value[length:]
+	}
+	return buffer
+}
