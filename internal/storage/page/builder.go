@@ -2,17 +2,26 @@ package page
 
 import "encoding/binary"
 
+// zeroWord ends the arena and the page, so that any of their bytes can be loaded as part of a word.
+var zeroWord [wordBytes]byte
+
 // Builder encodes records, added in strictly ascending key order, as one page. Call Reset before
 // each page. A Builder keeps its buffers, so reuse it.
 type Builder struct {
 	targetBytes int
-	recordCount int
-	records     []byte
+	isFull      bool
+	// arena holds the keys and values, and then zeroWord.
+	arena  []byte
+	keys   keyEncoder
+	values valueEncoder
+	output output
 }
 
 // Reset starts an empty page that Add fills up to targetBytes.
 func (b *Builder) Reset(targetBytes int) {
-	*b = Builder{targetBytes: targetBytes, records: b.records[:0]}
+	b.targetBytes, b.isFull, b.arena = targetBytes, false, append(b.arena[:0], zeroWord[:]...)
+	b.keys.reset()
+	b.values.reset()
 }
 
 // Add copies a record into the page and returns true, or returns false if the page would then exceed
@@ -20,24 +29,66 @@ func (b *Builder) Reset(targetBytes int) {
 // empty page accepts any record, so only a page of one record can exceed its target. The value of a
 // deletion is ignored.
 func (b *Builder) Add(key, value []byte, isDelete bool) bool {
-	start, valueHeader := len(b.records), uint64(len(value)+1)
-	if isDelete {
-		value, valueHeader = nil, 0
-	}
-	b.records = append(binary.AppendUvarint(b.records, uint64(len(key))), key...)
-	b.records = append(binary.AppendUvarint(b.records, valueHeader), value...)
-	if b.recordCount > 0 && (2+len(b.records) > b.targetBytes || b.recordCount == MaxRecords) {
-		b.records = b.records[:start]
+	if b.isFull || b.Len() == MaxRecords {
 		return false
 	}
-	b.recordCount++
-	return true
+	if isDelete {
+		value = nil
+	}
+	start := len(b.arena) - wordBytes
+	b.arena = append(append(append(b.arena[:start], key...), value...), zeroWord[:]...)
+	b.keys.add(b.arena, newTextCell(start, len(key)))
+	b.values.add(b.arena, newTextCell(start+len(key), len(value)), isDelete)
+	// While the plain encoding fits, the statistics wait, because they are cheaper in one batch.
+	if b.Len() == 1 || b.addFraming(b.keys.getPlainBytes()+b.values.getPlainBytes()) <= b.targetBytes ||
+		b.update() <= b.targetBytes {
+		return true
+	}
+	b.keys.removeLast()
+	b.values.removeLast()
+	b.isFull = true
+	return false
 }
 
 // Len returns the number of records in the page.
-func (b *Builder) Len() int { return b.recordCount }
+func (b *Builder) Len() int { return len(b.keys.keys) }
 
 // Finish appends the page to buffer.
 func (b *Builder) Finish(buffer []byte) []byte {
-	return append(binary.LittleEndian.AppendUint16(buffer, uint16(b.recordCount)), b.records...)
+	o := &b.output
+	o.header, o.data = o.header[:0], o.data[:0]
+	o.addParameter(b.Len())
+	if b.Len() > 0 {
+		// The statistics still cover a rejected record. That is correct, but may widen the columns.
+		if b.update() > b.targetBytes && b.isFull {
+			b.rebuildStatistics()
+		}
+		b.keys.write(o, b.arena)
+		b.values.write(o, b.arena)
+	}
+	buffer = binary.AppendUvarint(buffer, uint64(len(o.header)))
+	return append(append(append(buffer, o.header...), o.data...), zeroWord[:]...)
+}
+
+// update chooses the encodings of keys and values, and returns the size of the page.
+func (b *Builder) update() int {
+	return b.addFraming(b.keys.update(b.arena) + b.values.update(b.arena))
+}
+
+// addFraming returns the size of a page whose keys and values take byteCount bytes. It counts the
+// header's length as if the header were the whole page.
+func (b *Builder) addFraming(byteCount int) int {
+	byteCount += getUvarintBytes(uint64(b.Len()))
+	return getUvarintBytes(uint64(byteCount)) + byteCount + wordBytes
+}
+
+func (b *Builder) rebuildStatistics() {
+	keys, values := b.keys.keys, b.values.values
+	b.keys.reset()
+	b.values.reset()
+	for i := range keys {
+		b.keys.add(b.arena, keys[i].cell)
+		b.values.add(b.arena, values[i].cell, values[i].isDelete)
+	}
+	b.update()
 }

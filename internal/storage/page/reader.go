@@ -3,7 +3,12 @@ package page
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
+
+// searchedBytes is about the size of the header and the keys of a 4 KiB page of objects.
+const searchedBytes = 1024
 
 // Result is the outcome of Find.
 type Result uint8
@@ -21,45 +26,82 @@ const (
 // keeps its buffers and allocates nothing once they have grown, so reuse it. It never modifies the
 // page, and never panics, whatever the page holds.
 type Reader struct {
-	records     []byte
-	remaining   []byte
+	input       input
 	recordCount int
-	index       int
-	key, value  []byte
-	isDelete    bool
-	err         error
+	keys        keyDecoder
+	values      valueDecoder
+	// index is that of the current record: -1 before the first one, and recordCount after the last.
+	index int
+	key   []byte
 }
 
 // Reset positions the reader before the first record of page, which must not change while it is read.
 func (r *Reader) Reset(page []byte) error {
-	*r = Reader{index: -1}
-	if len(page) < 2 {
-		r.err = ErrCorrupt
-		return r.err
+	if r.parseKeys(page) {
+		r.values.parse(&r.input, r.recordCount)
 	}
-	r.recordCount, r.records, r.remaining = int(binary.LittleEndian.Uint16(page)), page[2:], page[2:]
-	return nil
+	return r.Err()
+}
+
+// parseKeys parses page up to its values, and reports whether it has records.
+func (r *Reader) parseKeys(page []byte) bool {
+	r.input, r.recordCount, r.index = input{page: page}, 0, -1
+	in, dataEnd := &r.input, len(page)-wordBytes
+	headerBytes, start := binary.Uvarint(page)
+	if start <= 0 || start > dataEnd || headerBytes > uint64(dataEnd-start) {
+		in.isCorrupt = true
+		return false
+	}
+	in.headerOffset, in.headerEnd = start, start+int(headerBytes)
+	in.dataOffset, in.dataEnd = in.headerEnd, dataEnd
+	if r.recordCount = in.readParameter(MaxRecords); r.recordCount == 0 {
+		return false
+	}
+	r.keys.parse(in, r.recordCount)
+	return true
 }
 
 // Len returns the number of records in the page.
 func (r *Reader) Len() int { return r.recordCount }
 
-// Find resets the reader to page and looks up key. If the result is Present, it appends the value
-// to buffer. It leaves the reader's position undefined.
+// Find looks up key in page. If the result is Present, it appends the value to buffer, like
+// AppendValue. Call Reset before any other use of the reader.
 func (r *Reader) Find(page, key, buffer []byte) ([]byte, Result, error) {
-	if r.Reset(page) != nil || !r.SeekGE(key) || !bytes.Equal(r.key, key) {
-		return buffer, Absent, r.err
+	if len(page) > 0 {
+		prefetch.BytesForRead(&page[0], min(len(page), searchedBytes))
 	}
-	if r.isDelete {
+	if !r.parseKeys(page) || !r.SeekGE(key) || !bytes.Equal(r.key, key) {
+		return buffer, Absent, r.Err()
+	}
+	if r.values.parse(&r.input, r.recordCount); r.IsDelete() {
 		return buffer, Deleted, nil
 	}
-	return r.AppendValue(buffer), Present, r.err
+	if value := r.AppendValue(buffer); !r.input.isCorrupt {
+		return value, Present, nil
+	}
+	return buffer, Absent, ErrCorrupt
 }
 
 // SeekGE moves to the first record whose key is at least key, and reports whether there is one.
 func (r *Reader) SeekGE(key []byte) bool {
-	r.index, r.remaining = -1, r.records
-	for r.Next() {
+	// Find the last restart whose key is at most key, or else the first restart.
+	interval := r.keys.getRestartInterval()
+	low, high := 0, (r.recordCount+interval-1)/interval
+	for high-low > 1 {
+		middle := (low + high) / 2
+		if !r.moveTo(middle * interval) {
+			return false
+		}
+		switch bytes.Compare(r.key, key) {
+		case 0:
+			return true
+		case -1:
+			low = middle
+		default:
+			high = middle
+		}
+	}
+	for hasRecord := r.moveTo(low * interval); hasRecord; hasRecord = r.Next() {
 		if bytes.Compare(r.key, key) >= 0 {
 			return true
 		}
@@ -68,17 +110,20 @@ func (r *Reader) SeekGE(key []byte) bool {
 }
 
 // Next moves to the next record. It returns false at the end of the page or after an error.
-func (r *Reader) Next() bool {
-	if r.err != nil || r.index+1 >= r.recordCount {
+func (r *Reader) Next() bool { return r.moveTo(r.index + 1) }
+
+// moveTo moves to a restart or to the next record.
+func (r *Reader) moveTo(index int) bool {
+	if r.index = min(index, r.recordCount); !r.hasRecord() {
 		return false
 	}
-	r.index++
-	r.key = r.readBytes(r.readUvarint())
-	valueHeader := r.readUvarint()
-	r.isDelete = valueHeader == 0
-	r.value = r.readBytes(max(valueHeader, 1) - 1)
-	return r.err == nil
+	var isValid bool
+	r.key, isValid = r.keys.decode(r.key, r.input.page, index)
+	r.input.require(isValid)
+	return isValid
 }
+
+func (r *Reader) hasRecord() bool { return uint(r.index) < uint(r.recordCount) && !r.input.isCorrupt }
 
 // Index returns the index of the current record in the page.
 func (r *Reader) Index() int { return r.index }
@@ -87,32 +132,24 @@ func (r *Reader) Index() int { return r.index }
 func (r *Reader) Key() []byte { return r.key }
 
 // IsDelete reports whether the current record is a deletion.
-func (r *Reader) IsDelete() bool { return r.isDelete }
+func (r *Reader) IsDelete() bool { return r.hasRecord() && r.values.isDelete(r.input.page, r.index) }
 
 // AppendValue decodes the value of the current record and appends it to buffer. It may overwrite the
 // spare capacity of buffer. Records whose value is not requested cost only their key. Check Err
 // before using the result.
-func (r *Reader) AppendValue(buffer []byte) []byte { return append(buffer, r.value...) }
-
-// Err returns ErrCorrupt if the reader has met an invalid encoding since Reset.
-func (r *Reader) Err() error { return r.err }
-
-func (r *Reader) readUvarint() uint64 {
-	number, length := binary.Uvarint(r.remaining)
-	if length <= 0 {
-		r.err = ErrCorrupt
-		return 0
+func (r *Reader) AppendValue(buffer []byte) []byte {
+	if !r.hasRecord() {
+		return buffer
 	}
-	r.remaining = r.remaining[length:]
-	return number
+	buffer, isValid := r.values.appendValue(buffer, r.input.page, r.index)
+	r.input.require(isValid)
+	return buffer
 }
 
-func (r *Reader) readBytes(length uint64) []byte {
-	if length > uint64(len(r.remaining)) {
-		r.err = ErrCorrupt
-		return nil
+// Err returns ErrCorrupt if the reader has met an invalid encoding since Reset.
+func (r *Reader) Err() error {
+	if r.input.isCorrupt {
+		return ErrCorrupt
 	}
-	result := r.remaining[:length]
-	r.remaining = r.remaining[length:]
-	return result
+	return nil
 }

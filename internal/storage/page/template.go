@@ -1,0 +1,122 @@
+package page
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// columnKind says what follows a literal of a template.
+type columnKind uint8
+
+const (
+	kindEnd columnKind = iota
+	kindNumber
+	kindFixed
+	// kindFixedContinued has the alphabet of the column before it.
+	kindFixedContinued
+	kindVariable
+	kindDictionary
+
+	kindBits = 3
+)
+
+// segment is a literal and the column after it. Only the decoder of its kind is initialized.
+type segment struct {
+	kind                         columnKind
+	literalOffset, literalLength int
+	number                       numberDecoder
+	fixed                        fixedDecoder
+	symbols                      alphabet
+	variable                     variableDecoder
+	dictionary                   dictionaryDecoder
+}
+
+// template decodes the rows of a sequence of literals and columns.
+type template struct {
+	segments []segment
+	// reservedBytes bounds what a row writes outside its variable and dictionary columns.
+	reservedBytes int
+}
+
+// parse reads a template of at least one row.
+func (t *template) parse(in *input, rowCount int) {
+	t.segments, t.reservedBytes = t.segments[:0], wordBytes
+	for !in.isCorrupt {
+		t.segments = extend(t.segments)
+		index, parameter := len(t.segments)-1, in.readParameter(len(in.page)<<kindBits)
+		s := &t.segments[index]
+		s.kind, s.literalLength = columnKind(parameter%(1<<kindBits)), parameter>>kindBits
+		s.literalOffset = in.takeHeader(s.literalLength)
+		t.reservedBytes += s.literalLength
+		switch {
+		case s.kind == kindEnd:
+			return
+		case s.kind == kindNumber:
+			s.number.parse(in, rowCount)
+			t.reservedBytes += binary.MaxVarintLen64
+		case s.kind == kindFixed:
+			s.symbols.parse(in)
+		case s.kind == kindFixedContinued && index > 0 && t.segments[index-1].kind == kindFixed:
+			s.kind, s.symbols = kindFixed, t.segments[index-1].symbols
+		case s.kind == kindVariable:
+			s.symbols.parse(in)
+			s.variable.parse(in, rowCount, s.symbols.width)
+		case s.kind == kindDictionary:
+			s.symbols.setRanges(nil)
+			s.dictionary.parse(in, rowCount)
+		default:
+			in.isCorrupt = true
+		}
+		if s.kind == kindFixed {
+			s.fixed.parse(in, rowCount, &s.symbols)
+			t.reservedBytes += s.fixed.length
+		}
+	}
+}
+
+// appendRow appends row to buffer, whose spare capacity it may overwrite.
+func (t *template) appendRow(buffer, page []byte, row int) (_ []byte, isValid bool) {
+	offset := len(buffer)
+	buffer = reserve(buffer, t.reservedBytes)
+	for i := range t.segments {
+		s := &t.segments[i]
+		if s.literalLength <= wordBytes {
+			storeWord(buffer, offset, loadWord(page, s.literalOffset))
+		} else {
+			copy(buffer[offset:], page[s.literalOffset:s.literalOffset+s.literalLength])
+		}
+		offset += s.literalLength
+		switch s.kind {
+		case kindEnd:
+		case kindNumber:
+			offset = putUvarint(buffer, offset, s.number.get(page, row))
+		case kindFixed:
+			s.symbols.unpack(buffer, offset, page, s.fixed.bitOffset+row*s.fixed.rowBits, s.fixed.length)
+			offset += s.fixed.length
+		default:
+			bitOffset, length, isValid := s.locateText(page, row)
+			if !isValid {
+				return buffer[:offset], false
+			}
+			buffer = reserve(buffer[:offset], length+t.reservedBytes)
+			s.symbols.unpack(buffer, offset, page, bitOffset, length)
+			offset += length
+		}
+	}
+	return buffer[:offset], true
+}
+
+func (s *segment) locateText(page []byte, row int) (bitOffset, length int, isValid bool) {
+	if s.kind == kindDictionary {
+		return s.dictionary.locate(page, row)
+	}
+	return s.variable.locate(page, row)
+}
+
+// reserve lengthens buffer by byteCount bytes of any content.
+func reserve(buffer []byte, byteCount int) []byte {
+	return slices.Grow(buffer, byteCount)[:len(buffer)+byteCount]
+}
+
+// extend lengthens items by one element, which keeps the buffers that it had before.
+func extend[T any](items []T) []T { return slices.Grow(items, 1)[:len(items)+1] }
