@@ -85,6 +85,13 @@ var batchPool = sync.Pool{New: func() any { return &lookupBatch{} }}
 func (s *Store) runLookups(lookups []Lookup, buffer []byte, mayWait bool) []byte {
 	b := batchPool.Get().(*lookupBatch)
 	b.store, b.values = s, buffer
+	b.runLookups(lookups, mayWait)
+	buffer, b.store, b.values = b.values, nil, nil
+	batchPool.Put(b)
+	return buffer
+}
+
+func (b *lookupBatch) runLookups(lookups []Lookup, mayWait bool) {
 	for chunk := range slices.Chunk(lookups, readBatchSize) {
 		var memory [readBatchSize]*cursor
 		active := memory[:0]
@@ -101,9 +108,6 @@ func (s *Store) runLookups(lookups []Lookup, buffer []byte, mayWait bool) []byte
 		}
 		clear(b.cursors[:len(chunk)])
 	}
-	buffer, b.store, b.values = b.values, nil, nil
-	batchPool.Put(b)
-	return buffer
 }
 
 // runFromCache advances each cursor until it ends or is in blocked. It overwrites cursors.
