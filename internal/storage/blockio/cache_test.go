@@ -44,7 +44,8 @@ func TestScanKeepsTheWorkingSet(t *testing.T) {
 	accessBlocks(t, cache, 0, 300, Probation)
 	require.Equal(t, 300, accessBlocks(t, cache, 0, 300, Probation))
 	accessBlocks(t, cache, 1000, 9000, Probation)
-	require.Equal(t, 300, accessBlocks(t, cache, 0, 300, Probation))
+	// An eviction that has passed its limit of used blocks takes the next one.
+	require.Equal(t, 300-300/(maxEvictionSteps/2), accessBlocks(t, cache, 0, 300, Probation))
 }
 
 func TestNewWorkingSetReplacesTheOldOne(t *testing.T) {

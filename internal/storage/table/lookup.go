@@ -74,6 +74,7 @@ type lookupBatch struct {
 	values  []byte
 	reader  page.Reader
 	cursors [readBatchSize]cursor
+	active  [readBatchSize]*cursor
 	// blocked has the cursors that need the disk.
 	blocked []*cursor
 	reads   []blockio.Read
@@ -93,8 +94,7 @@ func (s *Store) runLookups(lookups []Lookup, buffer []byte, mayWait bool) []byte
 
 func (b *lookupBatch) runLookups(lookups []Lookup, mayWait bool) {
 	for chunk := range slices.Chunk(lookups, readBatchSize) {
-		var memory [readBatchSize]*cursor
-		active := memory[:0]
+		active := b.active[:0]
 		for index := range chunk {
 			if lookup := &chunk[index]; !lookup.IsDone && lookup.Err == nil {
 				b.cursors[index] = cursor{Lookup: lookup}
