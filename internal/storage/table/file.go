@@ -63,14 +63,14 @@ func (f *File) findStartBlock(key []byte) (uint32, error) {
 	if bytes.Compare(key, f.LastKey) > 0 {
 		return f.indexStart, nil
 	}
-	return f.searchIndexes(func(x index, _ uint32) indexPosition { return x.findKey(key) })
+	return f.searchIndexes(func(x index, _ uint32, matchedBytes int) match { return x.findKey(key, matchedBytes) })
 }
 
 // FindKeyAtOffset returns the first key of the page at offset, or of the nearest one. It may be the
 // key of a deletion.
 func (f *File) FindKeyAtOffset(offset int64) ([]byte, error) {
 	block := uint32(min(max(offset, 0)/blockBytes, int64(f.indexStart-1)))
-	start, err := f.searchIndexes(func(x index, firstBlock uint32) indexPosition { return x.findBlock(block - firstBlock) })
+	start, err := f.searchIndexes(func(x index, firstBlock uint32, _ int) match { return match{ordinal: x.findBlock(block - firstBlock)} })
 	if err != nil {
 		return nil, err
 	}
@@ -100,14 +100,18 @@ func (f *File) GetCachedShare() float64 {
 }
 
 // searchIndexes applies search to the root and to the index block that it selects, and returns the
-// first block of the page. firstBlock is that of the index's first entry.
-func (f *File) searchIndexes(search func(x index, firstBlock uint32) indexPosition) (uint32, error) {
+// first block of the page. firstBlock and matchedBytes belong to the index's first entry.
+func (f *File) searchIndexes(search func(x index, firstBlock uint32, matchedBytes int) match) (uint32, error) {
 	if err := f.loadRoot(); err != nil {
 		return 0, err
 	}
-	outer := search(*f.root.Load(), 0)
-	block, start := f.indexStart+outer.ordinal, outer.start
-	visit := func(data frame) { start += search(data.getPayload(), outer.start).start }
+	root := *f.root.Load()
+	outer := search(root, 0, 0)
+	block, start := f.indexStart+outer.ordinal, root.getExtent(outer.ordinal).start
+	visit := func(data frame) {
+		inner := index(data.getPayload())
+		start += inner.getExtent(search(inner, start, outer.matchedBytes).ordinal).start
+	}
 	cache, key := f.store.cache, f.getCacheKey(block)
 	if data, pinned := cache.Pin(key, cache.Find(key), true); data != nil {
 		visit(data[:])
@@ -192,9 +196,8 @@ func (f *File) admitFrame(start uint32, data frame) error {
 	case !bytes.HasSuffix(data, f.appendTrailer(nil)):
 		return f.wrapError(start, errOtherMetadata)
 	default:
-		// The end offset of the last group is the size of an index.
-		root := data.getPayload()
-		f.setRoot(root[:binary.LittleEndian.Uint32(root[4*binary.LittleEndian.Uint32(root)+4:])])
+		payload := data.getPayload()
+		f.setRoot(payload[4:][:binary.LittleEndian.Uint32(payload)])
 	}
 	return nil
 }

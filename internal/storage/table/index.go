@@ -2,92 +2,110 @@ package table
 
 import (
 	"encoding/binary"
+	"sort"
 )
 
-// groupSize is the number of entries between two restarts.
-const groupSize = 16
+const (
+	// groupSize is the number of entries from one restart to the next. Their words fill a cache line.
+	groupSize = 16
+	// lengthBits holds any length of a key.
+	lengthBits = 12
+	lengthMask = 1<<lengthBits - 1
+	// An index starts with the number of entries, the offset of the block starts, and the offset of each group.
+	startsField, firstGroupField = 1, 2
+)
 
-// index is an encoded list of ascending separators, each with the number of data blocks from it to the
-// next. An index block has an entry per page, and the root has one per index block.
+// index is an encoded list of ascending separators, each with the data blocks from it to the next. An
+// index block has an entry per page, and the root has one per index block.
 //
-// The entries form groups. The first separator of each group is repeated in a list of restarts, so a
-// search reads that list and one group: about ten cache lines. No separator is stored whole. Each is
-// front-coded against its predecessor in its list, and compared without being rebuilt.
+// The entries form groups, whose first separators are the restarts. A search reads the list of
+// restarts and then one group: about seven cache lines. Each separator is front-coded against its
+// predecessor in its list, and compared without being rebuilt. A list omits its first separator, which
+// the level above has compared. The first separator of a file is empty.
 //
-// The layout is the number of groups, the end offset of the restarts and of each group, the restarts
-// and the groups. Only verified bytes become an index, so its methods do not check them.
+// Only verified bytes become an index, so its methods do not check them.
 type index []byte
 
-// indexPosition is the result of a search.
-type indexPosition struct {
+// match is the last separator of a list that is not above a key.
+type match struct {
 	ordinal uint32
-	// extent is relative to the first entry.
-	extent
+	// matchedBytes is the length of the common prefix of the separator and the key.
+	matchedBytes int
 }
 
-// getList returns the restarts for 0, and the groups from 1.
-func (x index) getList(number uint32) []byte {
-	start := 4 * (binary.LittleEndian.Uint32(x) + 2)
-	if number > 0 {
-		start = binary.LittleEndian.Uint32(x[4*number:])
+func (x index) getField(number uint32) uint32 { return binary.LittleEndian.Uint32(x[4*number:]) }
+
+func (x index) getEntryCount() uint32 { return x.getField(0) }
+
+// findKey returns the entry of key. matchedBytes is that of key and the first separator.
+func (x index) findKey(key []byte, matchedBytes int) match {
+	return x.searchGroup(key, x.findGroup(key, matchedBytes))
+}
+
+// findGroup is the first half of findKey.
+func (x index) findGroup(key []byte, matchedBytes int) match {
+	groupCount := (x.getEntryCount() + groupSize - 1) / groupSize
+	return searchList(x[4*(firstGroupField+groupCount):], groupCount, key, matchedBytes)
+}
+
+func (x index) getGroup(ordinal uint32) []byte { return x[x.getField(firstGroupField+ordinal):] }
+
+// searchGroup is the second half of findKey.
+func (x index) searchGroup(key []byte, group match) match {
+	first := group.ordinal * groupSize
+	entry := searchList(x.getGroup(group.ordinal), min(x.getEntryCount()-first, groupSize), key, group.matchedBytes)
+	return match{first + entry.ordinal, entry.matchedBytes}
+}
+
+// getExtent returns the data blocks of an entry, relative to those of the first.
+func (x index) getExtent(ordinal uint32) extent {
+	offset := x.getField(startsField)
+	if offset == 0 {
+		return extent{ordinal, 1}
 	}
-	return x[start:binary.LittleEndian.Uint32(x[4*number+4:])]
+	start := x[offset:].getField(ordinal)
+	return extent{start, x[offset:].getField(ordinal+1) - start}
 }
 
-// findKey returns the last entry whose separator is not above key. The first separator must not be.
-func (x index) findKey(key []byte) indexPosition {
-	group, matchedBytes := searchList(x.getList(0), key, 0)
-	entry, _ := searchList(x.getList(group.ordinal+1), key, matchedBytes)
-	return group.descend(entry)
+// findBlock returns the ordinal of the entry that has block.
+func (x index) findBlock(block uint32) uint32 {
+	return uint32(sort.Search(int(x.getEntryCount()), func(ordinal int) bool { return x.getExtent(uint32(ordinal)).start > block }) - 1)
 }
 
-// findBlock returns the entry that covers block.
-func (x index) findBlock(block uint32) indexPosition {
-	group := searchListForBlock(x.getList(0), block)
-	return group.descend(searchListForBlock(x.getList(group.ordinal+1), block-group.start))
+// getRank orders the strings that are above a separator, by the length of the prefix that they share
+// with it and by their next byte. The lower rank has the lower string.
+func getRank(sharedBytes int, nextByte byte) uint32 {
+	return uint32(lengthMask-sharedBytes)<<8 | uint32(nextByte)
 }
 
-func (p indexPosition) descend(entry indexPosition) indexPosition {
-	return indexPosition{p.ordinal*groupSize + entry.ordinal, extent{p.start + entry.start, entry.count}}
-}
-
-// searchList returns the last entry that is not above key, and the length of their common prefix.
-// matchedBytes is that length for the separator against which the first entry is coded.
-func searchList(list, key []byte, matchedBytes int) (indexPosition, int) {
-	position := indexPosition{ordinal: ^uint32(0)}
-	for len(list) > 0 {
-		var entry indexEntry
-		entry, list = decodeEntry(list)
-		// An entry that shares more with its predecessor than key does is below key, like the
-		// predecessor. One that shares less is above key.
-		if entry.sharedBytes < matchedBytes {
-			break
-		}
-		if entry.sharedBytes == matchedBytes {
-			rest := key[matchedBytes:]
-			count := countCommonBytes(entry.suffix, rest)
-			if count < len(entry.suffix) && (count == len(rest) || entry.suffix[count] > rest[count]) {
+// searchList searches a list of count separators. The list has a word for each but the first, with
+// its rank relative to its predecessor and the length of its remaining bytes, followed by those bytes.
+func searchList(list []byte, count uint32, key []byte, matchedBytes int) match {
+	words := list[:4*(count-1)]
+	tailEnd := len(words)
+	// A key that ends within the matched bytes equals the current separator.
+	for matchedBytes < len(key) {
+		// A separator that shares more with its predecessor than key does has a lower rank, and leaves
+		// matchedBytes as it is.
+		rank := getRank(matchedBytes, key[matchedBytes])
+		var word uint32
+		for ; len(words) >= 4; words = words[4:] {
+			word = binary.LittleEndian.Uint32(words)
+			if tailEnd += int(word & lengthMask); word>>lengthBits >= rank {
 				break
 			}
-			matchedBytes += count
 		}
-		position = position.advance(entry.blockCount)
+		if word>>lengthBits != rank {
+			break
+		}
+		tail, rest := list[tailEnd-int(word&lengthMask):tailEnd], key[matchedBytes+1:]
+		commonBytes := countCommonBytes(tail, rest)
+		if commonBytes < len(tail) && (commonBytes == len(rest) || tail[commonBytes] > rest[commonBytes]) {
+			break
+		}
+		words, matchedBytes = words[4:], matchedBytes+1+commonBytes
 	}
-	return position, matchedBytes
-}
-
-func searchListForBlock(list []byte, block uint32) indexPosition {
-	position := indexPosition{ordinal: ^uint32(0)}
-	for len(list) > 0 && position.start+position.count <= block {
-		var entry indexEntry
-		entry, list = decodeEntry(list)
-		position = position.advance(entry.blockCount)
-	}
-	return position
-}
-
-func (p indexPosition) advance(blockCount uint32) indexPosition {
-	return indexPosition{p.ordinal + 1, extent{p.start + p.count, blockCount}}
+	return match{count - 1 - uint32(len(words)/4), matchedBytes}
 }
 
 func countCommonBytes(a, b []byte) int {
@@ -96,41 +114,4 @@ func countCommonBytes(a, b []byte) int {
 		count++
 	}
 	return count
-}
-
-type indexEntry struct {
-	sharedBytes int
-	suffix      []byte
-	blockCount  uint32
-}
-
-func appendEntry(list []byte, entry indexEntry) []byte {
-	list = binary.AppendUvarint(list, uint64(entry.sharedBytes))
-	if entry.blockCount == 1 {
-		list = binary.AppendUvarint(list, uint64(len(entry.suffix))<<1)
-	} else {
-		list = binary.AppendUvarint(list, uint64(len(entry.suffix))<<1|1)
-		list = binary.AppendUvarint(list, uint64(entry.blockCount))
-	}
-	return append(list, entry.suffix...)
-}
-
-func decodeEntry(list []byte) (indexEntry, []byte) {
-	sharedBytes, list := decodeVarint(list)
-	lengthAndFlag, list := decodeVarint(list)
-	blockCount := 1
-	if lengthAndFlag&1 != 0 {
-		blockCount, list = decodeVarint(list)
-	}
-	return indexEntry{sharedBytes, list[:lengthAndFlag>>1], uint32(blockCount)}, list[lengthAndFlag>>1:]
-}
-
-func decodeVarint(data []byte) (value int, rest []byte) {
-	for shift := 0; ; shift += 7 {
-		current := data[0]
-		value, data = value|int(current&0x7f)<<(shift&63), data[1:]
-		if current < 0x80 {
-			return value, data
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
@@ -15,8 +16,9 @@ const (
 	prefetchBatchSize = 16
 	// readBatchSize is the number of lookups whose disk reads overlap.
 	readBatchSize = 128
-	// indexPrefetchBytes and pagePrefetchBytes are the start of a block that every search reads.
-	indexPrefetchBytes = 512
+	// These are the usual sizes of what a search reads of an index block, a group and a page.
+	indexPrefetchBytes = 384
+	groupPrefetchBytes = 128
 	pagePrefetchBytes  = 1024
 )
 
@@ -64,8 +66,12 @@ type cursor struct {
 	// hash is 0 until a filter needs it.
 	hash uint64
 	// offset is that of the filter's line, or the first data block that the index block covers.
-	offset    uint32
-	candidate blockio.Frame
+	offset uint32
+	// match is the result of the last level of the index that has been searched.
+	match match
+	// frame and block are the needed frame's first block in the cache.
+	frame blockio.Frame
+	block *[blockBytes]byte
 }
 
 // lookupBatch is the reusable state of one call.
@@ -112,15 +118,19 @@ func (b *lookupBatch) runLookups(lookups []Lookup, mayWait bool) {
 
 // runFromCache advances each cursor until it ends or is in blocked. It overwrites cursors.
 func (b *lookupBatch) runFromCache(cursors []*cursor) {
+	cache, hasEnded := b.store.cache, func(c *cursor) bool { return c.stage == stageEnd }
 	b.blocked = b.blocked[:0]
-	for active := range slices.Chunk(cursors, prefetchBatchSize) {
+	for active := range slices.Chunk(slices.DeleteFunc(cursors, hasEnded), prefetchBatchSize) {
 		for len(active) > 0 {
 			for _, c := range active {
-				c.prefetchFrame(b.store.cache)
+				c.findFrame(cache)
+			}
+			for _, c := range active {
+				c.pinFrame(cache)
 			}
 			remaining := active[:0]
 			for _, c := range active {
-				if c.stage != stageEnd && !b.stepFromCache(c) {
+				if !b.stepFromCache(c) {
 					b.blocked = append(b.blocked, c)
 				} else if c.stage != stageEnd {
 					remaining = append(remaining, c)
@@ -131,14 +141,11 @@ func (b *lookupBatch) runFromCache(cursors []*cursor) {
 	}
 }
 
-func (c *cursor) prefetchFrame(cache *blockio.Cache) {
-	if c.stage == stageEnd {
+func (c *cursor) findFrame(cache *blockio.Cache) {
+	if c.frame = cache.Find(c.file.getCacheKey(c.needed.start)); c.frame == 0 {
 		return
 	}
-	if c.candidate = cache.Find(c.file.getCacheKey(c.needed.start)); c.candidate == 0 {
-		return
-	}
-	switch block := cache.PrefetchFrame(c.candidate); c.stage {
+	switch block := cache.PrefetchFrame(c.frame); c.stage {
 	case stageFilter:
 		prefetch.ForRead(&block[c.offset])
 	case stageIndex:
@@ -148,27 +155,31 @@ func (c *cursor) prefetchFrame(cache *blockio.Cache) {
 	}
 }
 
-// stepFromCache reports whether the needed frame was cached.
+// pinFrame sets block to the first block of the needed frame, if that is cached.
+func (c *cursor) pinFrame(cache *blockio.Cache) {
+	if c.block, c.frame = cache.Pin(c.file.getCacheKey(c.needed.start), c.frame, true); c.block != nil {
+		c.prepareStep(c.block[:])
+	}
+}
+
+// stepFromCache ends the pin, and reports whether the needed frame was cached.
 func (b *lookupBatch) stepFromCache(c *cursor) bool {
-	if c.candidate == 0 {
+	if c.block == nil {
 		return false
 	}
-	if c.needed.count > 1 {
-		buffer := blockio.AcquireBuffer(int(c.needed.count) * blockBytes)
-		defer buffer.Release()
-		data := buffer.Bytes[:int(c.needed.count)*blockBytes]
-		isCached := c.file.copyFromCache(data, c.needed.start, true)
-		if isCached {
-			b.step(c, data)
-		}
-		return isCached
+	defer b.store.cache.Unpin(c.frame)
+	if c.needed.count == 1 {
+		b.step(c, c.block[:])
+		return true
 	}
-	block, pinned := b.store.cache.Pin(c.file.getCacheKey(c.needed.start), c.candidate, true)
-	if block != nil {
-		b.step(c, block[:])
-		b.store.cache.Unpin(pinned)
+	buffer := blockio.AcquireBuffer(int(c.needed.count) * blockBytes)
+	defer buffer.Release()
+	data := buffer.Bytes[:int(c.needed.count)*blockBytes]
+	isCached := c.file.copyFromCache(data, c.needed.start, true)
+	if isCached {
+		b.step(c, data)
 	}
-	return block != nil
+	return isCached
 }
 
 // stepFromDisk reads the frame of each blocked cursor, once for all that need it.
@@ -201,6 +212,7 @@ func (b *lookupBatch) stepFromDisk() {
 		if read := &b.reads[readIndexes[position]]; read.Err != nil {
 			c.Err, c.stage = read.Err, stageEnd
 		} else {
+			c.prepareStep(read.Data)
 			b.step(c, read.Data)
 		}
 	}
@@ -210,6 +222,15 @@ func (b *lookupBatch) stepFromDisk() {
 	clear(b.reads)
 	clear(b.buffers)
 	b.reads, b.buffers = b.reads[:0], b.buffers[:0]
+}
+
+// prepareStep reads the start of the needed frame, and prefetches the part that step will read.
+func (c *cursor) prepareStep(data frame) {
+	if c.stage == stageIndex {
+		x := index(data[headerBytes:])
+		c.match = x.findGroup(c.Key, c.match.matchedBytes)
+		prefetch.BytesForRead(unsafe.SliceData(x.getGroup(c.match.ordinal)), groupPrefetchBytes)
+	}
 }
 
 // step consumes the needed frame.
@@ -224,7 +245,8 @@ func (b *lookupBatch) step(c *cursor, data frame) {
 	case stageRoot:
 		c.startFile()
 	case stageIndex:
-		found := index(data[headerBytes:]).findKey(c.Key)
+		x := index(data[headerBytes:])
+		found := x.getExtent(x.searchGroup(c.Key, c.match).ordinal)
 		c.requestFrame(stagePage, extent{c.offset + found.start, found.count})
 	default:
 		b.searchPage(c, data)
@@ -282,9 +304,10 @@ func (c *cursor) startFile() {
 }
 
 func (c *cursor) searchRoot() {
-	found := c.file.root.Load().findKey(c.Key)
-	c.offset = found.start
-	c.requestFrame(stageIndex, extent{c.file.indexStart + found.ordinal, 1})
+	root := *c.file.root.Load()
+	c.match = root.findKey(c.Key, 0)
+	c.offset = root.getExtent(c.match.ordinal).start
+	c.requestFrame(stageIndex, extent{c.file.indexStart + c.match.ordinal, 1})
 }
 
 func (c *cursor) requestFrame(next stage, needed extent) {

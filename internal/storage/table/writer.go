@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -12,7 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
-// MaxKeyBytes lets every separator fit an index block.
+// MaxKeyBytes keeps the length of a separator within the 12 bits that an index has for it.
 const MaxKeyBytes = 4000
 
 // WriterOptions configures a Writer.
@@ -143,10 +144,11 @@ func (w *Writer) finishPage() error {
 }
 
 func (w *Writer) writePage(data frame) error {
-	if w.indexBlock.entryCount > 0 && w.indexBlock.getSizeWith(w.separator) > w.options.PageBytes {
+	blockCount := countBlocks(len(data) - headerBytes)
+	if !w.indexBlock.isEmpty() && w.indexBlock.getSizeWith(w.separator, blockCount) > min(w.options.PageBytes, MaxPageBytes) {
 		w.finishIndexBlock()
 	}
-	w.indexBlock.addEntry(w.separator, countBlocks(len(data)-headerBytes))
+	w.indexBlock.addEntry(w.separator, blockCount)
 	if w.options.IsHot {
 		return w.writeFrame(data, blockio.Hot)
 	}
@@ -209,11 +211,12 @@ func (w *Writer) writeFilter() error {
 	return nil
 }
 
-// writeRoot puts zeros between the root and the trailer, so that the trailer ends the file.
+// writeRoot writes the size of the root, the root, zeros, and the trailer, which ends the file.
 func (w *Writer) writeRoot() error {
 	file := w.file
-	data := w.root.finish(w.frame[:headerBytes])
-	file.setRoot(data[headerBytes:])
+	root := w.root.finish(nil)
+	file.setRoot(root)
+	data := append(binary.LittleEndian.AppendUint32(w.frame[:headerBytes], uint32(len(root))), root...)
 	usedBytes := len(data) + len(file.appendTrailer(nil))
 	blockCount := countBlocks(usedBytes - headerBytes)
 	file.blockCount = file.rootStart + blockCount
