@@ -6,9 +6,21 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
-// Prefetch starts to load the slots of keys into the CPU's cache.
+// HashedKey lets the lookups of a key in several tables share one hash.
+type HashedKey struct {
+	key  []byte
+	hash uint64
+}
+
+// HashKey aliases key.
+func HashKey(key []byte) HashedKey { return HashedKey{key, maphash.Bytes(hashSeed, key)} }
+
+// PrefetchSlot starts to load the slot of key into the CPU's cache.
+func (t *Table) PrefetchSlot(key HashedKey) { prefetch.ForRead(&t.slots[t.getHomeSlot(key.hash)]) }
+
+// Prefetch calls PrefetchSlot for each of keys.
 func (t *Table) Prefetch(keys [][]byte) {
 	for _, key := range keys {
-		prefetch.ForRead(&t.slots[t.getHomeSlot(maphash.Bytes(hashSeed, key))])
+		t.PrefetchSlot(HashKey(key))
 	}
 }

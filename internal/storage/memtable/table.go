@@ -69,10 +69,17 @@ type Table struct {
 	size atomic.Int64
 }
 
+// GetMemoryBytes returns the memory of a table with the given capacity.
+func GetMemoryBytes(capacity int) int {
+	return getSlotCount(capacity)*slotBytes + reservedBytes + capacity
+}
+
+func getSlotCount(capacity int) int { return capacity/bytesPerSlot + 1 }
+
 // New returns an empty table for batches whose sizes add up to capacity, which is below 2 GiB.
 func New(capacity int) (*Table, error) {
-	slotCount := capacity/bytesPerSlot + 1
-	region, err := offheap.Map(slotCount*slotBytes + reservedBytes + capacity)
+	slotCount := getSlotCount(capacity)
+	region, err := offheap.Map(GetMemoryBytes(capacity))
 	if err != nil {
 		return nil, err
 	}
@@ -183,6 +190,9 @@ func (t *Table) findSlot(key []byte, hash uint64) (slot *atomic.Uint64, record u
 
 // Get returns the newest value of key, which is nil if the table deletes it. If exists is false,
 // older data decides. Get never waits, and may see a part of a concurrent batch.
-func (t *Table) Get(key []byte) (value []byte, exists bool) {
-	return View{table: t, endOffset: math.MaxUint32, deletedSpans: *t.deletedSpans.Load()}.Get(key)
+func (t *Table) Get(key []byte) (value []byte, exists bool) { return t.GetHashed(HashKey(key)) }
+
+// GetHashed is like Get.
+func (t *Table) GetHashed(key HashedKey) (value []byte, exists bool) {
+	return View{table: t, endOffset: math.MaxUint32, deletedSpans: *t.deletedSpans.Load()}.getHashed(key)
 }

@@ -2,7 +2,7 @@ package memtable
 
 import (
 	"bytes"
-	"hash/maphash"
+	"iter"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -26,13 +26,15 @@ func (t *Table) GetView() View {
 }
 
 // Get is like Table.Get.
-func (v View) Get(key []byte) (value []byte, exists bool) {
-	if _, record := v.table.findSlot(key, maphash.Bytes(hashSeed, key)); record != 0 {
-		if version := v.findVersion(record, key); version != 0 {
+func (v View) Get(key []byte) (value []byte, exists bool) { return v.getHashed(HashKey(key)) }
+
+func (v View) getHashed(key HashedKey) (value []byte, exists bool) {
+	if _, record := v.table.findSlot(key.key, key.hash); record != 0 {
+		if version := v.findVersion(record, key.key); version != 0 {
 			return v.table.tree.getData(version), true
 		}
 	}
-	return nil, v.IsInDeletedSpan(key)
+	return nil, v.IsInDeletedSpan(key.key)
 }
 
 // findVersion returns the visible version of record, whose key is key, or 0.
@@ -66,6 +68,17 @@ func (v View) GetDeletedSpans() (spans []storage.Span) {
 		spans = append(spans, span.Span)
 	}
 	return spans
+}
+
+// SelectDeletedSpans yields those of GetDeletedSpans that overlap span.
+func (v View) SelectDeletedSpans(span storage.Span) iter.Seq[storage.Span] {
+	return func(yield func(storage.Span) bool) {
+		for _, deleted := range v.deletedSpans {
+			if deleted.Overlaps(span) && !yield(deleted.Span) {
+				return
+			}
+		}
+	}
 }
 
 // Iterator visits the sets and deletions of a view in key order, except those that a span deleted.

@@ -1,0 +1,115 @@
+package lsm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/memtable"
+)
+
+// Commit implements storage.Engine. Each batch is in one memtable, and those are flushed in order, so
+// a crash loses a suffix of the batches.
+func (e *Engine) Commit(batch storage.Batch) error {
+	for {
+		oldest, err := e.tryCommit(batch)
+		if oldest == nil {
+			return err
+		}
+		if e.hasGoroutines() {
+			e.counters.stallCount.Add(1)
+			e.getLogger().Warn("storage writes are stalled", "reason", "all memtables are full")
+		}
+		if err := e.waitForFlush(oldest); err != nil {
+			return err
+		}
+	}
+}
+
+// tryCommit returns the oldest memtable if batch must wait for its flush.
+func (e *Engine) tryCommit(batch storage.Batch) (oldest *memTable, err error) {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	if err := e.checkWritable(); err != nil {
+		return nil, err
+	}
+	for {
+		tables := e.versions.current.Load().memTables
+		if size := tables[0].GetSize(); tables[0].TryApply(batch) {
+			e.committedBytes.Add(int64(tables[0].GetSize() - size))
+			e.emptySpans.recordWrites(batch.Writes)
+			return nil, nil
+		}
+		if len(tables) == maxMemTableCount {
+			return tables[len(tables)-1], nil
+		}
+		if err := e.startMemTable(memtable.GetBatchSize(batch)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// startMemTable freezes the newest memtable and adds an empty one. It requires commitMutex.
+func (e *Engine) startMemTable(minCapacity int) error {
+	t, err := e.memTables.take(minCapacity)
+	if err != nil {
+		return err
+	}
+	v := e.versions.current.Load()
+	e.versions.publish(slices.Concat([]*memTable{t}, v.memTables), v.tree, nil, nil)
+	e.flusher.wake.notify()
+	return nil
+}
+
+// Flush implements storage.Engine.
+func (e *Engine) Flush(pace storage.Pace) error {
+	if pace == storage.Urgent {
+		e.flusher.urgentCount.Add(1)
+		defer e.flusher.urgentCount.Add(-1)
+	}
+	if err := e.flushMemTables(); err != nil {
+		return fmt.Errorf("flush storage: %w", err)
+	}
+	return nil
+}
+
+func (e *Engine) flushMemTables() error {
+	// Waiting for the older tables first lets concurrent calls share a flush, and stalls no commit.
+	tables := e.versions.current.Load().memTables
+	if len(tables) > 1 {
+		if err := e.waitForFlush(tables[1]); err != nil {
+			return err
+		}
+	}
+	if isEmpty, err := e.freezeMemTable(tables[0]); isEmpty || err != nil {
+		return err
+	}
+	return e.waitForFlush(tables[0])
+}
+
+// freezeMemTable has no effect if t is empty or frozen already. No older table may remain.
+func (e *Engine) freezeMemTable(t *memTable) (isEmpty bool, err error) {
+	e.commitMutex.Lock()
+	defer e.commitMutex.Unlock()
+	if err := e.checkWritable(); err != nil || e.versions.current.Load().memTables[0] != t {
+		return false, err
+	}
+	if t.GetSize() == 0 {
+		return true, nil
+	}
+	return false, e.startMemTable(0)
+}
+
+// waitForFlush requires that t is frozen.
+func (e *Engine) waitForFlush(t *memTable) error {
+	if !e.hasGoroutines() {
+		e.flusher.flushFrozen()
+	}
+	select {
+	case <-t.flushed:
+		return nil
+	case <-e.lifetime.Done():
+		return context.Cause(e.lifetime)
+	}
+}

@@ -1,0 +1,47 @@
+package lsm
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+// DumpManifest prints the runs and extents of the engine in directory. It changes nothing.
+func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
+	names, err := fs.List(directory)
+	if err != nil {
+		return err
+	}
+	name, exists := findManifest(names)
+	if !exists {
+		return fmt.Errorf("%w: %s has no manifest", storage.ErrNotExist, directory)
+	}
+	content, err := readManifest(fs, directory, name)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "manifest %s, next file %d\n", name, content.nextFileNumber)
+	for _, r := range content.buildTree(func(metadata table.Metadata) *file { return &file{File: &table.File{Metadata: metadata}} }) {
+		if r.id == baseID {
+			text.WriteString("base\n")
+		} else {
+			fmt.Fprintf(&text, "delta run %d\n", r.id)
+		}
+		for _, e := range r.extents {
+			part := "part of"
+			if e.isWhole {
+				part = "all of"
+			}
+			fmt.Fprintf(&text, "  [%q, %q): %s %s (%d bytes, %d records, %d deletions)\n",
+				e.Start, e.End, part, table.FormatName(e.file.Number), e.file.GetSize(), e.file.RecordCount, e.file.DeletionCount)
+		}
+	}
+	_, err = io.WriteString(w, text.String())
+	return err
+}

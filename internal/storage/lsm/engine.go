@@ -1,0 +1,144 @@
+package lsm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+var (
+	errClosed   = errors.New("the storage engine is closed")
+	errReadOnly = errors.New("the storage engine is read-only")
+)
+
+// Engine implements storage.Engine.
+//
+// Its locks are taken in this order: flusher.mutex or merger.mutex, treeWriter.mutex, commitMutex.
+type Engine struct {
+	options storage.Options
+	limits  limits
+	// lifetime ends with Close or with a failure that makes further writes impossible, which is its cause.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	goroutines  sync.WaitGroup
+
+	files     *table.Store
+	memTables memTablePool
+	versions  versionSet
+	// commitMutex is held to write to a memtable or to publish a version, and shared to open a view.
+	commitMutex sync.RWMutex
+	// emptySpans learns of each batch while commitMutex is held, which orders that with every view.
+	emptySpans     emptySpanSet
+	committedBytes atomic.Int64
+
+	treeWriter treeWriter
+	flusher    flusher
+	merger     merger
+	damage     damageSet
+	counters   counters
+	// cleanupSignal wakes the goroutine that deletes obsolete files.
+	cleanupSignal signal
+}
+
+// signal wakes one goroutine.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (e *Engine) getLogger() *slog.Logger { return e.options.Logger }
+
+// hasGoroutines is false if callers do all work themselves.
+func (e *Engine) hasGoroutines() bool { return !e.options.IsDeterministic && !e.options.IsReadOnly }
+
+// checkWritable returns why the engine takes no more changes, or nil.
+func (e *Engine) checkWritable() error {
+	if e.options.IsReadOnly {
+		return errReadOnly
+	}
+	return context.Cause(e.lifetime)
+}
+
+func (e *Engine) newPacer(getBacklog func() float64) *pacer {
+	if !e.hasGoroutines() {
+		getBacklog = getFullBacklog
+	}
+	return &pacer{lifetime: e.lifetime, getBacklog: getBacklog}
+}
+
+func (e *Engine) requestCleanup() {
+	if e.hasGoroutines() {
+		e.cleanupSignal.notify()
+	} else {
+		e.removeUnusedFiles()
+	}
+}
+
+func (e *Engine) runCleaner() {
+	for {
+		select {
+		case <-e.cleanupSignal:
+			e.removeUnusedFiles()
+		case <-e.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (e *Engine) removeUnusedFiles() { e.removeFiles(e.versions.takeUnusedFiles()) }
+
+// removeFiles deletes files that the manifest does not have.
+func (e *Engine) removeFiles(files []*file) {
+	for _, f := range files {
+		if err := f.Remove(); err != nil && !f.isDamaged.Load() {
+			e.getLogger().Warn("an obsolete storage file stays until the next start", "error", err)
+		}
+	}
+}
+
+// GetStatus implements storage.Engine.
+func (e *Engine) GetStatus() storage.Status {
+	v := e.versions.pin()
+	defer e.versions.unpin(v)
+	return storage.Status{
+		IsFlushImminent:       v.memTables[0].GetSize() >= v.memTables[0].GetCapacity()/16*15,
+		RetainedMemTableCount: max(int(e.memTables.usedCount.Load())-len(v.memTables), 0),
+		DamagedSpans:          e.damage.getSpans(),
+	}
+}
+
+// Close implements storage.Engine.
+func (e *Engine) Close() error {
+	e.endLifetime(errClosed)
+	if e.options.Metrics != nil {
+		e.options.Metrics.Unregister(collector{e})
+	}
+	e.goroutines.Wait()
+	// Callers that work or commit notice the end of the lifetime, and then leave these mutexes.
+	for _, mutex := range []sync.Locker{&e.flusher.mutex, &e.merger.mutex, &e.treeWriter.mutex, &e.commitMutex} {
+		mutex.Lock()
+		defer mutex.Unlock()
+	}
+	e.removeUnusedFiles()
+	for _, t := range e.versions.current.Load().memTables {
+		t.Close()
+	}
+	e.memTables.close()
+	e.files.Close()
+	if err := e.treeWriter.manifest.close(); err != nil {
+		return fmt.Errorf("close the storage engine: %w", err)
+	}
+	return nil
+}

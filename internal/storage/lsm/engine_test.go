@@ -1,0 +1,9 @@
+package lsm
+
+import (
+	"testing"
+
+	"github.com/zephyrline/zephyr/internal/storage/storagetest"
+)
+
+func TestConformance(t *testing.T) { storagetest.Run(t, Open) }

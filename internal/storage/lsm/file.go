@@ -1,0 +1,61 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+// pageBytes is the resolution of size estimates.
+const pageBytes = 4 << 10
+
+// file is an immutable file that extents share.
+type file struct {
+	*table.File
+	// span is the smallest one with all records.
+	span      storage.Span
+	isDamaged atomic.Bool
+	// extentCount counts the file's extents in the current tree. The versions with numbers in
+	// [addedAt, removedAt) have any. The mutex of the versionSet guards all three.
+	extentCount        int
+	addedAt, removedAt uint64
+}
+
+func newFile(f *table.File) *file { return &file{File: f, span: getFileSpan(&f.Metadata)} }
+
+func getFileSpan(metadata *table.Metadata) storage.Span {
+	return storage.Span{Start: metadata.FirstKey, End: slices.Concat(metadata.LastKey, []byte{0})}
+}
+
+func newWholeExtent(f *file) *extent { return &extent{Span: f.span, file: f, isWhole: true} }
+
+// estimateSize returns about how many bytes e has in span, which overlaps it. The result is positive.
+// It may read the file's index.
+func estimateSize(e *extent, span storage.Span) (int64, error) {
+	if bytes.Compare(e.Start, span.Start) < 0 || bytes.Compare(span.End, e.End) < 0 {
+		return e.file.estimateSize(e.Intersect(span))
+	}
+	if e.isWhole {
+		return e.file.GetSize(), nil
+	}
+	if size := e.measuredBytes.Load(); size != 0 {
+		return size, nil
+	}
+	size, err := e.file.estimateSize(e.Span)
+	if err == nil {
+		e.measuredBytes.Store(size)
+	}
+	return size, err
+}
+
+func (f *file) estimateSize(span storage.Span) (int64, error) {
+	start, err := f.EstimateOffset(span.Start)
+	if err != nil {
+		return 0, err
+	}
+	end, err := f.EstimateOffset(span.End)
+	return max(end-start, pageBytes/2), err
+}

@@ -1,0 +1,51 @@
+package lsm
+
+import (
+	"cmp"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/memtable"
+)
+
+const (
+	defaultMemoryBytes   = 256 << 20
+	defaultMemTableBytes = 64 << 20
+	// maxMemTableCount is the number of full memtables at which commits stall.
+	maxMemTableCount = 3
+	// maxBufferBytes covers the read-ahead and the output of a flush, a merge and a few copies.
+	maxBufferBytes = 16 << 20
+)
+
+// limits is the sizes that follow from the options.
+type limits struct {
+	// sharedBytes is the memory for the memtables and the cache together.
+	sharedBytes   int64
+	memTableBytes int64
+	minFileBytes  int64
+	// runCount is the number of delta runs above which some are merged with each other.
+	runCount           int
+	manifestSlackBytes int64
+}
+
+func computeLimits(options storage.Options) limits {
+	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	l := limits{
+		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
+		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
+		runCount:      6, manifestSlackBytes: 1 << 20,
+	}
+	if options.IsDeterministic || options.IsReadOnly {
+		// A short simulation reaches every kind of merge.
+		l.memTableBytes, l.runCount, l.manifestSlackBytes = min(l.memTableBytes, 64<<10), 3, 4<<10
+	}
+	l.minFileBytes = min(max(l.memTableBytes/4, 4*pageBytes), 8<<20)
+	return l
+}
+
+// getCacheBytes returns what remains for the cache. The second memtable is counted from the start.
+func (l limits) getCacheBytes(memTableBytes int64) int64 {
+	return max(l.sharedBytes-max(memTableBytes, 2*int64(memtable.GetMemoryBytes(int(l.memTableBytes)))), l.sharedBytes/16)
+}
+
+// getStallRunCount returns the number of delta runs at which flushes wait for merges.
+func (l limits) getStallRunCount() int { return 4 * l.runCount }

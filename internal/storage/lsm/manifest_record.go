@@ -1,0 +1,154 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+const (
+	manifestFormat    = 1
+	recordHeaderBytes = 12
+)
+
+var errShortRecord = errors.New("a field exceeds its record")
+
+// appendRecord appends the change from previous to next, and returns the record's checksum. seed is
+// the checksum of the preceding record.
+func appendRecord(buffer []byte, seed uint64, previous, next tree, nextFileNumber uint64) (_ []byte, checksum uint64) {
+	start := len(buffer)
+	buffer = append(buffer, make([]byte, recordHeaderBytes)...)
+	buffer = protowire.AppendVarint(protowire.AppendVarint(buffer, manifestFormat), nextFileNumber)
+	removed, added := previous.listMissing(next), next.listMissing(previous)
+	buffer = protowire.AppendVarint(buffer, uint64(len(removed)))
+	for _, e := range removed {
+		buffer = protowire.AppendBytes(protowire.AppendVarint(buffer, uint64(e.runID)), e.Start)
+	}
+	buffer = protowire.AppendVarint(buffer, uint64(len(added)))
+	for _, e := range added {
+		bounds := e.Span
+		if e.isWhole {
+			bounds = storage.Span{}
+		}
+		buffer = protowire.AppendVarint(buffer, uint64(e.runID))
+		buffer = e.file.Append(protowire.AppendBytes(protowire.AppendBytes(buffer, bounds.Start), bounds.End))
+	}
+	binary.BigEndian.PutUint32(buffer[start+8:], uint32(len(buffer)-start-recordHeaderBytes))
+	checksum = xxh3.HashSeed(buffer[start+8:], seed)
+	binary.BigEndian.PutUint64(buffer[start:], checksum)
+	return buffer, checksum
+}
+
+// manifestContent is the result of replaying records.
+type manifestContent struct {
+	extents        map[extentName]storedExtent
+	nextFileNumber uint64
+	// checksum is that of the last record, and snapshotBytes is the size of the first.
+	checksum      uint64
+	snapshotBytes int64
+}
+
+type extentName struct {
+	runID runID
+	start string
+}
+
+type storedExtent struct {
+	span     storage.Span
+	isWhole  bool
+	metadata table.Metadata
+}
+
+// replayRecords requires that data consists of whole, valid records.
+func replayRecords(data []byte, seed uint64) (*manifestContent, error) {
+	content := &manifestContent{extents: map[extentName]storedExtent{}, checksum: seed}
+	for offset := 0; offset == 0 || offset < len(data); {
+		rest := data[offset:]
+		if len(rest) < recordHeaderBytes || int(binary.BigEndian.Uint32(rest[8:])) > len(rest)-recordHeaderBytes {
+			return nil, fmt.Errorf("the record at offset %d exceeds the manifest's %d bytes", offset, len(data))
+		}
+		record := rest[:recordHeaderBytes+int(binary.BigEndian.Uint32(rest[8:]))]
+		if content.checksum = xxh3.HashSeed(record[8:], content.checksum); content.checksum != binary.BigEndian.Uint64(record) {
+			return nil, fmt.Errorf("the record at offset %d has a wrong checksum", offset)
+		}
+		if err := content.applyRecord(&fieldReader{data: record[recordHeaderBytes:]}); err != nil {
+			return nil, fmt.Errorf("the record at offset %d: %w", offset, err)
+		}
+		if offset == 0 {
+			content.snapshotBytes = int64(len(record))
+		}
+		offset += len(record)
+	}
+	return content, nil
+}
+
+func (c *manifestContent) applyRecord(r *fieldReader) error {
+	if format := r.readVarint(); format != manifestFormat {
+		return fmt.Errorf("the format is %d, expected %d", format, manifestFormat)
+	}
+	c.nextFileNumber = r.readVarint()
+	for count := r.readVarint(); count > 0 && r.err == nil; count-- {
+		delete(c.extents, extentName{runID(r.readVarint()), string(r.readBytes())})
+	}
+	for count := r.readVarint(); count > 0 && r.err == nil; count-- {
+		id, e := runID(r.readVarint()), storedExtent{span: storage.Span{Start: r.readBytes(), End: r.readBytes()}}
+		if r.err == nil {
+			e.metadata, r.data, r.err = table.DecodeMetadata(r.data)
+		}
+		if e.isWhole = len(e.span.End) == 0; e.isWhole {
+			e.span = getFileSpan(&e.metadata)
+		}
+		c.extents[extentName{id, string(e.span.Start)}] = e
+	}
+	return r.err
+}
+
+// buildTree calls openFile once for each file.
+func (c *manifestContent) buildTree(openFile func(table.Metadata) *file) (t tree) {
+	files, extentsByRun := map[uint64]*file{}, map[runID][]*extent{}
+	for name, e := range c.extents {
+		if files[e.metadata.Number] == nil {
+			files[e.metadata.Number] = openFile(e.metadata)
+		}
+		extentsByRun[name.runID] = append(extentsByRun[name.runID], &extent{Span: e.span, file: files[e.metadata.Number], isWhole: e.isWhole})
+	}
+	for _, id := range slices.Sorted(maps.Keys(extentsByRun)) {
+		t = t.addExtents(id, extentsByRun[id]...)
+	}
+	return t
+}
+
+// fieldReader returns zero values from its first error on.
+type fieldReader struct {
+	data []byte
+	err  error
+}
+
+func (r *fieldReader) readVarint() uint64 {
+	value, length := protowire.ConsumeVarint(r.data)
+	r.skip(length)
+	return value
+}
+
+// readBytes returns a copy, so that the bounds of an extent do not keep the whole manifest in memory.
+func (r *fieldReader) readBytes() []byte {
+	value, length := protowire.ConsumeBytes(r.data)
+	r.skip(length)
+	return slices.Clone(value)
+}
+
+func (r *fieldReader) skip(length int) {
+	if length < 0 {
+		r.data, r.err = nil, errShortRecord
+	} else {
+		r.data = r.data[length:]
+	}
+}

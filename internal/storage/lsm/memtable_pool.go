@@ -1,0 +1,112 @@
+package lsm
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/zephyrline/zephyr/internal/storage/memtable"
+)
+
+// memTable is one use of a memtable.Table, from its first write to its last reader.
+type memTable struct {
+	*memtable.Table
+	// references counts the versions and views that have the table.
+	references atomic.Int32
+	// flushed is closed once the content is durable, and the current version lacks the table.
+	flushed chan struct{}
+}
+
+// memTablePool allocates memtables, and takes their memory from the cache's share of the budget. It
+// keeps one unused table, because new memory costs page faults.
+type memTablePool struct {
+	capacity int
+	// runInBackground unmaps tables, which takes too long for the event loop that reads one last.
+	runInBackground func(func())
+	unused          chan *memtable.Table
+	// usedCount counts the tables that have references.
+	usedCount atomic.Int32
+
+	// mutex guards allocatedBytes, and orders the calls of onResize, which get that value.
+	mutex          sync.Mutex
+	allocatedBytes int64
+	onResize       func(allocatedBytes int64)
+}
+
+// take returns an empty table without references.
+func (p *memTablePool) take(minCapacity int) (*memTable, error) {
+	memory, err := p.reuseOrAllocate(max(minCapacity, p.capacity))
+	if err != nil {
+		return nil, err
+	}
+	p.usedCount.Add(1)
+	return &memTable{Table: memory, flushed: make(chan struct{})}, nil
+}
+
+func (p *memTablePool) reuseOrAllocate(capacity int) (*memtable.Table, error) {
+	if capacity == p.capacity {
+		select {
+		case memory := <-p.unused:
+			memory.Reset()
+			return memory, nil
+		default:
+		}
+	}
+	return p.allocate(capacity)
+}
+
+func (p *memTablePool) allocate(capacity int) (*memtable.Table, error) {
+	p.addAllocatedBytes(memtable.GetMemoryBytes(capacity))
+	memory, err := memtable.New(capacity)
+	if err != nil {
+		p.addAllocatedBytes(-memtable.GetMemoryBytes(capacity))
+	}
+	return memory, err
+}
+
+// addUnused allocates a table ahead, so that it faults its first pages in while no commit waits for it.
+func (p *memTablePool) addUnused() error {
+	memory, err := p.allocate(p.capacity)
+	if err == nil {
+		p.unused <- memory
+	}
+	return err
+}
+
+// release drops a reference. It does not block.
+func (p *memTablePool) release(t *memTable) {
+	if t.references.Add(-1) > 0 {
+		return
+	}
+	p.usedCount.Add(-1)
+	if t.GetCapacity() == p.capacity {
+		select {
+		case p.unused <- t.Table:
+			return
+		default:
+		}
+	}
+	p.runInBackground(func() {
+		t.Close()
+		p.addAllocatedBytes(-memtable.GetMemoryBytes(t.GetCapacity()))
+	})
+}
+
+func (p *memTablePool) addAllocatedBytes(byteCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.allocatedBytes += int64(byteCount)
+	p.onResize(p.allocatedBytes)
+}
+
+func (p *memTablePool) getAllocatedBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.allocatedBytes
+}
+
+// close frees the unused table.
+func (p *memTablePool) close() {
+	for len(p.unused) > 0 {
+		(<-p.unused).Close()
+	}
+}

@@ -1,0 +1,223 @@
+package lsm
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+const (
+	// The engine is idle after idleInterval with fewer than idleBytes of commits.
+	idleInterval = 5 * time.Second
+	idleBytes    = 256 << 10
+)
+
+// merger runs the steps of all merges, one at a time.
+type merger struct {
+	engine *Engine
+	wake   signal
+	// fileBytes is the current size of new files, and debtBytes is that of the last plan.
+	fileBytes, debtBytes atomic.Int64
+	// backlog has the bits of the result of scheduler.getBacklog before the running step.
+	backlog atomic.Uint64
+	// isWorking is false while the merger has nothing to do, or cannot do it.
+	isWorking atomic.Bool
+	// waiterCount counts the calls of Compact.
+	waiterCount atomic.Int32
+
+	// mutex is held during a step, and guards the fields below.
+	mutex     sync.Mutex
+	scheduler scheduler
+	pacer     *pacer
+}
+
+func (m *merger) initialize(e *Engine) {
+	m.engine, m.wake, m.pacer = e, newSignal(), e.newPacer(m.getBacklog)
+	m.scheduler = scheduler{limits: e.limits, getSize: e.getExtentSize}
+	m.fileBytes.Store(e.limits.minFileBytes)
+}
+
+func (m *merger) getBacklog() float64 {
+	if m.waiterCount.Load() > 0 {
+		return 1
+	}
+	return math.Float64frombits(m.backlog.Load())
+}
+
+// isTooFarBehind reports whether flushes must wait, so that reads need not search ever more runs.
+func (m *merger) isTooFarBehind() bool {
+	return m.isWorking.Load() && len(m.engine.treeWriter.getTree().getDelta()) >= m.engine.limits.getStallRunCount()
+}
+
+// reportChange follows each flush and installation.
+func (m *merger) reportChange() {
+	m.engine.requestCleanup()
+	if m.engine.hasGoroutines() {
+		m.wake.notify()
+		return
+	}
+	for hasWorked := true; hasWorked; {
+		hasWorked, _ = m.tryStep(busyDebtShare) // The next change repeats a failed merge.
+	}
+}
+
+func (m *merger) run() {
+	e, debtShare, committedBytes := m.engine, busyDebtShare, int64(0)
+	ticker := time.NewTicker(idleInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-e.lifetime.Done():
+			return
+		case <-ticker.C:
+			previousBytes, previousShare := committedBytes, debtShare
+			if committedBytes, debtShare = e.committedBytes.Load(), busyDebtShare; committedBytes-previousBytes < idleBytes {
+				debtShare = idleDebtShare
+			}
+			if debtShare == previousShare {
+				continue
+			}
+		case <-m.wake:
+		}
+		hasWorked, err := m.tryStep(debtShare)
+		if m.isWorking.Store(hasWorked); hasWorked {
+			m.wake.notify()
+		} else if err != nil && e.lifetime.Err() == nil {
+			e.getLogger().Error("a storage merge failed and will be retried", "error", err)
+			time.AfterFunc(4*retryDelay, m.wake.notify)
+		}
+	}
+}
+
+// tryStep takes one step of the most pressing job, if there is any.
+func (m *merger) tryStep(debtShare float64) (hasWorked bool, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.engine.checkWritable(); err != nil {
+		return false, err
+	}
+	v := m.engine.versions.pin()
+	job := m.scheduler.chooseJob(v.tree, debtShare)
+	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
+	m.engine.versions.unpin(v)
+	m.fileBytes.Store(m.scheduler.fileBytes)
+	m.debtBytes.Store(m.scheduler.plan.debtBytes)
+	if job == nil {
+		return false, nil
+	}
+	if err := m.runStep(job); err != nil {
+		m.scheduler.reset()
+		return false, err
+	}
+	return true, nil
+}
+
+// runStep writes about one file of job, commits it, and moves the start of the job's span past it.
+func (m *merger) runStep(job *mergeJob) error {
+	e, pin := m.engine, &spanPin{spans: []storage.Span{job.span}}
+	inputs := e.treeWriter.beginMergeStep(pin).selectRuns(job.runs)
+	defer e.treeWriter.endMergeStep(pin)
+	if !inputs.overlaps(job.span) {
+		job.span.Start = job.span.End
+		return nil
+	}
+	// Runs that are flushed during the step are newer than its inputs.
+	runs, isBase := runRange{job.runs.oldest, inputs[0].id}, job.runs.oldest == baseID
+	writtenBytes := &e.counters.runMergedBytes
+	if isBase {
+		writtenBytes = &e.counters.baseMergedBytes
+	}
+	output := e.newFileSeries(table.WriterOptions{HasFilter: !isBase, IsHot: isHot(inputs, job.span)}, job.fileBytes, writtenBytes)
+	c := e.newCursor(nil, inputs, job.span, storage.IteratorOptions{})
+	c.keepsDeletions = !isBase
+	resumeKey, err := copyRecords(c, output, m.pacer)
+	if err == nil {
+		err = output.finishFile()
+	}
+	if err != nil {
+		output.abort(err)
+		return err
+	}
+	merged := job.span
+	if resumeKey != nil {
+		merged.End = resumeKey
+	}
+	unused, err := e.treeWriter.commitMergeStep(merged, runs, output.files)
+	if e.discardFiles(unused, err); err == nil {
+		job.span.Start = merged.End
+	}
+	return err
+}
+
+// isHot reports whether the first file that the oldest of the inputs has in span is mostly cached.
+func isHot(inputs tree, span storage.Span) bool {
+	for _, r := range slices.Backward(inputs) {
+		if extents := r.selectExtents(span); len(extents) > 0 {
+			return extents[0].file.GetCachedShare() > 0.5
+		}
+	}
+	return false
+}
+
+// Compact implements storage.Engine.
+func (e *Engine) Compact(span storage.Span) error {
+	m := &e.merger
+	m.waiterCount.Add(1)
+	defer m.waiterCount.Add(-1)
+	fileBytes := m.fileBytes.Load()
+	err := e.Flush(storage.Urgent)
+	if err == nil {
+		err = m.runJobs(func(t tree) []mergeJob {
+			return planCompaction(listRegions(t, fileBytes, e.getExtentSize), span, fileBytes)
+		})
+	}
+	if err == nil {
+		err = m.runJobs(func(t tree) []mergeJob { return planRewrites(t, span, fileBytes, e.getExtentSize) })
+	}
+	if e.removeUnusedFiles(); err != nil {
+		return fmt.Errorf("compact from key %q: %w", span.Start, err)
+	}
+	return nil
+}
+
+// runJobs lets background merges take turns with its steps.
+func (m *merger) runJobs(plan func(tree) []mergeJob) (err error) {
+	var jobs []mergeJob
+	err = m.runLocked(func() error {
+		v := m.engine.versions.pin()
+		defer m.engine.versions.unpin(v)
+		jobs = plan(v.tree)
+		return nil
+	})
+	for _, job := range jobs {
+		for err == nil && !job.span.IsEmpty() {
+			err = m.runLocked(func() error { return m.runStep(&job) })
+		}
+	}
+	return err
+}
+
+func (m *merger) runLocked(work func() error) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := m.engine.checkWritable(); err != nil {
+		return err
+	}
+	return work()
+}
+
+// getExtentSize implements sizeFunc. Without the file's index it assumes the smallest size.
+func (e *Engine) getExtentSize(extent *extent, span storage.Span) int64 {
+	size, err := estimateSize(extent, span)
+	if err != nil && !errors.Is(e.damage.convertReadError(extent, err), storage.ErrCorrupt) {
+		e.getLogger().Warn("the size of a storage file is unknown", "error", err)
+	}
+	return max(size, 1)
+}

@@ -1,0 +1,80 @@
+package lsm
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// counters counts the engine's work since it was opened.
+type counters struct {
+	flushedBytes, runMergedBytes, baseMergedBytes, ingestedBytes atomic.Int64
+	stallCount                                                   atomic.Int64
+}
+
+type metricDefinition struct {
+	description *prometheus.Desc
+	valueType   prometheus.ValueType
+	getValue    func(*Engine) int64
+}
+
+func defineGauge(name, help string, getValue func(*Engine) int64) metricDefinition {
+	return metricDefinition{prometheus.NewDesc("zephyr_store_"+name, help, nil, nil), prometheus.GaugeValue, getValue}
+}
+
+func defineCounter(name, help string, getValue func(*Engine) int64) metricDefinition {
+	return metricDefinition{prometheus.NewDesc("zephyr_store_"+name, help, nil, nil), prometheus.CounterValue, getValue}
+}
+
+var metricDefinitions = []metricDefinition{
+	defineGauge("data_bytes", "Size of the files of the base and the delta.",
+		func(e *Engine) int64 { return sumFileBytes(e.treeWriter.getTree()) }),
+	defineGauge("delta_bytes", "Size of the files of the delta.",
+		func(e *Engine) int64 { return sumFileBytes(e.treeWriter.getTree().getDelta()) }),
+	defineGauge("delta_runs", "Number of sorted runs above the base.",
+		func(e *Engine) int64 { return int64(len(e.treeWriter.getTree().getDelta())) }),
+	defineGauge("merge_debt_bytes", "Estimated size of the delta, the records that it deletes, and the unused parts of files.",
+		func(e *Engine) int64 { return e.merger.debtBytes.Load() }),
+	defineGauge("memtable_bytes", "Memory of the memtables.",
+		func(e *Engine) int64 { return e.memTables.getAllocatedBytes() }),
+	defineCounter("flushed_bytes_total", "Bytes written by flushes.",
+		func(e *Engine) int64 { return e.counters.flushedBytes.Load() }),
+	defineCounter("delta_merged_bytes_total", "Bytes written by merges within the delta.",
+		func(e *Engine) int64 { return e.counters.runMergedBytes.Load() }),
+	defineCounter("base_merged_bytes_total", "Bytes written by merges into the base.",
+		func(e *Engine) int64 { return e.counters.baseMergedBytes.Load() }),
+	defineCounter("ingested_bytes_total", "Bytes staged for snapshots and imports.",
+		func(e *Engine) int64 { return e.counters.ingestedBytes.Load() }),
+	defineCounter("write_stalls_total", "Commits that waited because all memtables were full.",
+		func(e *Engine) int64 { return e.counters.stallCount.Load() }),
+}
+
+func sumFileBytes(t tree) (byteCount int64) {
+	isCounted := map[*file]bool{}
+	for _, e := range t.selectExtents(storage.AllKeys) {
+		if !isCounted[e.file] {
+			byteCount += e.file.GetSize()
+		}
+		if !e.isWhole {
+			isCounted[e.file] = true
+		}
+	}
+	return byteCount
+}
+
+// collector exports the metrics of an engine. It reads only the Go heap, so it may overlap Close.
+type collector struct{ engine *Engine }
+
+func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, definition := range metricDefinitions {
+		descriptions <- definition.description
+	}
+}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	for _, definition := range metricDefinitions {
+		metrics <- prometheus.MustNewConstMetric(definition.description, definition.valueType, float64(definition.getValue(c.engine)))
+	}
+}

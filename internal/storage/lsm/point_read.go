@@ -1,0 +1,112 @@
+package lsm
+
+import (
+	"sync"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/memtable"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+// readBatch is the scratch memory of one call.
+type readBatch struct {
+	// pending has the lookups that no memtable answers, and fileLookups their searches in files.
+	pending     []*storage.Lookup
+	fileLookups []table.Lookup
+	files       []*table.File
+	keys        []memtable.HashedKey
+}
+
+var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
+
+// Get implements storage.Engine.
+func (e *Engine) Get(lookups []storage.Lookup, buffer []byte) ([]byte, error) {
+	return e.lookUpKeys(lookups, buffer, true)
+}
+
+// TryGet implements storage.Engine.
+func (e *Engine) TryGet(lookups []storage.Lookup, buffer []byte) []byte {
+	buffer, _ = e.lookUpKeys(lookups, buffer, false) // Get reports the error.
+	return buffer
+}
+
+func (e *Engine) lookUpKeys(lookups []storage.Lookup, buffer []byte, mayWait bool) (_ []byte, err error) {
+	v, b := e.versions.pin(), readBatchPool.Get().(*readBatch)
+	defer e.versions.unpin(v)
+	defer b.release()
+	if buffer == nil {
+		buffer = []byte{} // An empty value is not nil.
+	}
+	buffer = b.searchMemTables(v.memTables, lookups, buffer)
+	if b.selectFiles(v.tree); mayWait {
+		buffer = e.files.Get(b.fileLookups, buffer)
+	} else {
+		buffer = e.files.TryGet(b.fileLookups, buffer)
+	}
+	for index, lookup := range b.pending {
+		result := &b.fileLookups[index]
+		if lookup.Value, lookup.IsDone = result.Value, result.IsDone; result.Err != nil && err == nil && mayWait {
+			err = e.convertLookupError(v.tree, result)
+		}
+	}
+	return buffer, err
+}
+
+func (b *readBatch) searchMemTables(tables []*memTable, lookups []storage.Lookup, buffer []byte) []byte {
+	for index := range lookups {
+		if !lookups[index].IsDone {
+			key := memtable.HashKey(lookups[index].Key)
+			for _, t := range tables {
+				t.PrefetchSlot(key)
+			}
+			b.pending, b.keys = append(b.pending, &lookups[index]), append(b.keys, key)
+		}
+	}
+	remaining := b.pending[:0]
+	for index, lookup := range b.pending {
+		var value []byte
+		for _, t := range tables {
+			if value, lookup.IsDone = t.GetHashed(b.keys[index]); lookup.IsDone {
+				break
+			}
+		}
+		if lookup.Value = nil; !lookup.IsDone {
+			remaining = append(remaining, lookup)
+		} else if value != nil {
+			buffer = append(buffer, value...)
+			lookup.Value = buffer[len(buffer)-len(value) : len(buffer) : len(buffer)]
+		}
+	}
+	clear(b.pending[len(remaining):])
+	b.pending = remaining
+	return buffer
+}
+
+func (b *readBatch) selectFiles(t tree) {
+	for _, lookup := range b.pending {
+		start := len(b.files)
+		for _, r := range t {
+			if e := r.findExtent(lookup.Key); e != nil {
+				b.files = append(b.files, e.file.File)
+			}
+		}
+		b.fileLookups = append(b.fileLookups, table.Lookup{Key: lookup.Key, Files: b.files[start:]})
+	}
+}
+
+func (b *readBatch) release() {
+	clear(b.pending)
+	clear(b.fileLookups)
+	clear(b.keys)
+	b.pending, b.fileLookups, b.files, b.keys = b.pending[:0], b.fileLookups[:0], b.files[:0], b.keys[:0]
+	readBatchPool.Put(b)
+}
+
+func (e *Engine) convertLookupError(t tree, failed *table.Lookup) error {
+	for _, r := range t {
+		if extent := r.findExtent(failed.Key); extent != nil && extent.file.File == failed.Files[0] {
+			return e.damage.convertReadError(extent, failed.Err)
+		}
+	}
+	return failed.Err
+}

@@ -1,0 +1,223 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// The functions of this file decide what to merge, and have no effects. journal/merge-policy.md has
+// the measurements behind the constants.
+const (
+	// The debt may reach these shares of the base under load and without writes.
+	busyDebtShare = 1.0 / 6
+	idleDebtShare = 1.0 / 32
+	// cheapDebtShare is the share from which a merge writes at most two bytes for each byte of debt.
+	cheapDebtShare = 1.0
+
+	// Files grow with the tree, so that a step of a merge needs little of a small disk, and a large
+	// tree has few files.
+	targetFileCount = 256
+	maxFileBytes    = 128 << 20
+)
+
+// mergeJob replaces the records that runs have in span by their newest versions, in the oldest of
+// the runs. It is done in steps that write one file each.
+type mergeJob struct {
+	span      storage.Span
+	runs      runRange
+	fileBytes int64
+}
+
+// sizeFunc returns about how many bytes an extent has in a span.
+type sizeFunc func(*extent, storage.Span) int64
+
+// region is what one merge into the base rewrites: adjacent base extents, usually one, the gap after
+// them, and all delta above.
+type region struct {
+	span      storage.Span
+	baseBytes int64
+	// deltaBytes is the size of the delta, and debtBytes estimates the disk space that the region takes
+	// beyond its base: the delta, the records that it deletes, and a share of the parts of files
+	// that belong to no extent any more.
+	deltaBytes, debtBytes int64
+	isDamaged             bool
+}
+
+func (r region) getDebtShare() float64 { return float64(r.debtBytes) / float64(r.baseBytes+1) }
+
+// planMerge divides the output into files of equal size, with some slack for the error of the estimate.
+func (r region) planMerge(fileBytes int64) mergeJob {
+	outputBytes := r.baseBytes + r.deltaBytes
+	fileCount := max((outputBytes+fileBytes/2)/fileBytes, 1)
+	return mergeJob{span: r.span, runs: allRuns, fileBytes: max(outputBytes/fileCount, fileBytes/2) * 9 / 8}
+}
+
+// chooseFileBytes returns the size of the new files of a tree with totalBytes.
+func chooseFileBytes(totalBytes, minFileBytes int64) int64 {
+	return min(max(totalBytes/targetFileCount, minFileBytes), maxFileBytes)
+}
+
+// listRegionStarts returns ascending keys. Base extents share a region until it has half a file.
+func listRegionStarts(t tree, fileBytes int64, getSize sizeFunc) (starts [][]byte) {
+	for key := storage.AllKeys.Start; ; {
+		zone := findNextZone(t, key)
+		if zone.IsEmpty() {
+			return starts
+		}
+		starts, key = append(starts, zone.Start), zone.End
+		var regionBytes int64
+		for _, e := range t.getRun(baseID).selectExtents(zone) {
+			if regionBytes >= fileBytes/2 {
+				starts, regionBytes = append(starts, e.Start), 0
+			}
+			regionBytes += getSize(e, zone)
+		}
+	}
+}
+
+// findNextZone returns the first zone from key on that an extent overlaps, or an empty span.
+func findNextZone(t tree, key []byte) storage.Span {
+	first := storage.AllKeys.End
+	for _, r := range t {
+		if index := searchExtents(r.extents, key); index < len(r.extents) {
+			first = storage.GetMinKey(first, storage.GetMaxKey(key, r.extents[index].Start))
+		}
+	}
+	if bytes.Equal(first, storage.AllKeys.End) {
+		return storage.Span{}
+	}
+	return getZone(first)
+}
+
+// measureLiveBytes returns the size of the extents of each file that has been cut.
+func measureLiveBytes(t tree, getSize sizeFunc) map[*file]int64 {
+	liveBytes := map[*file]int64{}
+	for _, e := range t.selectExtents(storage.AllKeys) {
+		if !e.isWhole {
+			liveBytes[e.file] += getSize(e, e.Span)
+		}
+	}
+	return liveBytes
+}
+
+// listRegions returns the regions of t in key order.
+func listRegions(t tree, fileBytes int64, getSize sizeFunc) []region {
+	liveBytes, starts := measureLiveBytes(t, getSize), listRegionStarts(t, fileBytes, getSize)
+	regions := make([]region, len(starts))
+	for index, start := range starts {
+		span := storage.Span{Start: start, End: getZone(start).End}
+		if index+1 < len(starts) {
+			span.End = storage.GetMinKey(span.End, starts[index+1])
+		}
+		regions[index] = measureRegion(t, span, liveBytes, getSize)
+	}
+	return regions
+}
+
+func measureRegion(t tree, span storage.Span, liveBytes map[*file]int64, getSize sizeFunc) region {
+	r := region{span: span}
+	var deadBytes, deletionCount, baseRecordCount float64
+	for id, e := range t.selectExtents(span) {
+		size, fileBytes := getSize(e, span), e.file.GetSize()
+		shareOfFile := float64(size) / float64(fileBytes)
+		r.isDamaged = r.isDamaged || e.file.isDamaged.Load()
+		// The rest of a cut file of local records is about to expire too.
+		if !e.isWhole && (id != baseID || !isBelowUserKeys(span.Start)) {
+			deadBytes += float64(max(fileBytes-liveBytes[e.file], 0)) * float64(size) / float64(liveBytes[e.file]+1)
+		}
+		if id == baseID {
+			r.baseBytes += size
+			baseRecordCount += shareOfFile * float64(e.file.RecordCount)
+		} else {
+			r.deltaBytes += size
+			deletionCount += shareOfFile * float64(e.file.DeletionCount)
+		}
+	}
+	deletedBytes := float64(r.baseBytes) * min(deletionCount/(baseRecordCount+1), 1)
+	r.debtBytes = r.deltaBytes + int64(deadBytes+deletedBytes)
+	return r
+}
+
+// basePlan is the merges into the base that are due.
+type basePlan struct {
+	// regions is in descending order of their share of debt.
+	regions []region
+	// debtBytes is that of the whole tree, and allowedBytes is its limit.
+	debtBytes, allowedBytes int64
+}
+
+// planBaseMerges selects the regions with the highest share of debt until the debt of the others is
+// within debtShare of the base, and all that are cheap to merge. Merging when the total exceeds a
+// limit, and not when a region does, keeps the work even: under uniform writes all regions would
+// reach their limits together.
+func planBaseMerges(regions []region, fileBytes int64, debtShare float64) (plan basePlan) {
+	regions = slices.DeleteFunc(slices.Clone(regions), func(r region) bool { return r.isDamaged })
+	var baseBytes int64
+	for _, r := range regions {
+		plan.debtBytes, baseBytes = plan.debtBytes+r.debtBytes, baseBytes+r.baseBytes
+	}
+	plan.allowedBytes = int64(debtShare*float64(baseBytes)) + fileBytes/8
+	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(b.getDebtShare(), a.getDebtShare()) })
+	excessBytes := plan.debtBytes - plan.allowedBytes
+	for _, r := range regions {
+		if excessBytes > 0 && r.debtBytes > 0 || r.getDebtShare() >= cheapDebtShare && r.debtBytes >= fileBytes/8 {
+			plan.regions, excessBytes = append(plan.regions, r), excessBytes-r.debtBytes
+		}
+	}
+	return plan
+}
+
+// chooseAdjacentRuns returns the indexes [first, last) of at least two runs to merge with each other,
+// given the sizes of at least two.
+//
+// A byte must be rewritten until its run has grown from one flush to the whole delta. So the gain of
+// a merge is the logarithm of that growth, summed over its bytes, and the choice has the highest gain
+// for each written byte. Removing a run counts as well, as much as doubling flushBytes, so that
+// small remainders of old runs are merged early.
+func chooseAdjacentRuns(runBytes []int64, flushBytes int64) (first, last int) {
+	bestScore := math.Inf(-1)
+	for start := range runBytes {
+		var totalBytes, sumOfLogarithms float64
+		for end := start; end < len(runBytes); end++ {
+			size := float64(runBytes[end] + 1)
+			totalBytes, sumOfLogarithms = totalBytes+size, sumOfLogarithms+size*math.Log2(size)
+			gain := totalBytes*math.Log2(totalBytes) - sumOfLogarithms + float64(int64(end-start)*flushBytes)
+			if score := gain / totalBytes; end > start && score > bestScore {
+				bestScore, first, last = score, start, end+1
+			}
+		}
+	}
+	return first, last
+}
+
+// planCompaction returns the merges that leave no delta in span.
+func planCompaction(regions []region, span storage.Span, fileBytes int64) (jobs []mergeJob) {
+	for _, r := range regions {
+		if r.span.Overlaps(span) && r.deltaBytes > 0 {
+			jobs = append(jobs, r.planMerge(fileBytes))
+		}
+	}
+	return jobs
+}
+
+// planRewrites returns the jobs that copy the remaining extents out of the files that had keys in span
+// and are mostly dead.
+func planRewrites(t tree, span storage.Span, fileBytes int64, getSize sizeFunc) (jobs []mergeJob) {
+	liveBytes := measureLiveBytes(t, getSize)
+	for id, e := range t.selectExtents(storage.AllKeys) {
+		if !e.isWhole && e.file.span.Overlaps(span) && 2*liveBytes[e.file] < e.file.GetSize() {
+			jobs = append(jobs, mergeJob{span: e.Span, runs: runRange{id, id}, fileBytes: fileBytes})
+		}
+	}
+	return jobs
+}
+
+// canSkipDelta reports whether a new file goes straight to the base of t. That holds for appended local
+// records, which then expire without ever being rewritten.
+func canSkipDelta(t tree, f *file, minFileBytes int64) bool {
+	return isBelowUserKeys(f.span.Start) && f.DeletionCount == 0 && f.GetSize() >= minFileBytes/64 && !t.overlaps(f.span)
+}

@@ -1,0 +1,105 @@
+package lsm
+
+import (
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// minRunsPerMerge keeps merges of a few runs, which gain little, from interrupting a larger one.
+const minRunsPerMerge = 4
+
+// scheduler orders the steps of background merges. It has no effects.
+type scheduler struct {
+	limits  limits
+	getSize sizeFunc
+	// runMerges is a stack of unfinished merges within the delta. Each has newer, and so usually
+	// smaller, runs than the one that it has interrupted.
+	runMerges []mergeJob
+	// plan has the regions that remain of the last plan, and baseMerge is the job of its first.
+	plan      basePlan
+	baseMerge mergeJob
+	fileBytes int64
+}
+
+// chooseJob returns the job to take a step of, or nil. The caller moves the start of its span.
+func (s *scheduler) chooseJob(t tree, debtShare float64) *mergeJob {
+	s.updateBaseMerge(t, debtShare)
+	s.updateRunMerges(t)
+	hasBaseMerge := len(s.plan.regions) > 0
+	// A cheap merge into the base also removes runs, but only when it has passed all their keys.
+	prefersBase := hasBaseMerge && s.plan.regions[0].getDebtShare() >= cheapDebtShare && len(t.getDelta()) < 2*s.limits.runCount
+	switch {
+	case len(s.runMerges) > 0 && !prefersBase:
+		return &s.runMerges[len(s.runMerges)-1]
+	case hasBaseMerge:
+		return &s.baseMerge
+	default:
+		return nil
+	}
+}
+
+// reset forgets all jobs.
+func (s *scheduler) reset() { s.runMerges, s.plan.regions = nil, nil }
+
+// getBacklog returns how far the merges are behind, where 1 is as far as they should ever be.
+func (s *scheduler) getBacklog(t tree) float64 {
+	excessRunCount := len(t.getDelta()) - s.limits.runCount - 1
+	return max(float64(excessRunCount)/float64(s.limits.runCount/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
+}
+
+func (s *scheduler) updateBaseMerge(t tree, debtShare float64) {
+	if len(s.plan.regions) > 0 {
+		if !s.baseMerge.span.IsEmpty() {
+			return
+		}
+		s.plan.regions = s.plan.regions[1:]
+	}
+	if len(s.plan.regions) == 0 {
+		s.fileBytes = chooseFileBytes(measureSpan(t, storage.AllKeys, s.getSize), s.limits.minFileBytes)
+		regions := listRegions(t, s.fileBytes, s.getSize)
+		s.plan = planBaseMerges(regions, s.fileBytes, debtShare)
+		// A plan costs an index search for each region and run, which the merges that follow it amortize.
+		s.plan.regions = s.plan.regions[:min(len(s.plan.regions), 1+len(regions)/64)]
+	}
+	if len(s.plan.regions) > 0 {
+		s.baseMerge = s.plan.regions[0].planMerge(s.fileBytes)
+	}
+}
+
+func (s *scheduler) updateRunMerges(t tree) {
+	s.runMerges = slices.DeleteFunc(s.runMerges, func(job mergeJob) bool { return job.span.IsEmpty() })
+	candidates, futureRunCount, minCount := t.getDelta(), len(t.getDelta()), 2
+	for _, job := range s.runMerges {
+		futureRunCount -= max(len(t.selectRuns(job.runs))-1, 0)
+		candidates, minCount = t.selectRuns(runRange{job.runs.newest + 1, allRuns.newest}), minRunsPerMerge
+	}
+	if futureRunCount <= s.limits.runCount {
+		return
+	}
+	if index := slices.IndexFunc(candidates, isRunDamaged); index >= 0 {
+		candidates = candidates[:index]
+	}
+	if len(candidates) < minCount {
+		return
+	}
+	runBytes := make([]int64, len(candidates))
+	for index := range candidates {
+		runBytes[index] = measureSpan(candidates[index:index+1], storage.AllKeys, s.getSize)
+	}
+	first, last := chooseAdjacentRuns(runBytes, s.limits.memTableBytes/8)
+	runs := runRange{oldest: candidates[last-1].id, newest: candidates[first].id}
+	s.runMerges = append(s.runMerges, mergeJob{span: storage.AllKeys, runs: runs, fileBytes: s.fileBytes})
+}
+
+func isRunDamaged(r run) bool {
+	return slices.ContainsFunc(r.extents, func(e *extent) bool { return e.file.isDamaged.Load() })
+}
+
+// measureSpan returns the size of the extents of t in span.
+func measureSpan(t tree, span storage.Span, getSize sizeFunc) (byteCount int64) {
+	for _, e := range t.selectExtents(span) {
+		byteCount += getSize(e, span)
+	}
+	return byteCount
+}
