@@ -1,14 +1,11 @@
 package page
 
-// span is the positions from start to end, exclusive.
-type span struct{ start, end int }
-
 // fixedEncoder encodes texts of equal length. The positions at which all rows agree become
 // literals, and each span between them a column. The spans share one alphabet.
 type fixedEncoder struct {
 	rowCount, length int
-	// isVarying has the high bit of a byte set if the rows differ at its position.
-	isVarying []uint64
+	// isVarying is 1 at the positions at which the rows differ. It is padded to whole words.
+	isVarying []byte
 	spans     []span
 	symbols   alphabetLearner
 }
@@ -18,70 +15,45 @@ func (e *fixedEncoder) reset() { e.rowCount = 0 }
 func (e *fixedEncoder) update(arena []byte, cells []cell) {
 	if e.rowCount == 0 {
 		e.length, e.spans = cells[0].getLength(), e.spans[:0]
-		e.isVarying = append(e.isVarying[:0], make([]uint64, (e.length+wordBytes-1)/wordBytes)...)
+		e.isVarying = append(e.isVarying[:0], make([]byte, (e.length+wordBytes-1)&^(wordBytes-1))...)
 		e.symbols.reset()
 	}
-	added := cells[min(e.rowCount, len(cells)):]
+	first, added := cells[0], cells[min(e.rowCount, len(cells)):]
 	e.rowCount = len(cells)
-	if e.markVarying(arena, cells[0], added) {
-		e.findSpans()
-		// At the new positions, all earlier rows equal the first.
-		e.observe(arena, cells[:1])
+	hasChanged := false
+	for len(added) > 0 {
+		if added = added[countConformingRows(e, arena, first, added):]; len(added) == 0 {
+			break
+		}
+		if e.markVarying(arena, first, added[0]) {
+			e.spans = appendSpans(e.spans[:0], e.isVarying)
+			// At the new positions, all earlier rows equal the first.
+			e.observe(arena, first)
+		}
+		e.observe(arena, added[0])
+		added, hasChanged = added[1:], true
 	}
-	if len(e.spans) > 0 {
-		e.observe(arena, added)
+	if hasChanged {
 		e.symbols.update()
 	}
 }
 
-// markVarying marks the positions at which cells differ from first, and reports whether any is new.
-func (e *fixedEncoder) markVarying(arena []byte, first cell, cells []cell) (hasChanged bool) {
-	for i, isVarying := range e.isVarying {
-		if isVarying == highBits {
-			continue
-		}
-		offset := i * wordBytes
-		reference, difference := loadWord(arena, first.start+offset), uint64(0)
-		for _, c := range cells {
-			difference |= loadWord(arena, c.start+offset) ^ reference
-		}
-		difference &= getMask(8 * (e.length - offset))
-		isVarying |= (difference | (difference&^highBits + ^uint64(highBits))) & highBits
-		if isVarying != e.isVarying[i] {
-			e.isVarying[i], hasChanged = isVarying, true
-		}
+// markVarying marks the positions at which c differs from first, and reports whether any is new.
+func (e *fixedEncoder) markVarying(arena []byte, first, c cell) (hasChanged bool) {
+	var added uint64
+	for offset := 0; offset < e.length; offset += wordBytes {
+		difference := (loadWord(arena, first.start+offset) ^ loadWord(arena, c.start+offset)) & getMask(8*(e.length-offset))
+		isDifferent := (difference | (difference&^highBits + ^uint64(highBits))) >> 7 & lowBits
+		wasVarying := loadWord(e.isVarying, offset)
+		storeWord(e.isVarying, offset, wasVarying|isDifferent)
+		added |= isDifferent &^ wasVarying
 	}
-	return hasChanged
+	return added != 0
 }
 
-func (e *fixedEncoder) findSpans() {
-	e.spans = e.spans[:0]
-	for i, isVarying := range e.isVarying {
-		if isVarying == highBits {
-			e.addSpan(span{i * wordBytes, (i + 1) * wordBytes})
-			continue
-		}
-		for position := i * wordBytes; isVarying != 0; position, isVarying = position+1, isVarying>>8 {
-			if byte(isVarying) != 0 {
-				e.addSpan(span{position, position + 1})
-			}
-		}
-	}
-}
-
-func (e *fixedEncoder) addSpan(added span) {
-	if last := len(e.spans) - 1; last >= 0 && e.spans[last].end == added.start {
-		e.spans[last].end = added.end
-	} else {
-		e.spans = append(e.spans, added)
-	}
-}
-
-func (e *fixedEncoder) observe(arena []byte, cells []cell) {
-	for i := 0; i < len(cells) && !e.symbols.isBinary; i++ {
-		for _, current := range e.spans {
-			e.symbols.observe(arena[cells[i].start+current.start : cells[i].start+current.end])
-		}
+func (e *fixedEncoder) observe(arena []byte, c cell) {
+	for _, current := range e.spans {
+		e.symbols.observe(arena[c.start+current.start : c.start+current.end])
 	}
 }
 
@@ -93,8 +65,8 @@ func (e *fixedEncoder) measure(s *sizer) {
 		if i == 0 {
 			e.symbols.measure(s)
 		}
-		s.addParameter(current.end - current.start)
-		s.addPacked(e.rowCount*(current.end-current.start), e.symbols.width)
+		s.addParameter(current.getLength())
+		s.addPacked(e.rowCount*current.getLength(), e.symbols.width)
 		position = current.end
 	}
 	s.addLiteral(e.length - position)
@@ -110,12 +82,9 @@ func (e *fixedEncoder) write(o *output, arena []byte, cells []cell) {
 		} else {
 			o.startColumn(kindFixedContinued)
 		}
-		length := current.end - current.start
+		length := current.getLength()
 		o.addParameter(length)
-		data, writer := o.reservePacked(len(cells)*length, e.symbols.width), bitWriter{}
-		for _, c := range cells {
-			writer = e.symbols.pack(writer, data, arena, c.start+current.start, length)
-		}
+		o.addSymbols(&e.symbols.alphabet, arena, cells, current.start, e.length-current.end, len(cells)*length)
 		position = current.end
 	}
 	o.addLiteral(first[position:])

@@ -16,6 +16,8 @@ type numberEncoder struct {
 	rowCount         int
 	minimum, maximum uint64
 	unitIndex, width int
+	// minimumBytes is the size of minimum as a varint.
+	minimumBytes int
 }
 
 func (e *numberEncoder) reset() {
@@ -23,15 +25,25 @@ func (e *numberEncoder) reset() {
 }
 
 func (e *numberEncoder) update(cells []cell) {
+	for row := e.rowCount; row < len(cells); row++ {
+		if number := cells[row].number; number < e.minimum || number > e.maximum || e.unitIndex > 0 {
+			e.widen(cells[row:])
+			break
+		}
+	}
+	e.rowCount = len(cells)
+}
+
+func (e *numberEncoder) widen(cells []cell) {
 	minimum, maximum := e.minimum, e.maximum
-	for _, c := range cells[min(e.rowCount, len(cells)):] {
+	for _, c := range cells {
 		minimum, maximum = min(minimum, c.number), max(maximum, c.number)
 		for e.unitIndex > 0 && c.number%units[e.unitIndex] != 0 {
 			e.unitIndex--
 		}
 	}
-	e.rowCount, e.minimum, e.maximum = len(cells), minimum, maximum
-	e.width = getWidth(e.toUnits(maximum - minimum))
+	e.minimum, e.maximum = minimum, maximum
+	e.width, e.minimumBytes = getWidth(e.toUnits(maximum-minimum)), getUvarintBytes(minimum)
 }
 
 func (e *numberEncoder) toUnits(number uint64) uint64 {
@@ -43,12 +55,12 @@ func (e *numberEncoder) toUnits(number uint64) uint64 {
 
 func (e *numberEncoder) measure(s *sizer) {
 	if e.width == 0 {
-		s.addLiteral(getUvarintBytes(e.minimum))
+		s.addLiteral(e.minimumBytes)
 		return
 	}
 	s.startColumn()
 	s.addParameter(e.width << unitBits)
-	s.byteCount += getUvarintBytes(e.minimum)
+	s.byteCount += e.minimumBytes
 	s.addPacked(e.rowCount, e.width)
 }
 

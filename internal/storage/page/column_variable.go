@@ -65,10 +65,7 @@ func (e *variableEncoder) write(o *output, arena []byte, cells []cell) {
 	e.symbols.write(o)
 	o.addParameter(symbolCount)
 	o.addPacked(len(cells), getWidth(uint64(symbolCount)), e.getEnd)
-	data, writer := o.reservePacked(symbolCount, e.symbols.width), bitWriter{}
-	for _, c := range cells {
-		writer = e.symbols.pack(writer, data, arena, c.start+e.prefixLength, c.getLength()-e.prefixLength-e.suffixLength)
-	}
+	o.addSymbols(&e.symbols.alphabet, arena, cells, e.prefixLength, e.suffixLength, symbolCount)
 	o.addLiteral(first[len(first)-e.suffixLength:])
 }
 

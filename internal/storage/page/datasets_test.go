@@ -38,15 +38,22 @@ func sortRecords(records []record) []record {
 	return slices.CompactFunc(records, func(a, b record) bool { return bytes.Equal(a.key, b.key) })
 }
 
+// addRecords adds records until the page is full, and returns their number.
+func addRecords(builder *page.Builder, records []record) int {
+	for index := range records {
+		if r := &records[index]; !builder.Add(r.key, r.value, r.isDelete) {
+			return index
+		}
+	}
+	return len(records)
+}
+
 // encodePages calls visit with each page and its records. The page is valid during the call.
 func encodePages(builder *page.Builder, records []record, targetBytes int, visit func([]byte, []record)) {
 	var buffer []byte
 	for len(records) > 0 {
 		builder.Reset(targetBytes)
-		count := 0
-		for count < len(records) && builder.Add(records[count].key, records[count].value, records[count].isDelete) {
-			count++
-		}
+		count := addRecords(builder, records)
 		buffer = builder.Finish(buffer[:0])
 		visit(buffer, records[:count])
 		records = records[count:]

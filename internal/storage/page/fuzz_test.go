@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
@@ -25,17 +26,19 @@ func encodeSamplePages(t testing.TB) (pages [][]byte) {
 	return pages
 }
 
-// readArbitraryBytes uses every method of reader, and checks that each record is bounded by the size
-// of the page and that a successful iteration is complete.
-func readArbitraryBytes(t *testing.T, reader *page.Reader, encoded, key []byte) {
-	if _, result, err := reader.Find(encoded, key, nil); err != nil {
+// readEverything uses every method of reader, and returns a digest of the results. A successful
+// iteration must be complete, and the size of the page must bound each record.
+func readEverything(t *testing.T, reader *page.Reader, encoded, key []byte) uint64 {
+	var digest uint64
+	value, result, err := reader.Find(encoded, key, nil)
+	if err != nil {
 		require.Equal(t, page.Absent, result)
 	}
 	_ = reader.Reset(encoded) // Err repeats the error, and the other methods must tolerate it.
-	var value []byte
 	count := 0
 	for ; reader.Next(); count++ {
 		reader.IsDelete()
+		digest = xxh3.HashSeed(reader.Key(), xxh3.HashSeed(value, digest))
 		if value = reader.AppendValue(value[:0]); len(reader.Key())+len(value) > 16*len(encoded) {
 			t.Fatalf("record %d has %d bytes in a page of %d", count, len(reader.Key())+len(value), len(encoded))
 		}
@@ -45,14 +48,23 @@ func readArbitraryBytes(t *testing.T, reader *page.Reader, encoded, key []byte) 
 	}
 	reader.SeekGE(key)
 	reader.IsDelete()
-	reader.AppendValue(nil)
+	return xxh3.HashSeed(reader.AppendValue(value), digest)
+}
+
+// readArbitraryBytes compares the vector kernels with the portable ones, whose bounds Go checks.
+func readArbitraryBytes(t *testing.T, reader *page.Reader, encoded, key []byte) {
+	var expected uint64
+	page.WithoutVectorKernels(func() { expected = readEverything(t, reader, encoded, key) })
+	require.Equal(t, expected, readEverything(t, reader, encoded, key))
 }
 
 func FuzzReader(f *testing.F) {
 	for _, encoded := range encodeSamplePages(f) {
 		f.Add(encoded, []byte("bucket\x008"))
 	}
-	f.Fuzz(func(t *testing.T, encoded, key []byte) { readArbitraryBytes(t, new(page.Reader), slices.Clip(encoded), key) })
+	f.Fuzz(func(t *testing.T, encoded, key []byte) {
+		readArbitraryBytes(t, new(page.Reader), slices.Clip(encoded), key)
+	})
 }
 
 func TestReaderToleratesEveryFlippedBit(t *testing.T) {

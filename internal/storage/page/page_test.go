@@ -61,7 +61,7 @@ func drawTextGenerator(t *rapid.T) *rapid.Generator[[]byte] {
 	literals := rapid.SliceOfN(rapid.SliceOfN(rapid.Byte(), 0, 12), 3, 3).Draw(t, "literals")
 	last := rapid.SliceOfN(rapid.SampledFrom(symbols), length%11, length%11)
 	similar := rapid.Custom(func(t *rapid.T) []byte {
-		return slices.Concat(literals[0], middle.Draw(t, "middle"), literals[1], last.Draw(t, "last"), literals[2][:rapid.Just(len(literals[2])).Draw(t, "suffix")])
+		return slices.Concat(literals[0], middle.Draw(t, "middle"), literals[1], last.Draw(t, "last"), literals[2])
 	})
 	if rapid.IntRange(0, 4).Draw(t, "repetition") == 4 {
 		return rapid.SampledFrom(rapid.SliceOfN(similar, 1, 20).Draw(t, "entries"))
@@ -122,6 +122,13 @@ func drawRecords(t *rapid.T) []record {
 	return sortRecords(records)
 }
 
+func encodeFirstPage(records []record, targetBytes int) []byte {
+	var builder page.Builder
+	builder.Reset(targetBytes)
+	addRecords(&builder, records)
+	return builder.Finish(nil)
+}
+
 func TestRecordsRoundTripWithinTheTarget(t *testing.T) {
 	var builder page.Builder
 	var reader page.Reader
@@ -129,14 +136,17 @@ func TestRecordsRoundTripWithinTheTarget(t *testing.T) {
 		remaining, targetBytes := drawRecords(t), rapid.SampledFrom([]int{4096, 1000, 300, 1 << 20, 0}).Draw(t, "targetBytes")
 		encodePages(&builder, remaining, targetBytes, func(encoded []byte, records []record) {
 			requireRecords(t, &reader, slices.Clip(encoded), records)
+			page.WithoutVectorKernels(func() {
+				requireRecords(t, &reader, slices.Clip(encoded), records)
+				require.Equal(t, encoded, encodeFirstPage(remaining, targetBytes))
+			})
 			if len(records) > 1 {
 				require.LessOrEqual(t, len(encoded), targetBytes)
 			}
 			if len(remaining) > len(records) {
 				// The builder may overestimate the header's length by a byte.
-				encodePages(new(page.Builder), remaining[:len(records)+1], 1<<30, func(larger []byte, _ []record) {
-					require.GreaterOrEqual(t, len(larger), targetBytes, "the rejected record would have fit")
-				})
+				larger := encodeFirstPage(remaining[:len(records)+1], 1<<30)
+				require.GreaterOrEqual(t, len(larger), targetBytes, "the rejected record would have fit")
 			}
 			remaining = remaining[len(records):]
 		})
@@ -205,9 +215,7 @@ func TestReusedBuilderAndReaderDoNotAllocate(t *testing.T) {
 	var encoded, value []byte
 	require.Zero(t, testing.AllocsPerRun(10, func() {
 		builder.Reset(targetBytes)
-		for _, r := range records {
-			builder.Add(r.key, r.value, r.isDelete)
-		}
+		addRecords(&builder, records)
 		encoded = builder.Finish(encoded[:0])
 		value, _, _ = reader.Find(encoded, records[7].key, value[:0])
 	}))

@@ -7,8 +7,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
-// searchedBytes is about the size of the header and the keys of a 4 KiB page of objects.
-const searchedBytes = 1024
+// The CPU cannot predict reads that alternate between columns, so a Reader prefetches.
+const (
+	// searchedBytes is about the size of the header and the keys of a 4 KiB page of objects.
+	searchedBytes = 768
+	iteratedBytes = 4096
+)
 
 // Result is the outcome of Find.
 type Result uint8
@@ -37,6 +41,7 @@ type Reader struct {
 
 // Reset positions the reader before the first record of page, which must not change while it is read.
 func (r *Reader) Reset(page []byte) error {
+	prefetchStart(page, iteratedBytes)
 	if r.parseKeys(page) {
 		r.values.parse(&r.input, r.recordCount)
 	}
@@ -65,11 +70,11 @@ func (r *Reader) parseKeys(page []byte) bool {
 func (r *Reader) Len() int { return r.recordCount }
 
 // Find looks up key in page. If the result is Present, it appends the value to buffer, like
-// AppendValue. Call Reset before any other use of the reader.
+// AppendValue. Afterwards the reader has no records until Reset.
 func (r *Reader) Find(page, key, buffer []byte) ([]byte, Result, error) {
-	if len(page) > 0 {
-		prefetch.BytesForRead(&page[0], min(len(page), searchedBytes))
-	}
+	// The values are parsed only for a key that is present, so r.values may describe another page.
+	defer func() { r.recordCount = 0 }()
+	prefetchStart(page, searchedBytes)
 	if !r.parseKeys(page) || !r.SeekGE(key) || !bytes.Equal(r.key, key) {
 		return buffer, Absent, r.Err()
 	}
@@ -152,4 +157,10 @@ func (r *Reader) Err() error {
 		return ErrCorrupt
 	}
 	return nil
+}
+
+func prefetchStart(page []byte, byteCount int) {
+	if len(page) > 0 {
+		prefetch.BytesForRead(&page[0], min(len(page), byteCount))
+	}
 }

@@ -24,9 +24,17 @@ const (
 type field struct {
 	tag     byte
 	hasText bool
-	cells   []cell
-	number  numberEncoder
-	text    textEncoder
+	// cells holds the rows of the shape, and stale cells after them.
+	cells  []cell
+	number numberEncoder
+	text   textEncoder
+}
+
+func (f *field) setCell(row int, c cell) {
+	if row == len(f.cells) {
+		f.cells = append(f.cells, c)
+	}
+	f.cells[row] = c
 }
 
 // shape encodes the values that split into the same fields, as one template.
@@ -101,7 +109,7 @@ func (s *shape) tryAddMessage(arena []byte, value cell) bool {
 			number, length = readUvarint(arena, offset+1)
 		}
 		offset += 1 + length
-		f.cells = append(f.cells[:s.rowCount], cell{number, offset})
+		f.setCell(s.rowCount, cell{number, offset})
 		if length == 0 || f.hasText && number > uint64(value.getLength()) {
 			return false
 		}
@@ -119,7 +127,7 @@ func (s *shape) tryAddMessage(arena []byte, value cell) bool {
 // addWhole adds a row to an opaque shape or to the shape of deletions.
 func (s *shape) addWhole(value cell) {
 	if s.kind == shapeOpaque {
-		s.fields[0].cells = append(s.fields[0].cells[:s.rowCount], value)
+		s.fields[0].setCell(s.rowCount, value)
 	}
 	s.rowCount++
 }

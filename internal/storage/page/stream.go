@@ -24,6 +24,8 @@ type output struct {
 	header, data []byte
 	// literal holds the constant bytes since the last column of the current template.
 	literal []byte
+	// text is scratch space for addSymbols.
+	text []byte
 }
 
 func (o *output) addParameter(number int) { o.header = binary.AppendUvarint(o.header, uint64(number)) }
@@ -52,12 +54,27 @@ func (o *output) addPacked(count, width int, getNumber func(index int) int) {
 	}
 }
 
+// addSymbols appends the codes of the texts of cells without their prefixes and suffixes, which
+// leaves symbolCount symbols.
+func (o *output) addSymbols(symbols *alphabet, arena []byte, cells []cell, prefixLength, suffixLength, symbolCount int) {
+	if symbols.width == binaryWidth {
+		o.data = appendTrimmed(o.data, arena, cells, prefixLength, suffixLength, symbolCount)
+		return
+	}
+	o.text = appendTrimmed(o.text[:0], arena, cells, prefixLength, suffixLength, symbolCount)
+	packSymbols(o.reservePacked(symbolCount, symbols.width), o.text, symbols)
+}
+
 // sizer counts the bytes that the same calls would add to an output.
 type sizer struct {
 	byteCount, literalLength int
 }
 
-func (s *sizer) addParameter(number int) { s.byteCount += getUvarintBytes(uint64(number)) }
+func (s *sizer) addParameter(number int) {
+	for s.byteCount++; number >= 0x80; number >>= 7 {
+		s.byteCount++
+	}
+}
 
 func (s *sizer) addLiteral(length int) { s.literalLength += length }
 
@@ -88,6 +105,10 @@ func (in *input) require(isValid bool) {
 }
 
 func (in *input) readUvarint() uint64 {
+	if offset := in.headerOffset; offset < in.headerEnd && in.page[offset] < 0x80 {
+		in.headerOffset++
+		return uint64(in.page[offset])
+	}
 	number, length := binary.Uvarint(in.page[in.headerOffset:in.headerEnd])
 	in.require(length > 0)
 	in.headerOffset += max(length, 0)

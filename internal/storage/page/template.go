@@ -76,34 +76,22 @@ func (t *template) parse(in *input, rowCount int) {
 
 // appendRow appends row to buffer, whose spare capacity it may overwrite.
 func (t *template) appendRow(buffer, page []byte, row int) (_ []byte, isValid bool) {
-	offset := len(buffer)
-	buffer = reserve(buffer, t.reservedBytes)
-	for i := range t.segments {
-		s := &t.segments[i]
-		if s.literalLength <= wordBytes {
-			storeWord(buffer, offset, loadWord(page, s.literalOffset))
-		} else {
-			copy(buffer[offset:], page[s.literalOffset:s.literalOffset+s.literalLength])
+	for segments := t.segments; ; {
+		offset := len(buffer)
+		buffer = reserve(buffer, t.reservedBytes)
+		index, offset := expandSegments(buffer, offset, page, segments, row)
+		s := &segments[index]
+		if s.kind == kindEnd {
+			return buffer[:offset], true
 		}
-		offset += s.literalLength
-		switch s.kind {
-		case kindEnd:
-		case kindNumber:
-			offset = putUvarint(buffer, offset, s.number.get(page, row))
-		case kindFixed:
-			s.symbols.unpack(buffer, offset, page, s.fixed.bitOffset+row*s.fixed.rowBits, s.fixed.length)
-			offset += s.fixed.length
-		default:
-			bitOffset, length, isValid := s.locateText(page, row)
-			if !isValid {
-				return buffer[:offset], false
-			}
-			buffer = reserve(buffer[:offset], length+t.reservedBytes)
-			s.symbols.unpack(buffer, offset, page, bitOffset, length)
-			offset += length
+		bitOffset, length, isValid := s.locateText(page, row)
+		if !isValid {
+			return buffer[:offset], false
 		}
+		buffer = reserve(buffer[:offset], length+wordBytes)
+		s.symbols.unpack(buffer, offset, page, bitOffset, length)
+		buffer, segments = buffer[:offset+length], segments[index+1:]
 	}
-	return buffer[:offset], true
 }
 
 func (s *segment) locateText(page []byte, row int) (bitOffset, length int, isValid bool) {

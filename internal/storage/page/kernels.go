@@ -1,0 +1,72 @@
+package page
+
+import "slices"
+
+// The four inner loops of the package. Each has an equivalent in kernels_amd64.s, which handles 64
+// bytes per instruction, and which runs if hasVectorKernels. The assembly checks no bounds: it relies
+// on template.parse and on the invariants of cell.
+
+// expandSegments writes the literals and columns of row to text[offset:], which has the template's
+// reservedBytes. It stops after the literal of the first segment that is neither a number nor fixed,
+// and returns the index of that segment and the new offset.
+func expandSegments(text []byte, offset int, page []byte, segments []segment, row int) (index, end int) {
+	if hasVectorKernels {
+		index, length := expandSegmentsVector(&text[offset], &page[0], &segments[0], row)
+		return index, offset + length
+	}
+	for ; ; index++ {
+		s := &segments[index]
+		offset += copy(text[offset:], page[s.literalOffset:s.literalOffset+s.literalLength])
+		switch s.kind {
+		case kindNumber:
+			offset = putUvarint(text, offset, s.number.get(page, row))
+		case kindFixed:
+			s.symbols.unpack(text, offset, page, s.fixed.bitOffset+row*s.fixed.rowBits, s.fixed.length)
+			offset += s.fixed.length
+		default:
+			return index, offset
+		}
+	}
+}
+
+// appendTrimmed appends the texts of cells without their prefixes and suffixes, byteCount bytes in all.
+// A word of spare capacity follows the result.
+func appendTrimmed(buffer, arena []byte, cells []cell, prefixLength, suffixLength, byteCount int) []byte {
+	buffer = slices.Grow(buffer, byteCount+wordBytes)
+	if hasVectorKernels {
+		concatenateVector(&buffer[:len(buffer)+1][len(buffer)], &arena[prefixLength], cells, prefixLength+suffixLength)
+		return buffer[:len(buffer)+byteCount]
+	}
+	for _, c := range cells {
+		buffer = append(buffer, arena[c.start+prefixLength:c.start+c.getLength()-suffixLength]...)
+	}
+	return buffer
+}
+
+// packSymbols writes the codes of text in the ASCII alphabet a to data. data has a spare word, and
+// text a word of spare capacity.
+func packSymbols(data, text []byte, a *alphabet) {
+	if hasVectorKernels {
+		packSymbolsVector(&data[0], text, a)
+		return
+	}
+	lanes, gaps := &lanesByWidth[a.width], a.gaps[:a.gapCount]
+	for offset := 0; offset < len(text); offset += wordBytes {
+		// Bytes after the text borrow and carry only upward, into the bits that the mask drops.
+		codes := loadWord(text[:cap(text)], offset) - a.lowest
+		for i := range gaps {
+			codes -= (codes + gaps[i].codeBias) >> 7 & lowBits * gaps[i].length
+		}
+		storeWord(data, offset/wordBytes*a.width, lanes.gather(codes&getMask(8*(len(text)-offset))))
+	}
+}
+
+// countConformingRows returns a number of leading cells that would not change the statistics of e:
+// they equal first at its constant positions, and have only known symbols at the others. It is a
+// shortcut, so 0 is always right.
+func countConformingRows(e *fixedEncoder, arena []byte, first cell, cells []cell) int {
+	if hasVectorKernels {
+		return countConformingRowsVector(e, &arena[0], first.start, cells)
+	}
+	return 0
+}
