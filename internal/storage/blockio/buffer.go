@@ -3,6 +3,7 @@
 package blockio
 
 import (
+	"math/bits"
 	"sync"
 	"unsafe"
 )
@@ -17,24 +18,34 @@ const (
 
 // Buffer is reusable memory that is aligned for direct I/O.
 type Buffer struct {
-	// Bytes has at least BufferBytes, with arbitrary content.
+	// Bytes has the requested size, and arbitrary content.
 	Bytes []byte
 }
 
-var bufferPool = sync.Pool{New: func() any { return &Buffer{Bytes: allocateAligned(BufferBytes)} }}
+// bufferPools has a pool for each power of two from BlockBytes to BufferBytes.
+var bufferPools [7]sync.Pool
 
-// AcquireBuffer returns a buffer of at least size bytes.
-func AcquireBuffer(size int) *Buffer {
+func getSizeClass(size int) int { return bits.Len(uint(size-1) / BlockBytes) }
+
+// AcquireBuffer returns a buffer of blockCount blocks, which is positive.
+func AcquireBuffer(blockCount int) *Buffer {
+	size := blockCount * BlockBytes
 	if size > BufferBytes {
 		return &Buffer{Bytes: allocateAligned(size)}
 	}
-	return bufferPool.Get().(*Buffer)
+	class := getSizeClass(size)
+	b, isReused := bufferPools[class].Get().(*Buffer)
+	if !isReused {
+		b = &Buffer{Bytes: allocateAligned(BlockBytes << class)}
+	}
+	b.Bytes = b.Bytes[:size]
+	return b
 }
 
 // Release ends the use of the buffer, which may be nil.
 func (b *Buffer) Release() {
-	if b != nil && len(b.Bytes) == BufferBytes {
-		bufferPool.Put(b)
+	if b != nil && len(b.Bytes) <= BufferBytes {
+		bufferPools[getSizeClass(len(b.Bytes))].Put(b)
 	}
 }
 

@@ -21,7 +21,7 @@ func CreateFile(fs vfs.FS, path string) (*Writer, error) {
 		return nil, err
 	}
 	enableDirectIO(handle.Fd())
-	return &Writer{handle: handle, buffer: AcquireBuffer(BufferBytes)}, nil
+	return &Writer{handle: handle, buffer: AcquireBuffer(BufferBytes / BlockBytes)}, nil
 }
 
 // WriteBlocks appends data, whose length is a multiple of BlockBytes.

@@ -158,9 +158,9 @@ func (f *File) readBlocks(start uint32, data []byte) error {
 
 // readFrame reads a frame from the disk, admits it and lends it to visit.
 func (f *File) readFrame(blocks extent, visit func(frame)) error {
-	buffer := blockio.AcquireBuffer(int(blocks.count) * blockBytes)
+	buffer := blockio.AcquireBuffer(int(blocks.count))
 	defer buffer.Release()
-	data := buffer.Bytes[:int(blocks.count)*blockBytes]
+	data := buffer.Bytes
 	err := f.readBlocks(blocks.start, data)
 	if err == nil {
 		err = f.admitFrame(blocks.start, data)

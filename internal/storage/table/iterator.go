@@ -32,7 +32,7 @@ type PageIterator struct {
 	currentStart, nextStart uint32
 
 	buffer *blockio.Buffer
-	// window is the blocks from the disk at the start of buffer, which are verified when they are used.
+	// window is the blocks in buffer if they are from the disk. They are verified when they are used.
 	window extent
 	// readAheadCount is the number of blocks of the next disk read.
 	readAheadCount uint32
@@ -118,13 +118,9 @@ func (it *PageIterator) moveToBlock(start uint32) ([]byte, error) {
 
 // resetBuffer empties the window, and returns room for blockCount blocks.
 func (it *PageIterator) resetBuffer(blockCount uint32) []byte {
-	size := int(blockCount) * blockBytes
-	if it.buffer == nil || len(it.buffer.Bytes) < size {
-		it.buffer.Release()
-		it.buffer = blockio.AcquireBuffer(size)
-	}
-	it.window = extent{}
-	return it.buffer.Bytes[:size]
+	it.buffer.Release()
+	it.buffer, it.window = blockio.AcquireBuffer(int(blockCount)), extent{}
+	return it.buffer.Bytes
 }
 
 // copyFromCache returns nil unless all blocks of the page are cached.

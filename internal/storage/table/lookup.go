@@ -19,7 +19,7 @@ const (
 	// These are the usual sizes of what a search reads of an index block, a group and a page.
 	indexPrefetchBytes = 384
 	groupPrefetchBytes = 128
-	pagePrefetchBytes  = 1024
+	pagePrefetchBytes  = 768
 )
 
 // Lookup is a point read of the first of several files that has a record of Key.
@@ -172,12 +172,11 @@ func (b *lookupBatch) stepFromCache(c *cursor) bool {
 		b.step(c, c.block[:])
 		return true
 	}
-	buffer := blockio.AcquireBuffer(int(c.needed.count) * blockBytes)
+	buffer := blockio.AcquireBuffer(int(c.needed.count))
 	defer buffer.Release()
-	data := buffer.Bytes[:int(c.needed.count)*blockBytes]
-	isCached := c.file.copyFromCache(data, c.needed.start, true)
+	isCached := c.file.copyFromCache(buffer.Bytes, c.needed.start, true)
 	if isCached {
-		b.step(c, data)
+		b.step(c, buffer.Bytes)
 	}
 	return isCached
 }
@@ -186,17 +185,12 @@ func (b *lookupBatch) stepFromCache(c *cursor) bool {
 func (b *lookupBatch) stepFromDisk() {
 	var readIndexes [readBatchSize]int
 	var readers [readBatchSize]*cursor
-	var space []byte
 	for position, c := range b.blocked {
 		index := slices.IndexFunc(readers[:len(b.reads)], func(other *cursor) bool { return other.needed == c.needed && other.file == c.file })
 		if index < 0 {
-			size := int(c.needed.count) * blockBytes
-			if size > len(space) {
-				b.buffers = append(b.buffers, blockio.AcquireBuffer(size))
-				space = b.buffers[len(b.buffers)-1].Bytes
-			}
+			buffer := blockio.AcquireBuffer(int(c.needed.count))
 			index, readers[len(b.reads)] = len(b.reads), c
-			b.reads, space = append(b.reads, c.file.newRead(c.needed.start, space[:size])), space[size:]
+			b.reads, b.buffers = append(b.reads, c.file.newRead(c.needed.start, buffer.Bytes)), append(b.buffers, buffer)
 		}
 		readIndexes[position] = index
 	}
