@@ -17,11 +17,9 @@ import (
 	"sync"
 	"time"
 
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -55,13 +53,14 @@ type Config struct {
 type Client struct {
 	credentials *certs.Credentials
 	loop        *transport.Loop
-	// core is used only on loop.
-	core *clientcore.Client
+	// core and running are used only on loop.
+	core    *clientcore.Client
+	running callSet
+	// isBatching lets loop collect the calls and replies of one tick.
+	isBatching bool
 	// cancelDiscovery aborts the background requests to the endpoints.
 	cancelDiscovery context.CancelFunc
 	closeOnce       sync.Once
-	// closed is closed once loop has stopped.
-	closed chan struct{}
 }
 
 // Dial connects to a cluster and loads its routing map. ctx limits only the call itself.
@@ -69,7 +68,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstanding < 0 {
 		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
 	}
-	c := &Client{closed: make(chan struct{})}
+	c := &Client{isBatching: config.MaxBatchDelay >= 0}
 	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c.cancelDiscovery = cancel
 	if err := c.connect(ctx, lifetime, config); err != nil {
@@ -140,58 +139,9 @@ func (c *Client) Close() error {
 	c.closeOnce.Do(func() {
 		c.cancelDiscovery()
 		c.loop.Close()
-		close(c.closed)
+		for _, unfinished := range c.running {
+			unfinished.finished <- newClosedError()
+		}
 	})
 	return nil
-}
-
-// execute runs one operation of the core and waits for its reply.
-func execute[Request, Reply any](
-	ctx context.Context, c *Client, request *Request,
-	start func(*clientcore.Client, *Request, time.Duration, func(*Reply, *wire.Error)) *clientcore.Operation,
-) (*Reply, error) {
-	timeout := getTimeout(ctx)
-	if err := ctx.Err(); err != nil || timeout <= 0 {
-		return nil, newContextError(cmp.Or(err, context.DeadlineExceeded))
-	}
-	type result struct {
-		reply   *Reply
-		failure *wire.Error
-	}
-	results := make(chan result, 1)
-	var operation *clientcore.Operation
-	c.loop.Post(func() {
-		operation = start(c.core, request, timeout, func(reply *Reply, failure *wire.Error) {
-			if borrowed, ok := any(reply).(*wire.GetReply); ok {
-				reply = any(borrowed.CloneVT()).(*Reply)
-			}
-			operation = nil
-			results <- result{reply, failure}
-		})
-	})
-	select {
-	case result := <-results:
-		if result.failure != nil {
-			return nil, newServiceError(result.failure)
-		}
-		return result.reply, nil
-	case <-ctx.Done():
-		// The request aliases the caller's memory, so the loop must be done with it on return.
-		c.loop.Run(func() {
-			if operation != nil {
-				operation.Cancel()
-			}
-		})
-		return nil, newContextError(ctx.Err())
-	case <-c.closed:
-		return nil, &Error{Code: CodeUnavailable, Message: ErrClosed.Error(), cause: ErrClosed}
-	}
-}
-
-func getTimeout(ctx context.Context) time.Duration {
-	const maxTimeout = 24 * time.Hour
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return min(time.Until(deadline), maxTimeout)
-	}
-	return rpc.DefaultTimeout
 }

@@ -103,6 +103,10 @@ func newContextError(cause error) *Error {
 	return &Error{Code: code, Message: cause.Error(), cause: cause}
 }
 
+func newClosedError() *Error {
+	return &Error{Code: CodeUnavailable, Message: ErrClosed.Error(), cause: ErrClosed}
+}
+
 func newDecodingError(cause error) *Error {
 	return &Error{Code: CodeUnavailable, Message: "decode the reply: " + cause.Error()}
 }

@@ -3,11 +3,10 @@ package client
 import (
 	"context"
 	"iter"
+	"strings"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/clientcore"
-	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // ListRequest selects keys, as S3's ListObjectsV2 does. Bucket and Account are as in GetRequest.
@@ -46,21 +45,19 @@ type ListItem struct {
 // List returns one page, in UTF-8 byte order. Each key is as fresh as in Get, but a listing is not
 // a snapshot.
 func (c *Client) List(ctx context.Context, request ListRequest) (*ListPage, error) {
-	reply, err := execute(ctx, c, &zephyrv1.ListRequest{
+	call := listMethod.allocateCall()
+	call.request = zephyrv1.ListRequest{
 		Bucket: request.Bucket, Account: request.Account,
 		Prefix: request.Prefix, Delimiter: request.Delimiter, StartAfter: request.StartAfter,
 		MaxKeys: int32(max(min(request.MaxKeys, keys.MaxListKeys), -1<<31)), PageToken: request.PageToken, SummaryOnly: request.SummaryOnly,
-	}, (*clientcore.Client).List)
+	}
+	reply, err := listMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	var items zephyrv1.ListResponse
-	if err := listing.Unmarshal(reply.Items, &items); err != nil {
+	page := &ListPage{NextPageToken: strings.Clone(reply.NextPageToken)}
+	if err := page.decodeItems(reply.Items); err != nil {
 		return nil, newDecodingError(err)
-	}
-	page := &ListPage{Objects: make([]Object, len(items.Objects)), CommonPrefixes: items.CommonPrefixes, NextPageToken: reply.NextPageToken}
-	for index, object := range items.Objects {
-		page.Objects[index] = convertObject(object)
 	}
 	return page, nil
 }

@@ -10,7 +10,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/clientcore"
 )
 
 // Object is the metadata of one version of a key.
@@ -89,31 +88,33 @@ type DeleteResult struct {
 // Get returns the current object of a key, or ErrNotFound. It sees every write that was
 // acknowledged before it started.
 func (c *Client) Get(ctx context.Context, request GetRequest) (*Object, error) {
-	reply, err := execute(ctx, c, &zephyrv1.GetRequest{
-		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
-	}, (*clientcore.Client).Get)
+	call := getMethod.allocateCall()
+	call.request = zephyrv1.GetRequest{Bucket: request.Bucket, Key: request.Key, Account: request.Account}
+	value, err := getMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	if len(reply.Value) == 0 {
+	if len(value) == 0 {
 		return nil, &Error{Code: CodeNotFound, Message: keys.Format(keys.Encode(request.Bucket, request.Key)) + " does not exist"}
 	}
-	return decodeObject(request.Key, reply.Value)
+	return decodeValue(request.Key, value)
 }
 
 // Put creates or replaces the object of a key. It returns ErrFailedPrecondition if the request has
 // a condition that does not hold.
 func (c *Client) Put(ctx context.Context, request PutRequest) (*PutResult, error) {
-	reply, err := execute(ctx, c, &zephyrv1.PutRequest{
+	call := putMethod.allocateCall()
+	call.request = zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
 		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious,
 		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
-	}, (*clientcore.Client).Put)
+	}
+	reply, err := putMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	previous, err := decodeObject(request.Key, reply.Previous)
+	previous, err := decodeValue(request.Key, bytes.Clone(reply.Previous))
 	if err != nil {
 		return nil, err
 	}
@@ -126,15 +127,17 @@ func (c *Client) Put(ctx context.Context, request PutRequest) (*PutResult, error
 
 // Delete removes a key. A missing key is a success, unless the request has IfVersion.
 func (c *Client) Delete(ctx context.Context, request DeleteRequest) (*DeleteResult, error) {
-	reply, err := execute(ctx, c, &zephyrv1.DeleteRequest{
+	call := deleteMethod.allocateCall()
+	call.request = zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious,
 		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
-	}, (*clientcore.Client).Delete)
+	}
+	reply, err := deleteMethod.execute(ctx, c, call)
 	if err != nil {
 		return nil, err
 	}
-	previous, err := decodeObject(request.Key, reply.Previous)
+	previous, err := decodeValue(request.Key, bytes.Clone(reply.Previous))
 	if err != nil {
 		return nil, err
 	}
@@ -146,24 +149,4 @@ func encodeTime(t time.Time) *timestamppb.Timestamp {
 		return nil
 	}
 	return timestamppb.New(t)
-}
-
-// decodeObject returns nil for an empty value.
-func decodeObject(key string, value []byte) (*Object, error) {
-	if len(value) == 0 {
-		return nil, nil
-	}
-	message := zephyrv1.Object{Key: key}
-	if err := message.UnmarshalVT(value); err != nil {
-		return nil, newDecodingError(err)
-	}
-	return new(convertObject(&message)), nil
-}
-
-func convertObject(message *zephyrv1.Object) Object {
-	return Object{
-		Key: message.Key, Version: message.Version, Size: message.Size,
-		Checksum: message.Checksum, Location: message.Location,
-		ModifiedAt: message.ModifiedAt.AsTime(), UserMetadata: message.UserMetadata,
-	}
 }

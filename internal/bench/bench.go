@@ -96,7 +96,7 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if b.dataset, err = b.Workload.NewDataset(); err != nil {
 		return nil, err
 	}
-	if err := tuneHeap(b.Workload.GetTotalRate() / float64(b.Share.Count)); err != nil {
+	if err := tuneHeap(b.Workload.GetTotalRate()/float64(b.Share.Count), b.Interface == "native"); err != nil {
 		return nil, err
 	}
 	defer func() {

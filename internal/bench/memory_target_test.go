@@ -11,7 +11,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
@@ -79,7 +78,7 @@ func (t *memoryTarget) NewLoop() (*transport.Loop, error) {
 	return transport.NewLoop(transport.LoopConfig{})
 }
 
-func (t *memoryTarget) NewClient(_ context.Context, loop event.Loop) (target.Client, error) {
+func (t *memoryTarget) NewClient(_ context.Context, loop *transport.Loop) (target.Client, error) {
 	return &memoryClient{target: t, loop: loop}, nil
 }
 
@@ -225,7 +224,7 @@ func (t *memoryTarget) damagePage(request *zephyrv1.ListRequest, page *zephyrv1.
 
 type memoryClient struct {
 	target *memoryTarget
-	loop   event.Loop
+	loop   *transport.Loop
 }
 
 // serve runs apply after a random delay, and done after another.

@@ -21,7 +21,9 @@ const (
 	// headroomBytesPerOperation spaces collections about 8 seconds apart. A mark phase takes tens of
 	// milliseconds at high rates, and must stay well under 1% of the time to stay out of the p99.
 	headroomBytesPerOperation = 2 << 10
-	minHeadroomBytes          = 64 << 20
+	// The other interfaces decode each object, and so allocate at least this many times as much.
+	blockingGarbageFactor = 4
+	minHeadroomBytes      = 64 << 20
 	// The headroom is at most the usable memory divided by headroomMemoryDivisor.
 	headroomMemoryDivisor = 32
 	// The heap, with the checker's table, is expected to stay within heapHeadroomFactor times the headroom.
@@ -31,7 +33,10 @@ const (
 var heapTuning sync.Once
 
 // tuneHeap makes collections rare and gives the heap huge pages. Only the first call of a process has an effect.
-func tuneHeap(operationsPerSecond float64) error {
+func tuneHeap(operationsPerSecond float64, isNative bool) error {
+	if !isNative {
+		operationsPerSecond *= blockingGarbageFactor
+	}
 	usableBytes, err := cgroup.GetUsableMemory()
 	if err != nil {
 		return err

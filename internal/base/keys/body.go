@@ -8,16 +8,6 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
 
-// Field numbers of zephyr.v1.Object, and of a map entry.
-const (
-	sizeField         = 3
-	checksumField     = 4
-	locationField     = 5
-	userMetadataField = 7
-	mapKeyField       = 1
-	mapValueField     = 2
-)
-
 // GetBodySize estimates the length of the body of put.
 func GetBodySize(put *zephyrv1.PutRequest) int {
 	size := len(put.Checksum) + len(put.Location)
@@ -31,13 +21,13 @@ func GetBodySize(put *zephyrv1.PutRequest) int {
 // encoder it sorts the map, so a retry has the same payload hash through any cache.
 func AppendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
 	if put.Size != 0 {
-		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sizeField, protowire.VarintType), put.Size)
+		buffer = protowire.AppendVarint(protowire.AppendTag(buffer, SizeField, protowire.VarintType), put.Size)
 	}
 	if len(put.Checksum) > 0 {
-		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, checksumField, protowire.BytesType), put.Checksum)
+		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, ChecksumField, protowire.BytesType), put.Checksum)
 	}
 	if len(put.Location) > 0 {
-		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, locationField, protowire.BytesType), put.Location)
+		buffer = protowire.AppendBytes(protowire.AppendTag(buffer, LocationField, protowire.BytesType), put.Location)
 	}
 	names := make([]string, 0, 8)
 	for name := range put.UserMetadata {
@@ -46,7 +36,7 @@ func AppendBody(buffer []byte, put *zephyrv1.PutRequest) []byte {
 	slices.Sort(names)
 	for _, name := range names {
 		value := put.UserMetadata[name]
-		buffer = protowire.AppendTag(buffer, userMetadataField, protowire.BytesType)
+		buffer = protowire.AppendTag(buffer, UserMetadataField, protowire.BytesType)
 		buffer = protowire.AppendVarint(buffer, uint64(getMapEntrySize(name, value)))
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapKeyField, protowire.BytesType), name)
 		buffer = protowire.AppendString(protowire.AppendTag(buffer, mapValueField, protowire.BytesType), value)

@@ -6,14 +6,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// Field numbers of zephyr.v1.Object and google.protobuf.Timestamp.
-const (
-	versionField    = 2
-	modifiedAtField = 6
-	secondsField    = 1
-	nanosField      = 2
-)
-
 // MaxValueOverheadBytes is the most that AppendValue adds to a body.
 const MaxValueOverheadBytes = 32
 
@@ -21,12 +13,12 @@ const MaxValueOverheadBytes = 32
 // body holds the encoded fields that the writer chose. The version comes first, so that
 // GetVersion decodes nothing else.
 func AppendValue(buffer []byte, version uint64, modifiedUnixNanoseconds int64, body []byte) []byte {
-	buffer = protowire.AppendTag(buffer, versionField, protowire.VarintType)
+	buffer = protowire.AppendTag(buffer, VersionField, protowire.VarintType)
 	buffer = protowire.AppendVarint(buffer, version)
 
 	modifiedAt := time.Unix(0, modifiedUnixNanoseconds)
 	seconds, nanos := uint64(modifiedAt.Unix()), uint64(modifiedAt.Nanosecond())
-	buffer = protowire.AppendTag(buffer, modifiedAtField, protowire.BytesType)
+	buffer = protowire.AppendTag(buffer, ModifiedAtField, protowire.BytesType)
 	buffer = append(buffer, byte(2+protowire.SizeVarint(seconds)+protowire.SizeVarint(nanos)))
 	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, secondsField, protowire.VarintType), seconds)
 	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, nanosField, protowire.VarintType), nanos)

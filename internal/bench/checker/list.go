@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
 	"github.com/zephyrline/zephyr/internal/net/listing"
 )
@@ -114,23 +115,25 @@ func (p *pageChecker) checkItems(items []byte) (err error) {
 		return err
 	}
 	lastPrefix := p.listing.last.text
-	reader := fieldReader{rest: p.response}
-	for reader.readNext() {
-		switch reader.number {
-		case pageObjectField:
-			if err := p.checkObject(reader.data); err != nil {
+	reader := keys.FieldReader{Rest: p.response}
+	for reader.ReadNext() {
+		switch reader.Number {
+		case keys.ObjectsField:
+			if err := p.checkObject(reader.Data); err != nil {
 				return err
 			}
-		case pageCommonPrefixField:
-			if err := p.checkItemText(reader.data, lastPrefix, true); err != nil {
+		case keys.CommonPrefixesField:
+			if err := p.checkItemText(reader.Data, lastPrefix, true); err != nil {
 				return err
 			}
-			lastPrefix = reader.data
-			p.commonPrefixes = append(p.commonPrefixes, reader.data)
+			lastPrefix = reader.Data
+			p.commonPrefixes = append(p.commonPrefixes, reader.Data)
+		default:
+			return fmt.Errorf("page has the unexpected field %d", reader.Number)
 		}
 	}
-	if reader.isMalformed {
-		return fmt.Errorf("page is malformed at byte %d", len(p.response)-len(reader.rest))
+	if reader.IsMalformed {
+		return fmt.Errorf("page is malformed at byte %d", len(p.response)-len(reader.Rest))
 	}
 	if count := p.objectCount + len(p.commonPrefixes); count > p.listing.maxItemCount {
 		return fmt.Errorf("page has %d items, but max_keys is %d", count, p.listing.maxItemCount)

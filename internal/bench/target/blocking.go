@@ -7,7 +7,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -31,7 +30,7 @@ func (Blocking) NewLoop() (*transport.Loop, error) {
 }
 
 // NewClient implements Target.
-func (dial Blocking) NewClient(ctx context.Context, loop event.Loop) (Client, error) {
+func (dial Blocking) NewClient(ctx context.Context, loop *transport.Loop) (Client, error) {
 	client, err := dial(ctx)
 	if err != nil {
 		return nil, err
@@ -40,20 +39,25 @@ func (dial Blocking) NewClient(ctx context.Context, loop event.Loop) (Client, er
 }
 
 type blockingAdapter struct {
-	loop   event.Loop
+	loop   *transport.Loop
 	client BlockingClient
 }
 
 func startCall[Request, Reply any](
-	loop event.Loop, call func(context.Context, *Request) (*Reply, *wire.Error),
+	loop *transport.Loop, call func(context.Context, *Request) (*Reply, *wire.Error),
 	request *Request, timeout time.Duration, done func(*Reply, *wire.Error),
 ) {
-	go func() {
+	var reply *Reply
+	var failure *wire.Error
+	startedAt := loop.BeginCall()
+	loop.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
-		reply, failure := call(ctx, request)
-		loop.Post(func() { done(reply, failure) })
-	}()
+		reply, failure = call(ctx, request)
+	}, func() {
+		loop.EndCall(startedAt)
+		done(reply, failure)
+	})
 }
 
 func (a blockingAdapter) Get(request *zephyrv1.GetRequest, timeout time.Duration, done func(*wire.GetReply, *wire.Error)) {

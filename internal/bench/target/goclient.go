@@ -6,14 +6,17 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/zephyrline/zephyr/client"
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
+
+const typicalObjectBytes = 256
 
 // NewGoClient returns a Zephyr cluster that is reached through package client.
 func NewGoClient(ctx context.Context, endpoints []string, certificateDirectory string) (Target, error) {
@@ -39,7 +42,7 @@ type goClientTarget struct {
 func (t goClientTarget) NewLoop() (*transport.Loop, error) { return t.newWaitingLoop() }
 
 // NewClient implements Target.
-func (t goClientTarget) NewClient(ctx context.Context, loop event.Loop) (Client, error) {
+func (t goClientTarget) NewClient(ctx context.Context, loop *transport.Loop) (Client, error) {
 	return t.dial.NewClient(ctx, loop)
 }
 
@@ -52,7 +55,7 @@ func (c goClient) Get(ctx context.Context, request *zephyrv1.GetRequest) (*wire.
 	} else if err != nil {
 		return nil, convertClientError(err)
 	}
-	return encodeGetReply(convertObject(object))
+	return &wire.GetReply{Value: appendObject(make([]byte, 0, typicalObjectBytes), object)}, nil
 }
 
 func (c goClient) Put(ctx context.Context, request *zephyrv1.PutRequest) (*wire.WriteReply, *wire.Error) {
@@ -83,21 +86,29 @@ func (c goClient) List(ctx context.Context, request *zephyrv1.ListRequest) (*wir
 	if err != nil {
 		return nil, convertClientError(err)
 	}
-	response := &zephyrv1.ListResponse{CommonPrefixes: page.CommonPrefixes, NextPageToken: page.NextPageToken}
+	var items, encoded []byte
 	for index := range page.Objects {
-		response.Objects = append(response.Objects, convertObject(&page.Objects[index]))
+		encoded = appendObject(encoded[:0], &page.Objects[index])
+		if index == 0 {
+			items = make([]byte, 0, len(page.Objects)*(len(encoded)+16))
+		}
+		items = protowire.AppendBytes(protowire.AppendTag(items, keys.ObjectsField, protowire.BytesType), encoded)
 	}
-	return encodeListReply(response)
+	for _, prefix := range page.CommonPrefixes {
+		items = protowire.AppendString(protowire.AppendTag(items, keys.CommonPrefixesField, protowire.BytesType), prefix)
+	}
+	return &wire.ListReply{Items: items, NextPageToken: page.NextPageToken}, nil
 }
 
 func (c goClient) Close() { _ = c.client.Close() } // Close always returns nil.
 
-// convertObject omits modified_at, which is not checked.
-func convertObject(object *client.Object) *zephyrv1.Object {
-	return &zephyrv1.Object{
-		Key: object.Key, Version: object.Version, Size: object.Size,
-		Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata,
-	}
+// appendObject encodes object for the checker, without modified_at, which is not checked.
+func appendObject(buffer []byte, object *client.Object) []byte {
+	buffer = protowire.AppendString(protowire.AppendTag(buffer, keys.KeyField, protowire.BytesType), object.Key)
+	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, keys.VersionField, protowire.VarintType), object.Version)
+	return keys.AppendBody(buffer, &zephyrv1.PutRequest{
+		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata,
+	})
 }
 
 func convertTime(timestamp *timestamppb.Timestamp) time.Time {

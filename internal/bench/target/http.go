@@ -11,7 +11,6 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
@@ -63,13 +62,13 @@ func newHTTPTarget(
 func (t *httpTarget) NewLoop() (*transport.Loop, error) { return t.native.newWaitingLoop() }
 
 // NewClient implements Target.
-func (t *httpTarget) NewClient(_ context.Context, loop event.Loop) (Client, error) {
+func (t *httpTarget) NewClient(_ context.Context, loop *transport.Loop) (Client, error) {
 	return t.newClient(loop, t.clientCount.Add(1)), nil
 }
 
 // NewCrossCacheReaders implements Cached. A write may pass through any one cache, so it returns
 // readers of two. With only one endpoint, they use the native protocol.
-func (t *httpTarget) NewCrossCacheReaders(_ context.Context, loop event.Loop) ([]Client, error) {
+func (t *httpTarget) NewCrossCacheReaders(_ context.Context, loop *transport.Loop) ([]Client, error) {
 	if len(t.endpoints) == 1 {
 		return []Client{t.native.newReader(loop, 0), t.native.newReader(loop, 1)}, nil
 	}
@@ -80,7 +79,7 @@ func (t *httpTarget) NewCrossCacheReaders(_ context.Context, loop event.Loop) ([
 // GetSentBytes implements ByteCounter.
 func (t *httpTarget) GetSentBytes() uint64 { return t.sentBytes.Load() }
 
-func (t *httpTarget) newClient(loop event.Loop, endpointIndex uint64) Client {
+func (t *httpTarget) newClient(loop *transport.Loop, endpointIndex uint64) Client {
 	connections := &http.Transport{
 		TLSClientConfig: t.native.credentials.ClientConfig(), Protocols: &t.protocols, DialContext: t.dialEndpoint,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,

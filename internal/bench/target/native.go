@@ -8,7 +8,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -57,17 +56,17 @@ func (n *nativeTarget) newWaitingLoop() (*transport.Loop, error) {
 }
 
 // NewClient implements Target.
-func (n *nativeTarget) NewClient(_ context.Context, loop event.Loop) (Client, error) {
+func (n *nativeTarget) NewClient(_ context.Context, loop *transport.Loop) (Client, error) {
 	return nativeClient{clientcore.New(loop, n.config)}, nil
 }
 
 // NewCrossCacheReaders implements Cached.
-func (n *nativeTarget) NewCrossCacheReaders(_ context.Context, loop event.Loop) ([]Client, error) {
+func (n *nativeTarget) NewCrossCacheReaders(_ context.Context, loop *transport.Loop) ([]Client, error) {
 	return []Client{n.newReader(loop, 1)}, nil
 }
 
 // newReader returns a client that reads each key from its cache of the given rank.
-func (n *nativeTarget) newReader(loop event.Loop, rank int) Client {
+func (n *nativeTarget) newReader(loop *transport.Loop, rank int) Client {
 	config := n.config
 	config.GetRank = rank
 	return nativeClient{clientcore.New(loop, config)}

@@ -7,7 +7,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -15,14 +14,14 @@ import (
 type Target interface {
 	NewLoop() (*transport.Loop, error)
 	// NewClient is called on loop. It returns a client that shares no connection with any other.
-	NewClient(ctx context.Context, loop event.Loop) (Client, error)
+	NewClient(ctx context.Context, loop *transport.Loop) (Client, error)
 }
 
 // Cached is a Target with several caches.
 type Cached interface {
 	// NewCrossCacheReaders is called on loop. For any key, at least one of the returned clients sends
 	// its Get to a cache through which a write from a client of NewClient has not passed.
-	NewCrossCacheReaders(ctx context.Context, loop event.Loop) ([]Client, error)
+	NewCrossCacheReaders(ctx context.Context, loop *transport.Loop) ([]Client, error)
 }
 
 // ByteCounter is a Target whose requests the caches' transport metrics do not count.

@@ -66,7 +66,7 @@ type Client struct {
 	loop           event.Loop
 	maxOutstanding int
 	getRank        int
-	// outstandingCount counts the operations that are held, in flight or waiting for a retry.
+	// outstandingCount counts the operations that are held, in flight, or waiting for a window or a retry.
 	outstandingCount int
 	longestAttempt   time.Duration
 	isClosed         bool
@@ -77,6 +77,7 @@ type Client struct {
 	watcher       *routingWatcher
 	batcher       batcher
 	retryBudgets  map[uint32]*retryBudget
+	windows       []*cellWindows
 	failoverCheck *event.Trigger
 }
 
@@ -123,6 +124,7 @@ func (c *Client) Close() {
 	if !c.isClosed {
 		c.isClosed = true
 		c.watcher.close()
+		c.endOverdueWaits()
 		c.batcher.flushAll()
 		c.router.close()
 	}
@@ -144,13 +146,19 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	}
 	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
 	c.outstandingCount++
+	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
+	if c.tryEnterWindow(o) {
+		c.sendFirstAttempt(cache, o)
+	}
+	return o
+}
+
+func (c *Client) sendFirstAttempt(cache *cacheConn, o *Operation) {
 	if cache.isAwaitingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
-		return o
+	} else {
+		c.batcher.submit(cache, o, c.outstandingCount)
 	}
-	c.batcher.submit(cache, o, c.outstandingCount)
-	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
-	return o
 }
 
 // rejectOperation fails o, which is not outstanding, in a later iteration.
@@ -161,11 +169,13 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 
 func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
 	c.outstandingCount--
+	c.leaveWindow(o)
 	o.complete(reply, failure)
 	c.recycleOperation(o)
 }
 
 func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+	c.leaveWindow(o)
 	c.detectLoss(cache, o, reply)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
@@ -181,7 +191,9 @@ func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message
 		}
 		c.getRetryBudget(o.cell).recordSuccess(c.loop.Now())
 		c.finishOperation(o, reply, nil)
-		c.loop.RecycleMessage(reply)
+		if reply.GetGetReply() != nil {
+			c.loop.RecycleMessage(reply)
+		}
 	case failure == nil:
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
 			"%s answered %T with %T", cache.peer.Address(), o.message.Body, reply.Body))
@@ -201,6 +213,7 @@ func (c *Client) failOverUnresponsiveCaches() {
 		return
 	}
 	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
+	c.endOverdueWaits()
 	for _, cache := range c.router.caches {
 		c.repeatOverdueAttempts(cache, 0)
 		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() {

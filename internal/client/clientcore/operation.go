@@ -28,6 +28,11 @@ type Operation struct {
 	// operation, which could return it to the cache that failed.
 	hasAdvancedRank bool
 
+	// window is set while the operation waits for windowBytes of it, at most until latestStart, or holds them.
+	window      *window
+	windowBytes int
+	latestStart time.Duration
+
 	// firstSentAt is nil for a read.
 	firstSentAt  *timestamppb.Timestamp
 	failureCount int
@@ -148,7 +153,7 @@ func (c *Client) Put(
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
 	c.router.locateKey(o, request.Bucket, request.Key)
-	return c.startOperation(o, timeout)
+	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
 }
 
 // Delete removes a key. It sets request_id and first_sent_at unless request has them.
@@ -168,7 +173,7 @@ func (c *Client) Delete(
 	o.firstSentAt = c.chooseFirstSentAt(request.FirstSentAt, &a.firstSentAt)
 	a.request.FirstSentAt = o.firstSentAt
 	c.router.locateKey(o, request.Bucket, request.Key)
-	return c.startOperation(o, timeout)
+	return c.startInWindow(o, timeout, &c.getWindows(o.cell).writes, a.request.SizeVT())
 }
 
 // List reads one page.
@@ -182,7 +187,7 @@ func (c *Client) List(
 	o.message.Body = &wire.Message_List{List: request.CloneVT()}
 	c.router.locateKey(o, request.Bucket, max(request.Prefix, request.StartAfter))
 	o.keyHash = c.loop.Rand().Uint64() // Pages are not cached, so any cache of the cell will do.
-	return c.startOperation(o, timeout)
+	return c.startInWindow(o, timeout, &c.getWindows(o.cell).pages, keys.EstimatePageBytes(request))
 }
 
 func (c *Client) rejectInvalidRequest(receiver receiver, err error) *Operation {

@@ -91,6 +91,7 @@ type Loop struct {
 	deferred  []func()
 	workers   workerPool
 	pacer     pacer
+	ticker    ticker
 	conns     *connSet
 	// The socket events of the current iteration.
 	outboundEvents, inboundEvents []unix.EpollEvent
@@ -156,6 +157,9 @@ func (l *Loop) Rand() *rand.Rand { return l.random }
 
 // Post implements event.Loop. After Close it does nothing.
 func (l *Loop) Post(callback func()) { l.inbox.push(callback) }
+
+// TryPost is like Post, and reports whether callback will run.
+func (l *Loop) TryPost(callback func()) bool { return l.inbox.push(callback) }
 
 // Defer implements event.Loop.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
@@ -256,7 +260,10 @@ func (l *Loop) waitForEvents() {
 	}
 	now := time.Since(clockOrigin)
 	timeout := l.timers.getNextDeadline(l.now+time.Hour) - now
-	switch {
+	switch tickInterval := l.ticker.getInterval(); {
+	case tickInterval > 0:
+		// sleepThread would keep the processor from the callers that the loop has just woken.
+		time.Sleep(l.now + tickInterval - now)
 	case l.config.PollInterval > 0 && now-l.lastEventAt < pollCount*l.config.PollInterval:
 		sleepThread(min(timeout, l.now+l.config.PollInterval-now))
 	case timeout <= 0 || !l.inbox.trySleep():

@@ -3,7 +3,7 @@ package transport
 import "sync"
 
 // maxIdleWorkers bounds the goroutines that a loop keeps after a burst of work.
-const maxIdleWorkers = 64
+const maxIdleWorkers = 1024
 
 type job struct{ work, done func() }
 

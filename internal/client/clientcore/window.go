@@ -1,0 +1,107 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+const (
+	// writeWindowBytes is the requests that a cell writes in about 100 ms. It is below maxUnsentBytes.
+	writeWindowBytes = 8 << 20
+	// pageWindowBytes counts each page at its largest possible size, as a cache's memory budget does.
+	pageWindowBytes = 128 << 20
+)
+
+// window bounds the bytes of the first attempts that are in flight to one cell. Further operations
+// wait for their turn, unencoded and without a running attempt timeout.
+//
+// Without it, thousands of callers with large calls overflow the connection or the cache's budget and
+// are refused at once. They call again at once, and the refusals take the CPU that the accepted calls
+// need. Retries are outside the window: their budget bounds them, and the writes to one unavailable
+// range must not hold it until their deadlines. journal/go-client.md has the measurements.
+type window struct {
+	// freeBytes is negative while the last admitted operation exceeds the window.
+	freeBytes int
+	// waiting is in the order of arrival. It is empty while freeBytes is positive.
+	waiting []*Operation
+}
+
+// cellWindows has no window for gets, so that they never wait behind larger calls.
+type cellWindows struct {
+	cell          uint32
+	writes, pages window
+}
+
+func (c *Client) getWindows(cell uint32) *cellWindows {
+	for _, windows := range c.windows {
+		if windows.cell == cell {
+			return windows
+		}
+	}
+	windows := &cellWindows{cell: cell, writes: window{freeBytes: writeWindowBytes}, pages: window{freeBytes: pageWindowBytes}}
+	c.windows = append(c.windows, windows)
+	return windows
+}
+
+// startInWindow is startOperation for an operation that takes byteCount of w.
+func (c *Client) startInWindow(o *Operation, timeout time.Duration, w *window, byteCount int) *Operation {
+	o.window, o.windowBytes = w, byteCount
+	return c.startOperation(o, timeout)
+}
+
+// tryEnterWindow reports whether the first attempt of o may start. Otherwise it queues o.
+func (c *Client) tryEnterWindow(o *Operation) bool {
+	switch w := o.window; {
+	case w == nil:
+	case w.freeBytes > 0:
+		w.freeBytes -= o.windowBytes
+	default:
+		// An operation that started later would probably time out after the cell has done its work.
+		o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
+		w.waiting = append(w.waiting, o)
+		return false
+	}
+	return true
+}
+
+// leaveWindow returns the bytes of o, if it holds any, and starts the waiting operations that fit.
+func (c *Client) leaveWindow(o *Operation) {
+	w := o.window
+	if w == nil {
+		return
+	}
+	o.window = nil
+	for w.freeBytes += o.windowBytes; w.freeBytes > 0 && len(w.waiting) > 0; {
+		next := w.waiting[0]
+		w.waiting[0], w.waiting = nil, w.waiting[1:]
+		if !c.tryEndWait(next) {
+			w.freeBytes -= next.windowBytes
+			c.sendFirstAttempt(c.router.pickCache(next), next)
+		}
+	}
+}
+
+// endOverdueWaits fails the waiting operations that may no longer start.
+func (c *Client) endOverdueWaits() {
+	for _, windows := range c.windows {
+		windows.writes.waiting = slices.DeleteFunc(windows.writes.waiting, c.tryEndWait)
+		windows.pages.waiting = slices.DeleteFunc(windows.pages.waiting, c.tryEndWait)
+	}
+}
+
+// tryEndWait fails the waiting o in a later iteration, if it may no longer start.
+func (c *Client) tryEndWait(o *Operation) bool {
+	switch {
+	case c.isClosed:
+		c.rejectOperation(o, newClosedError())
+	case o.isCanceled || c.loop.Now() >= o.latestStart:
+		c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"the call waited for half of its timeout behind the client's other calls to cell %d", o.cell))
+	default:
+		return false
+	}
+	c.outstandingCount--
+	return true
+}
