@@ -23,6 +23,9 @@ import (
 
 // isIgnored reports whether the votes and acknowledgements of a replica must not reach Raft's count.
 func (r *replica) isIgnored(replicaID uint32) bool {
+	if !r.members.hasAbsentVoter && len(r.log.changes) == 0 {
+		return false
+	}
 	isAbsent := false
 	for d := range r.log.listDescriptors(r.descriptor()) {
 		isAbsent = isAbsent || routing.FindReplica(d, replicaID).GetIsAbsent()
@@ -43,8 +46,9 @@ func (r *replica) hasLostVoter() bool {
 func (l *leadership) updateAbsences() {
 	r, peers := l.replica, l.replica.store.peers
 	d := r.descriptor()
-	if slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent) {
-		l.repeatAcknowledgements() // They count if a voter has been lost since.
+	if r.members.hasAbsentVoter {
+		r.raft.AdvanceCommit() // It counts if another voter has been lost since.
+		r.handleRaftChanges()
 	}
 	// One change never both ends an absence and starts another. Until it is applied, both voters would
 	// be ignored, and it could not commit.

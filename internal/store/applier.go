@@ -5,12 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 const (
@@ -28,9 +25,11 @@ const (
 	applyStallTicks = 100
 )
 
-// applyQueue holds the committed entries of a replica that are not applied yet.
+// applyQueue tracks the committed entries in a replica's log that are not applied yet.
 type applyQueue struct {
-	entries []*raftpb.Entry
+	// queuedIndex is the last of them, and byteCount the size of those that no job has taken.
+	queuedIndex uint64
+	byteCount   int
 	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
 	isRunning, isQueued bool
 	// isDelayed records membership in the applier's delayed list.
@@ -55,24 +54,10 @@ type applier struct {
 	// entry for commitWrite.
 	blocked    []*replica
 	jobCount   int
+	idleJobs   []*applyJob
 	stallTicks int
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
 	retainedBytes int
-}
-
-// applyTask is one replica's part of a job: a run of write entries, or one admin entry.
-type applyTask struct {
-	replica *replica
-	entries []*raftpb.Entry
-	// commands has one element per entry. The worker decodes those that are nil.
-	commands []*wire.Command
-	// leader is the leadership that proposed some of the entries, if it still exists.
-	leader   *leadership
-	initial  *wire.RangeState
-	absorbed *replica
-
-	outcomes                []apply.Outcome
-	writeCount, deleteCount int
 }
 
 func newApplier(s *Store) *applier {
@@ -82,17 +67,29 @@ func newApplier(s *Store) *applier {
 	return a
 }
 
-func (a *applier) enqueue(r *replica, storageApply *raftpb.Message) {
-	r.apply.entries = append(r.apply.entries, storageApply.Entries...)
-	a.retainedBytes += countEntryBytes(storageApply.Entries)
-	if log := a.store.log; slices.ContainsFunc(storageApply.Entries, isAdminEntry) {
+// enqueue takes note of the entries that have become applicable.
+func (a *applier) enqueue(r *replica) {
+	entries := r.log.GetEntries(r.apply.queuedIndex, r.log.GetApplicableIndex())
+	byteCount := countEntryBytes(entries)
+	r.apply.queuedIndex += uint64(len(entries))
+	r.apply.byteCount += byteCount
+	a.retainedBytes += byteCount
+	if log := a.store.log; slices.ContainsFunc(entries, isAdminEntry) {
 		r.apply.commitWrite = log.open.number
-		log.runAfterSync(log.open.number, a.unblock)
-	} else if r.leader == nil && len(r.waitingReads) == 0 && countEntryBytes(r.apply.entries) < maxSharedJobBytes {
+		log.runAfterSync(a.unblock)
+	} else if r.leader == nil && len(r.waitingReads) == 0 && r.apply.byteCount < maxSharedJobBytes {
 		a.delay(r)
 		return
 	}
 	a.schedule(r)
+}
+
+func countEntryBytes(entries []raft.Entry) int {
+	byteCount := 0
+	for _, entry := range entries {
+		byteCount += len(entry.Data) + raft.EntryOverheadBytes
+	}
+	return byteCount
 }
 
 func (a *applier) delay(r *replica) {
@@ -108,11 +105,12 @@ func (a *applier) scheduleDelayed() {
 		r.apply.isDelayed = false
 		a.schedule(r)
 	}
-	a.delayed = nil
+	clear(a.delayed)
+	a.delayed = a.delayed[:0]
 }
 
 func (a *applier) schedule(r *replica) {
-	if len(r.apply.entries) > 0 && !r.apply.isQueued && !r.apply.isRunning {
+	if r.apply.byteCount > 0 && !r.apply.isQueued && !r.apply.isRunning {
 		r.apply.isQueued = true
 		a.queue = append(a.queue, r)
 		a.trigger.Schedule()
@@ -149,151 +147,86 @@ func (a *applier) unblock() {
 }
 
 func (a *applier) startJobs() {
-	for len(a.queue) > 0 && a.jobCount < min(a.store.config.WorkerCount, maxApplyJobs) {
-		var tasks []*applyTask
-		for byteCount := 0; len(a.queue) > 0 && byteCount < maxSharedJobBytes; {
-			r := a.queue[0]
-			if len(tasks) > 0 && countEntryBytes(r.apply.entries) > maxSharedJobBytes {
+	takenCount := 0
+	for takenCount < len(a.queue) && a.jobCount < min(a.store.config.WorkerCount, maxApplyJobs) {
+		job := a.takeJob()
+		for byteCount := 0; takenCount < len(a.queue) && byteCount < maxSharedJobBytes; takenCount++ {
+			r := a.queue[takenCount]
+			if len(job.tasks) > 0 && r.apply.byteCount > maxSharedJobBytes {
 				break
 			}
-			a.queue, r.apply.isQueued = a.queue[1:], false
-			if task := a.takeTask(r); task != nil {
-				tasks = append(tasks, task)
-				byteCount += countEntryBytes(task.entries)
-			}
+			r.apply.isQueued = false
+			byteCount += a.addTask(job, r)
 		}
-		if len(tasks) > 0 {
-			a.startJob(tasks)
+		if len(job.tasks) == 0 {
+			a.idleJobs = append(a.idleJobs, job)
+			continue
 		}
+		a.jobCount++
+		a.store.mustRunOnWorker("apply committed entries", func() error { return job.run(a.store.machine) }, func() { a.finishJob(job) })
 	}
+	a.queue = slices.Delete(a.queue, 0, takenCount)
 }
 
-func (a *applier) takeTask(r *replica) *applyTask {
-	if r.isStopped {
-		return nil
+func (a *applier) takeJob() (job *applyJob) {
+	last := len(a.idleJobs) - 1
+	if last < 0 {
+		return &applyJob{}
 	}
-	task := &applyTask{replica: r, leader: r.leader, initial: r.state}
-	entries := r.apply.entries
+	job, a.idleJobs = a.idleJobs[last], a.idleJobs[:last]
+	return job
+}
+
+// addTask adds the next entries of r to job, unless they must wait, and returns their size.
+func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
+	if r.isStopped {
+		return 0
+	}
+	task := applyTask{replica: r, leader: r.leader, initial: r.state}
+	entries := r.log.GetEntries(r.getApplied().Index(), r.apply.queuedIndex)
 	if isAdminEntry(entries[0]) {
 		if r.apply.commitWrite > a.store.log.syncedNumber {
 			a.blocked = append(a.blocked, r)
-			return nil
+			return 0
 		}
 		command := mustDecodeCommand(entries[0])
 		var isReady bool
 		if task.absorbed, isReady = r.claimAbsorbed(command.Change); !isReady {
 			a.blocked = append(a.blocked, r)
-			return nil
+			return 0
 		}
-		task.commands = []*wire.Command{command}
+		job.entries, task.entryCount = append(job.entries, jobEntry{Entry: entries[0], command: command}), 1
 	} else {
-		for index, byteCount := 0, 0; index < len(entries) && !isAdminEntry(entries[index]) && byteCount < maxApplyTaskBytes; index++ {
+		for dataBytes := 0; task.entryCount < len(entries) && dataBytes < maxApplyTaskBytes; task.entryCount++ {
+			entry := entries[task.entryCount]
+			if isAdminEntry(entry) {
+				break
+			}
 			var command *wire.Command
 			if r.leader != nil {
-				command = r.leader.writes.findCommand(entries[index].GetIndex())
+				command = r.leader.writes.findCommand(entry.Position.Index())
 			}
-			task.commands = append(task.commands, command)
-			byteCount += len(entries[index].Data)
+			job.entries = append(job.entries, jobEntry{Entry: entry, command: command})
+			dataBytes += len(entry.Data)
 		}
 	}
-	task.entries, r.apply.isRunning = entries[:len(task.commands)], true
-	if r.apply.entries = entries[len(task.commands):]; len(r.apply.entries) == 0 {
-		r.apply.entries = nil
-	}
-	return task
+	byteCount = countEntryBytes(entries[:task.entryCount])
+	job.tasks, r.apply.isRunning = append(job.tasks, task), true
+	r.apply.byteCount -= byteCount
+	return byteCount
 }
 
-func (a *applier) startJob(tasks []*applyTask) {
-	a.jobCount++
-	a.store.mustRunOnWorker("apply committed entries", func() error {
-		batch := a.store.machine.NewBatch()
-		for _, task := range tasks {
-			if err := task.run(batch); err != nil {
-				return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
-			}
-		}
-		return batch.Commit()
-	}, func() {
-		a.jobCount--
-		a.stallTicks = 0
-		for _, task := range tasks {
-			task.finish()
-			a.schedule(task.replica)
-		}
-		a.unblock()
-		if len(a.queue) > 0 {
-			a.trigger.Schedule()
-		}
-	})
-}
-
-// run is the part of a task that runs on a worker. It is repeated if its batch fails.
-func (t *applyTask) run(batch *apply.Batch) (err error) {
-	t.outcomes, t.writeCount, t.deleteCount = nil, 0, 0
-	var absorbed *wire.RangeState
-	if t.absorbed != nil {
-		absorbed = t.absorbed.state // stopped, so the loop no longer changes it
+func (a *applier) finishJob(job *applyJob) {
+	a.jobCount--
+	a.stallTicks = 0
+	for task, entries := range job.listTasks {
+		task.finish(entries)
+		a.schedule(task.replica)
 	}
-	current, decoded := t.initial, wire.CommandFromVTPool()
-	defer decoded.ReturnToVTPool()
-	for index, entry := range t.entries {
-		command, isOwn := t.commands[index], t.commands[index] != nil
-		if !isOwn {
-			decoded.ResetVT() // holds only writes, because takeTask decodes an admin command
-			if command, err = decodeCommandInto(decoded, entry); err != nil {
-				return fmt.Errorf("decode entry %s: %w", getEntryPosition(entry), err)
-			}
-		}
-		outcome, err := batch.Apply(current, getEntryPosition(entry), command, absorbed, isOwn)
-		if err != nil {
-			return fmt.Errorf("entry %s: %w", getEntryPosition(entry), err)
-		}
-		t.outcomes, current = append(t.outcomes, outcome), outcome.State
-		t.writeCount += len(command.GetWrites())
-		for _, write := range command.GetWrites() {
-			if write.IsDelete {
-				t.deleteCount++
-			}
-		}
-	}
-	return nil
-}
-
-func (t *applyTask) finish() {
-	r := t.replica
-	previous := r.descriptor()
-	r.state, r.apply.isRunning = t.outcomes[len(t.outcomes)-1].State, false
-	r.store.proposer.rounds.recordApplied(t.writeCount)
-	r.store.compactor.countDeletes(r, t.deleteCount)
-	if isAdminEntry(t.entries[0]) {
-		r.finishAdminEntry(t.entries[0], t.commands[0], previous, t.outcomes[0], t.absorbed)
-	} else {
-		t.answerWrites()
-	}
-	r.step(&raftpb.Message{
-		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.id)), Entries: t.entries,
-	})
-	r.truncateLog()
-	r.acceptTransfer()
-	r.store.reader.retryWaitingReads(r)
-	if l := r.leader; l != nil {
-		if !l.isEstablished && r.getApplied().Term() == l.term {
-			l.establish()
-		}
-		l.advanceReconfiguration()
-		r.store.proposer.schedule(l)
-	}
-}
-
-func (t *applyTask) answerWrites() {
-	for index, command := range t.commands {
-		if command == nil || t.leader.hasEnded {
-			continue
-		}
-		position := getEntryPosition(t.entries[index])
-		if t.outcomes[index].IsRejected {
-			panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", t.replica.getRangeID(), position))
-		}
-		t.leader.finishWrites(position, t.outcomes[index].Results)
+	job.reset()
+	a.idleJobs = append(a.idleJobs, job)
+	a.unblock()
+	if len(a.queue) > 0 {
+		a.trigger.Schedule()
 	}
 }

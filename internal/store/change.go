@@ -3,11 +3,10 @@ package store
 import (
 	"math"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // Every descriptor change is a compare-and-swap: the leader computes the new descriptors, and each
@@ -34,25 +33,20 @@ func (l *leadership) proposeChange(c call, change *wire.Change) {
 	change.BaseGeneration = r.descriptor().Generation
 	command := l.newCommand()
 	command.Change = change
-	l.change = &proposedChange{index: r.log.getLastIndex() + 1, call: c}
-	if confChange := getConfChange(r.descriptor(), change.Range); confChange != nil {
-		confChange.Context = encodeCommand(command)
-		l.finishProposal(r.raft.ProposeConfChange(confChange))
-	} else {
-		l.finishProposal(r.raft.Propose(encodeCommand(command)))
-	}
+	l.change = &proposedChange{index: r.log.GetLastIndex() + 1, call: c}
+	l.propose(command)
 }
 
 // finishAdminEntry brings the loop's state in line with an admin entry that has been applied.
 func (r *replica) finishAdminEntry(
-	entry *raftpb.Entry, command *wire.Command, previous *wire.Descriptor, outcome apply.Outcome, absorbed *replica,
+	entry raft.Entry, command *wire.Command, previous *wire.Descriptor, outcome apply.Outcome, absorbed *replica,
 ) {
 	if command.ComputesChecksum {
 		r.computeChecksum()
 	} else if command.Change != nil && !outcome.IsRejected {
 		r.adoptDescriptor(previous, outcome.Children, absorbed)
 	}
-	if l := r.leader; l != nil && l.change != nil && l.change.index == entry.GetIndex() {
+	if l := r.leader; l != nil && l.change != nil && l.change.index == entry.Position.Index() {
 		change := l.change
 		l.change = nil
 		if change.onApplied != nil {
@@ -65,6 +59,7 @@ func (r *replica) finishAdminEntry(
 
 func (r *replica) adoptDescriptor(previous *wire.Descriptor, children []*wire.RangeState, absorbed *replica) {
 	s, d := r.store, r.descriptor()
+	r.members.update(d)
 	s.retainMembers(d)
 	s.releaseMembers(previous)
 	s.reporter.markChanged(d.RangeId)
@@ -77,16 +72,16 @@ func (r *replica) adoptDescriptor(previous *wire.Descriptor, children []*wire.Ra
 	}
 	if r.leader != nil {
 		s.load.markResized(r.leader)
-		r.leader.repeatAcknowledgements() // An absent voter may count again.
 		for _, member := range previous.Replicas {
 			if routing.FindReplica(d, member.Id) == nil {
 				s.sendRemovalNotice(member.Store.Id, member.Id, d)
 			}
 		}
 	}
-	if confChange := getConfChange(previous, d); confChange != nil {
-		r.raft.ApplyConfChange(confChange)
+	if !hasSameRaftMembers(previous, d) {
 		r.unlistedSenders = nil
 	}
+	r.raft.SetMembers(getRaftMembers(d)) // Also, an absent voter may count again.
+	r.handleRaftChanges()
 	r.destroyIfRemoved()
 }

@@ -76,15 +76,15 @@ func (c *checkpointer) limitLogMemory() {
 	replicas := s.replicas.list()
 	total := 0
 	for _, r := range replicas {
-		total += r.log.byteCount
+		total += r.log.CountBytes()
 	}
-	slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(b.log.byteCount, a.log.byteCount) })
+	slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(b.log.CountBytes(), a.log.CountBytes()) })
 	truncateLogs := func(targetBytes int, getLimit func(*replica) uint64) {
 		for index := 0; index < len(replicas) && total > targetBytes; index++ {
 			r := replicas[index]
-			total -= r.log.byteCount
-			r.log.truncate(getLimit(r))
-			total += r.log.byteCount
+			total -= r.log.CountBytes()
+			r.log.Truncate(getLimit(r))
+			total += r.log.CountBytes()
 		}
 	}
 	truncateLogs(s.config.MaxLogMemoryBytes*3/4, s.sender.getTruncationLimit)
@@ -94,5 +94,5 @@ func (c *checkpointer) limitLogMemory() {
 
 // truncateLog forgets the entries that this replica has applied and all replicas have.
 func (r *replica) truncateLog() {
-	r.log.truncate(min(r.replicatedIndex, r.getApplied().Index()))
+	r.log.Truncate(min(r.replicatedIndex, r.getApplied().Index()))
 }

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
@@ -11,9 +9,9 @@ import (
 
 // requestCommitNotice asks for a notice of the commit of index, unless one has been requested.
 func (r *replica) requestCommitNotice(index uint64) {
-	if r.leader == nil && r.leaderID != 0 && index > max(r.log.commit, r.awaitedIndex) {
+	if r.leader == nil && r.leaderID != 0 && index > max(r.log.Commit, r.awaitedIndex) {
 		r.awaitedIndex = index
-		r.sendEncoded(&wire.RaftMessage{To: r.leaderID, AwaitedIndex: index})
+		r.store.peers.sendNotice(r.getStoreID(r.leaderID), &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: r.leaderID, AwaitedIndex: index})
 	}
 }
 
@@ -24,7 +22,7 @@ type commitWaiter struct {
 }
 
 func (l *leadership) addCommitWaiter(waiter commitWaiter) {
-	if waiter.index <= l.replica.log.getLastIndex() {
+	if waiter.index <= l.replica.log.GetLastIndex() {
 		l.commitWaiters = append(l.commitWaiters, waiter)
 		l.sendCommitNotices()
 	}
@@ -35,13 +33,10 @@ func (l *leadership) addCommitWaiter(waiter commitWaiter) {
 func (l *leadership) sendCommitNotices() {
 	log, remaining := &l.replica.log, l.commitWaiters[:0]
 	for _, waiter := range l.commitWaiters {
-		if waiter.index > log.commit {
+		if waiter.index > log.Commit {
 			remaining = append(remaining, waiter)
-		} else if logTerm, err := log.Term(waiter.index); err == nil {
-			l.replica.send(&raftpb.Message{
-				Type: new(raftpb.MsgApp), To: new(uint64(waiter.replicaID)), Term: new(l.term),
-				Index: new(waiter.index), LogTerm: new(logTerm), Commit: new(log.commit),
-			})
+		} else {
+			l.replica.raft.SendCommit(waiter.replicaID)
 		}
 	}
 	l.commitWaiters = remaining

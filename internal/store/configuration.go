@@ -3,10 +3,8 @@ package store
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // This file derives Raft configurations from descriptors.
@@ -24,56 +22,55 @@ func isJoint(d *wire.Descriptor) bool {
 	})
 }
 
-func getConfState(d *wire.Descriptor) *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
-	for _, member := range d.Replicas {
-		id := uint64(member.Id)
-		if member.Role == roleLearner {
-			state.Learners = append(state.Learners, id)
-		}
-		if member.Role == roleVoter || member.Role == roleIncoming {
-			state.Voters = append(state.Voters, id)
-		}
-		if isJoint(d) && (member.Role == roleVoter || member.Role == roleOutgoing) {
-			state.VotersOutgoing = append(state.VotersOutgoing, id)
+func getRaftMembers(d *wire.Descriptor) []raft.Member {
+	members := make([]raft.Member, len(d.Replicas))
+	for index, member := range d.Replicas {
+		members[index] = raft.Member{
+			ID:         member.Id,
+			IsOldVoter: member.Role == roleVoter || member.Role == roleOutgoing,
+			IsNewVoter: member.Role == roleVoter || member.Role == roleIncoming,
 		}
 	}
-	return state
+	return members
 }
 
-// getConfChange returns the change that leads from the replicas of current to those of next, or
-// nil if they are the same. Outside a joint configuration only one learner may differ.
-func getConfChange(current, next *wire.Descriptor) *raftpb.ConfChangeV2 {
-	change := &raftpb.ConfChangeV2{}
-	if isJoint(current) {
-		if isJoint(next) {
-			return nil
-		}
-		return change
-	}
-	add := func(changeType raftpb.ConfChangeType, member *wire.Replica) {
-		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(uint64(member.Id))})
-	}
-	for _, member := range next.Replicas {
-		switch {
-		case member.Role == roleIncoming:
-			add(raftpb.ConfChangeAddNode, member)
-		case member.Role == roleOutgoing:
-			add(raftpb.ConfChangeRemoveNode, member)
-		case routing.FindReplica(current, member.Id) == nil:
-			add(raftpb.ConfChangeAddLearnerNode, member)
+func hasSameRaftMembers(a, b *wire.Descriptor) bool {
+	return slices.EqualFunc(a.Replicas, b.Replicas, func(a, b *wire.Replica) bool { return a.Id == b.Id && a.Role == b.Role })
+}
+
+// hasUnappliedConfiguration reports whether the replica knows that Raft's members are outdated.
+func (r *replica) hasUnappliedConfiguration() bool {
+	for d, isCommitted := range r.log.listDescriptors(r.descriptor()) {
+		if isCommitted && !hasSameRaftMembers(d, r.descriptor()) {
+			return true
 		}
 	}
-	for _, member := range current.Replicas {
-		if routing.FindReplica(next, member.Id) == nil {
-			add(raftpb.ConfChangeRemoveNode, member)
+	return false
+}
+
+// memberIndex holds what each Raft message needs from the applied descriptor. Following the
+// descriptor's pointers would cost several CPU cache misses.
+type memberIndex struct {
+	addresses      []memberAddress
+	hasAbsentVoter bool
+	storage        [minReplicaCount]memberAddress
+}
+
+type memberAddress struct{ replicaID, storeID uint32 }
+
+func (m *memberIndex) update(d *wire.Descriptor) {
+	m.addresses, m.hasAbsentVoter = m.storage[:0], slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent)
+	for _, member := range d.Replicas {
+		m.addresses = append(m.addresses, memberAddress{member.Id, member.Store.Id})
+	}
+}
+
+// findStoreID returns 0 if the descriptor has no replica with replicaID.
+func (m *memberIndex) findStoreID(replicaID uint32) uint32 {
+	for _, address := range m.addresses {
+		if address.replicaID == replicaID {
+			return address.storeID
 		}
 	}
-	if len(change.Changes) == 0 {
-		return nil
-	}
-	if isJoint(next) {
-		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-	}
-	return change
+	return 0
 }

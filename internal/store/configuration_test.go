@@ -1,15 +1,13 @@
 package store
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // parseRoles returns a descriptor with one replica per letter: v(oter), l(earner), i(ncoming) or
@@ -40,38 +38,18 @@ func TestQuorumNeedsMajorityOfEachHalf(t *testing.T) {
 	}
 }
 
-// A replica that applies each change must agree with one that restarts from the descriptor.
-func TestConfChangesLeadToConfStateOfDescriptor(t *testing.T) {
-	for _, path := range []string{
-		"vvv vvvl vvoi vv-v",
-		"vvv vvvl vvv",
-		"vvv vvvl vvvll vvvii vvvvv",
-		"vvvvv vvvoo vvv",
-		"vvv vvvl vvvll vvvlll oooiii ---vvv",
-	} {
-		t.Run(path, func(t *testing.T) {
-			steps := strings.Fields(path)
-			current := parseRoles(steps[0])
-			r := &replica{state: &wire.RangeState{Range: current}}
-			node, err := raft.NewRawNode(&raft.Config{
-				ID: 1, Storage: raftStorage{&r.log, r}, ElectionTick: 2, HeartbeatTick: 1, MaxInflightMsgs: 1, Logger: raftLogger,
-			})
-			require.NoError(t, err)
-			for _, step := range steps[1:] {
-				next := parseRoles(step)
-				change := getConfChange(current, next)
-				require.NotNil(t, change, step)
-				requireSameConfState(t, getConfState(next), node.ApplyConfChange(change))
-				require.Nil(t, getConfChange(next, next), step)
-				current = next
-			}
-		})
-	}
+func TestRaftMembersHaveTheHalvesOfTheirRoles(t *testing.T) {
+	expected := []raft.Member{{ID: 1, IsOldVoter: true, IsNewVoter: true}, {ID: 2, IsOldVoter: true}, {ID: 4, IsNewVoter: true}, {ID: 5}}
+	require.Equal(t, expected, getRaftMembers(parseRoles("vo-il")))
 }
 
-func requireSameConfState(t *testing.T, expected, actual *raftpb.ConfState) {
-	require.ElementsMatch(t, expected.Voters, actual.Voters)
-	require.ElementsMatch(t, expected.VotersOutgoing, actual.VotersOutgoing)
-	require.ElementsMatch(t, expected.Learners, actual.Learners)
-	require.False(t, actual.GetAutoLeave())
+func TestConfigurationIsUnappliedFromItsCommitOn(t *testing.T) {
+	for roles, expected := range map[string]bool{"vvvl": false, "vvv": true, "vvoi": true} {
+		r := &replica{state: &wire.RangeState{Range: parseRoles("vvvl")}}
+		r.log.changes = []loggedChange{{7, &wire.Change{Range: parseRoles(roles)}}}
+		r.log.Commit = 6
+		require.False(t, r.hasUnappliedConfiguration(), roles)
+		r.log.Commit = 7
+		require.Equal(t, expected, r.hasUnappliedConfiguration(), roles)
+	}
 }

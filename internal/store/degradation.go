@@ -4,6 +4,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	handOffScore        = 10
 	maxDegradationScore = 30
 	// handOffRetryTicks leaves time for writes between two transfers that fail.
-	handOffRetryTicks = 3 * leaderQuorumTicks
+	handOffRetryTicks = 3 * raft.QuorumTicks
 )
 
 // degradationMonitor notices that this store passes every failure detector and still makes a bad

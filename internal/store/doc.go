@@ -10,8 +10,8 @@
 // # A write
 //
 //	proposer     queues it, looks up its request ID and proposes one entry per range and round
-//	scheduler    takes the entry from Raft and hands it to the peers, the log and the announcer
-//	leadership   clamps acknowledgements to the witnessed prefix, so committed implies witnessed
+//	raft.Node    appends the entry, and passes it through raftHost to the log and the peers
+//	leadership   announces it, and limits the commit to the witnessed prefix
 //	applier      applies committed entries, after which the proposer replies
 //
 // # A read

@@ -1,15 +1,13 @@
 package store
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
-// Followers never tick Raft, whose timeouts come from a random source that a simulation cannot
-// seed. The store starts every election itself: at once when the leader's store fails, and after
-// a timeout when a leader whose store is alive goes silent.
+// The store starts every election: at once when the leader's store fails, and after a timeout when
+// a leader whose store is alive goes silent.
 const (
 	leaderTimeoutTicks = 30
 	// retryTicks doubles with each failed campaign, up to maxRetryDoublings times.
@@ -27,9 +25,9 @@ type electionTimer struct {
 	isPlanned bool
 	// isTransferVote means that the replica is the candidate of a transfer, or was asked to vote for it.
 	isTransferVote bool
-	// transfer is a MsgTimeoutNow that waits for committed entries to be applied. Raft ignores
-	// one that arrives while a conf change is unapplied.
-	transfer      *raftpb.Message
+	// transfer is a MsgTimeoutNow that waits until the entries up to transferIndex are applied, so that
+	// the new leader can take writes at once.
+	transfer      *raft.Message
 	transferIndex uint64
 }
 
@@ -60,30 +58,28 @@ func (r *replica) tickElection() {
 func (r *replica) campaign() {
 	s := r.store
 	r.forgetLeader()
-	if s.scheduler.campaignBudget == 0 || s.isStopping || !s.isHealthy() || !r.canCampaign() {
+	if s.scheduler.campaignBudget == 0 || s.isStopping || !s.isHealthy() || !r.canCampaign() || r.hasUnappliedConfiguration() {
 		r.election.ticksLeft = 1
 		return
 	}
 	s.scheduler.campaignBudget--
-	_ = r.raft.Campaign() // a local message cannot be refused
+	r.raft.Campaign()
 	r.election.failureCount++
 	r.expectElection()
 }
 
 // canCampaign reports whether the replica may vote for its own log.
-func (r *replica) canCampaign() bool { return r.isActive() && r.log.getLastPosition() >= r.fence.Floor }
+func (r *replica) canCampaign() bool { return r.isActive() && r.log.GetLastPosition() >= r.fence.Floor }
 
 // isVoteFenced reports whether granting a request could contradict what the replica has forgotten.
-func (r *replica) isVoteFenced(request *wire.RaftMessage) bool {
-	return routing.NewPosition(request.LogTerm, request.Index) < r.fence.Floor ||
-		raftpb.MessageType(request.Type) == raftpb.MsgVote && request.Term <= r.fence.Term
+func (r *replica) isVoteFenced(request *raft.Message) bool {
+	return request.Position < r.fence.Floor || request.Type == raft.MsgVote && request.Term <= r.fence.Term
 }
 
 // forgetLeader lets the replica grant votes, which it refuses while it has a leader.
 func (r *replica) forgetLeader() {
-	_ = r.raft.ForgetLeader() // a local message cannot be refused
-	r.drainReady()
-	r.store.scheduler.schedule(r)
+	r.raft.ForgetLeader()
+	r.handleRaftChanges()
 }
 
 // handlePeerDown reacts to the failure of a store that holds a replica of the range.
@@ -91,7 +87,7 @@ func (r *replica) handlePeerDown(member *wire.Replica) {
 	r.election.isTransferVote = false
 	switch {
 	case r.leader != nil:
-		r.raft.ReportUnreachable(uint64(member.Id))
+		r.raft.ReportUnreachable(member.Id)
 		if !r.hasLiveQuorum() {
 			r.wake() // to step down
 		}
@@ -130,9 +126,10 @@ func (r *replica) hasLiveQuorum() bool {
 	return routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
 }
 
-// acceptTransfer steps a waiting MsgTimeoutNow once Raft would act on it.
+// acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.
 func (r *replica) acceptTransfer() {
-	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex && r.canCampaign() {
+	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex &&
+		r.canCampaign() && !r.hasUnappliedConfiguration() {
 		r.election.transfer, r.election.isPlanned, r.election.isTransferVote = nil, true, true
 		r.step(transfer)
 	}

@@ -3,16 +3,14 @@ package store
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // An entry's data is a kind byte and a wire.Command. The byte lets the loop find the commands
-// that it must look at without decoding writes. A conf change has the same data as its context.
+// that it must look at without decoding writes.
 const (
 	writeEntryKind byte = 1
 	adminEntryKind byte = 2
@@ -30,37 +28,28 @@ func encodeCommand(command *wire.Command) []byte {
 	return data
 }
 
-func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChangeV2 }
-
-func isAdminEntry(entry *raftpb.Entry) bool {
-	return isConfChange(entry) || len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
+func isAdminEntry(entry raft.Entry) bool {
+	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
 // decodeCommand returns the command of entry, or nil for an empty entry. Writes share the
 // entry's memory. A descriptor outlives the entry, so it is copied.
-func decodeCommand(entry *raftpb.Entry) (*wire.Command, error) {
+func decodeCommand(entry raft.Entry) (*wire.Command, error) {
 	return decodeCommandInto(&wire.Command{}, entry)
 }
 
 // mustDecodeCommand is decodeCommand for the loop. A checksum has covered entry since a leader encoded it.
-func mustDecodeCommand(entry *raftpb.Entry) *wire.Command {
+func mustDecodeCommand(entry raft.Entry) *wire.Command {
 	command, err := decodeCommand(entry)
 	if err != nil {
-		panic(fmt.Sprintf("decode entry %s: %v", getEntryPosition(entry), err))
+		panic(fmt.Sprintf("decode entry %s: %v", entry.Position, err))
 	}
 	return command
 }
 
 // decodeCommandInto is like decodeCommand, but fills the empty command instead of a new one.
-func decodeCommandInto(command *wire.Command, entry *raftpb.Entry) (*wire.Command, error) {
+func decodeCommandInto(command *wire.Command, entry raft.Entry) (*wire.Command, error) {
 	data := entry.Data
-	if isConfChange(entry) {
-		change := &raftpb.ConfChangeV2{}
-		if err := proto.Unmarshal(data, change); err != nil {
-			return nil, err
-		}
-		data = change.Context
-	}
 	if len(data) == 0 {
 		return nil, nil
 	}

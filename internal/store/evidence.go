@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
@@ -58,8 +56,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
 		switch {
-		case r != nil && r.raft != nil:
-			r.drainReady()
+		case r != nil && r.id != 0:
 			response.Replicas = append(response.Replicas, r.GetEvidence())
 			s.recovery.AddContact(rangeID, request.From)
 		case r == nil && !s.replicas.mayReplay(rangeID):
@@ -80,7 +77,7 @@ func (s *Store) getFenceOfNewReplica(d *wire.Descriptor) recovery.Fence {
 
 // GetEvidence implements recovery.Replica.
 func (r *replica) GetEvidence() *wire.ReplicaEvidence {
-	evidence := &wire.ReplicaEvidence{RangeId: r.getRangeID(), Term: r.log.term, LastPosition: uint64(r.log.getLastPosition())}
+	evidence := &wire.ReplicaEvidence{RangeId: r.getRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition())}
 	for d, isCommitted := range r.log.listDescriptors(r.descriptor()) {
 		if isCommitted {
 			evidence.Committed = d
@@ -97,10 +94,8 @@ func (r *replica) GetFence() recovery.Fence { return r.fence }
 // SetFence implements recovery.Replica.
 func (r *replica) SetFence(fence recovery.Fence) {
 	r.fence = fence
-	if fence.Term > r.log.term {
-		// Raft adopts the term of any response, and a follower does nothing else with this one.
-		r.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(r.id)), To: new(uint64(r.id)), Term: new(fence.Term)})
-	}
+	r.raft.AdoptTerm(fence.Term)
+	r.handleRaftChanges()
 }
 
 // HasLeader implements recovery.Replica.
@@ -108,9 +103,9 @@ func (r *replica) HasLeader() bool { return r.leaderID != 0 }
 
 // isolateDivergedLog stops a replica whose range went on without entries that it has committed.
 // Nothing replaces or removes a stopped replica, so its data stays for the operator.
-func (r *replica) isolateDivergedLog(message *wire.RaftMessage) {
+func (r *replica) isolateDivergedLog(leaderTerm uint64) {
 	r.store.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
-		"range", r.getRangeID(), "commit_index", r.log.commit, "leader_term", message.Term)
+		"range", r.getRangeID(), "commit_index", r.log.Commit, "leader_term", leaderTerm)
 	r.store.metrics.divergedReplicas.Inc()
 	r.stop()
 }

@@ -32,7 +32,7 @@ func (l *leadership) handleImport(c call, load *wire.Import) {
 	default:
 		command := l.newCommand()
 		command.Import = load
-		l.change = &proposedChange{index: r.log.getLastIndex() + 1, call: c}
-		l.finishProposal(r.raft.Propose(encodeCommand(command)))
+		l.change = &proposedChange{index: r.log.GetLastIndex() + 1, call: c}
+		l.propose(command)
 	}
 }

@@ -2,12 +2,7 @@ package store
 
 import (
 	"cmp"
-	"fmt"
-	"math"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
+	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/witness"
@@ -31,6 +26,8 @@ type leadership struct {
 	gate    *witness.Gate
 	// announcedIndex is the last entry that the gate knows of.
 	announcedIndex uint64
+	// seenCommit is the commit index at the last call of broadcastUrgentCommit.
+	seenCommit uint64
 	// isEstablished means that an entry of this term is applied, and so all earlier ones.
 	isEstablished bool
 	hasEnded      bool
@@ -45,13 +42,9 @@ type leadership struct {
 	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
 	// exceeded maxSuccessorBacklog.
 	applyBacklogs map[uint32]uint64
-	// mayBeProbing means that an empty append in the next Ready may be looking for a follower's log end.
-	mayBeProbing bool
-	idleTicks    int
+	idleTicks     int
 	// frozenTicks counts while the range is frozen, during which it stays awake.
 	frozenTicks int
-	// transferTicks is positive while Raft drops proposals because of a transfer.
-	transferTicks int
 	// blockedTicks counts while the gate stays at blockedIndex, and blockedTickLimit backs off.
 	blockedTicks, blockedTickLimit int
 	blockedIndex                   uint64
@@ -61,8 +54,8 @@ type leadership struct {
 
 func (r *replica) startLeadership() {
 	r.leader = &leadership{
-		replica: r, term: r.log.term, gate: witness.NewGate(r.log.commit), announcedIndex: r.log.commit,
-		blockedTickLimit: blockedGateTicks,
+		replica: r, term: r.log.Term, gate: witness.NewGate(r.log.Commit), announcedIndex: r.log.Commit,
+		seenCommit: r.log.Commit, blockedTickLimit: blockedGateTicks,
 	}
 	r.store.metrics.leaders.Inc()
 	if !r.election.isPlanned {
@@ -73,6 +66,7 @@ func (r *replica) startLeadership() {
 // establish runs once the first entry of the term is applied.
 func (l *leadership) establish() {
 	l.isEstablished = true
+	l.replica.store.scheduler.scheduleReadRound(l)
 	l.replica.store.load.startTracking(l)
 	l.replica.store.controllers.start(l)
 }
@@ -96,83 +90,62 @@ func (l *leadership) end() {
 
 // canPropose reports whether an entry stamped with the applied descriptor would take effect.
 func (l *leadership) canPropose() bool {
-	l.replica.drainReady()
-	return !l.hasEnded && l.isEstablished && l.change == nil && l.transferTicks == 0
-}
-
-// shouldSendAppend reports whether a MsgApp is of use to its follower. Raft treats one that is not
-// sent as lost, and probes again after the next heartbeat.
-func (l *leadership) shouldSendAppend(message *raftpb.Message) bool {
-	if len(message.GetEntries()) == 0 {
-		return l.needsEmptyAppends()
-	}
-	return l.applyBacklogs[uint32(message.GetTo())] < maxUnappliedEntries
-}
-
-// needsEmptyAppends reports whether appends without entries are worth sending. Raft sends one to
-// each follower after every commit, which doubles the messages of a range with small batches. For
-// writes, the next append or heartbeat carries the commit index soon enough.
-func (l *leadership) needsEmptyAppends() bool {
-	return l.mayBeProbing || !l.isEstablished || l.change != nil || l.transferTicks > 0
+	return !l.hasEnded && l.isEstablished && l.change == nil && l.replica.raft.CanPropose()
 }
 
 // newCommand returns a command with the stamp of the applied descriptor.
 func (l *leadership) newCommand() *wire.Command {
-	d := l.replica.descriptor()
-	return &wire.Command{
-		WitnessEpoch: d.WitnessEpoch, Witnesses: d.Witnesses, UnixNanoseconds: l.replica.store.loop.WallTime().UnixNano(),
-	}
+	r := l.replica
+	return &wire.Command{WitnessEpoch: r.descriptor().WitnessEpoch, UnixNanoseconds: r.store.loop.WallTime().UnixNano()}
 }
 
-// finishProposal sends the entry that was just proposed to the log, the peers and the witnesses.
-func (l *leadership) finishProposal(err error) {
+// propose sends an entry to the log, the peers and the witnesses. It requires canPropose.
+func (l *leadership) propose(command *wire.Command) {
 	r := l.replica
-	if err != nil {
-		panic(fmt.Sprintf("range %d dropped a proposal in term %d: %v", r.getRangeID(), l.term, err))
-	}
+	r.raft.Propose(encodeCommand(command))
 	r.wake()
-	r.drainReady()
+	r.handleRaftChanges()
 }
 
 // announceNewEntries announces every entry that the gate does not know of: in a new term, all
-// entries above the commit index, each to the witnesses in its own stamp.
+// entries above the commit index, each to the witnesses of its own stamp.
 func (l *leadership) announceNewEntries() {
 	r := l.replica
-	witnessed := l.gate.Witnessed()
-	for _, entry := range r.log.getEntriesAfter(max(l.announcedIndex, r.log.base.Index())) {
-		command := l.writes.findCommand(entry.GetIndex())
+	if l.announcedIndex == r.log.GetLastIndex() {
+		return
+	}
+	for _, entry := range r.log.GetEntriesAfter(l.announcedIndex) {
+		l.announcedIndex = entry.Position.Index()
+		command := l.writes.findCommand(l.announcedIndex)
 		if command == nil {
 			command = mustDecodeCommand(entry)
 		}
-		announcement := newAnnouncement(r.getRangeID(), getEntryPosition(entry), command)
-		r.store.announcer.Announce(r.getRangeID(), l.gate, entry.GetIndex(), announcement, command.GetWitnesses())
-		l.announcedIndex = entry.GetIndex()
+		announcement := newAnnouncement(r.getRangeID(), entry.Position, command)
+		witnesses := r.log.findWitnesses(r.descriptor(), command.GetWitnessEpoch())
+		r.store.announcer.Announce(r.getRangeID(), l.gate, l.announcedIndex, announcement, witnesses)
 	}
-	if l.gate.Witnessed() > witnessed {
-		l.repeatAcknowledgements()
-	}
+	r.raft.RaiseCommitLimit(l.gate.Witnessed())
 }
 
 func (s *Store) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
 	if r := s.replicas.get(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
-		r.leader.repeatAcknowledgements()
+		r.raft.RaiseCommitLimit(gate.Witnessed())
+		r.handleRaftChanges()
 	}
 }
 
-// repeatAcknowledgements steps again the acknowledgements that the gate has clamped.
-func (l *leadership) repeatAcknowledgements() {
+// broadcastUrgentCommit tells the followers at once of a commit that may change the descriptor. For
+// writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
+func (l *leadership) broadcastUrgentCommit() {
 	r := l.replica
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if index := l.gate.GetRealIndex(id); index > progress.Match {
-			r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(uint64(r.id)), Term: new(l.term), Index: &index})
-		}
-	})
+	if r.log.Commit > l.seenCommit && (!l.isEstablished || l.change != nil) {
+		r.raft.BroadcastCommit()
+	}
+	l.seenCommit = r.log.Commit
 }
 
 func (l *leadership) tick() {
 	r := l.replica
-	r.raft.Tick()
-	l.transferTicks = max(0, l.transferTicks-1)
 	l.expireWrites()
 	r.store.reporter.markBlocking(l.gateMonitor.Tick(l.gate))
 	l.transferIfGateIsBlocked()
@@ -182,47 +155,38 @@ func (l *leadership) tick() {
 	if l.hasEnded {
 		return
 	}
-	r.store.proposer.schedule(l)
-
-	isCaughtUp := true
-	replicatedIndex := uint64(math.MaxUint64)
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		replicatedIndex = min(replicatedIndex, progress.Match)
-		if progress.Match < r.log.getLastIndex() && r.store.peers.isLive(r.getStoreID(uint32(id))) {
-			isCaughtUp = false
-		}
-	})
-	r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
+	r.replicatedIndex = max(r.replicatedIndex, r.raft.GetReplicatedIndex())
 	r.truncateLog()
-	if l.idleTicks++; l.idleTicks >= quiesceTicks && isCaughtUp && l.isIdle() {
+	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {
 		l.quiesce()
+		return
 	}
+	r.store.proposer.schedule(l)
+	r.raft.Tick()
+	r.handleRaftChanges()
 }
 
 func (l *leadership) isIdle() bool {
 	r := l.replica
+	isLagging := func(member memberAddress) bool {
+		hasBacklog := l.applyBacklogs[member.replicaID] > 0 // Only heartbeats reveal its end.
+		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.store.peers.isLive(member.storeID)
+	}
 	return l.canPropose() && l.reconfiguration == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
-		r.descriptor().FrozenFor == nil &&
-		len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.getLastIndex() && r.hasLiveQuorum()
+		r.descriptor().FrozenFor == nil && len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.GetLastIndex() &&
+		!slices.ContainsFunc(r.members.addresses, isLagging) && r.hasLiveQuorum()
 }
 
 // quiesce stops ticks and heartbeats. A follower that misses this last heartbeat times out, and
 // its pre-vote wakes the leader.
 func (l *leadership) quiesce() {
-	r := l.replica
-	r.isAwake = false
+	l.replica.isAwake = false
 	l.writes = writeQueue{isScheduled: l.writes.isScheduled} // an idle range keeps no buffers
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id != uint64(r.id) && progress.Match == r.log.commit {
-			r.sendEncoded(&wire.RaftMessage{
-				Type: uint32(raftpb.MsgHeartbeat), To: uint32(id), Term: l.term, Commit: r.log.commit, Quiesce: true,
-			})
-		}
-	})
+	l.replica.raft.Quiesce()
 }
 
 // transferIfGateIsBlocked passes leadership to a follower that reaches the witnesses when this
-// store does not. Raft's own transfer would wait for the clamped index to reach the last entry.
+// store does not. An orderly transfer would wait for the last entry to commit.
 func (l *leadership) transferIfGateIsBlocked() {
 	r := l.replica
 	var successor *wire.Replica
@@ -236,7 +200,7 @@ func (l *leadership) transferIfGateIsBlocked() {
 		l.blockedTicks = 0
 	} else if l.blockedTicks++; l.blockedTicks >= l.blockedTickLimit {
 		l.blockedTicks, l.blockedTickLimit = 0, min(2*l.blockedTickLimit, 16*blockedGateTicks)
-		r.sendEncoded(&wire.RaftMessage{Type: uint32(raftpb.MsgTimeoutNow), To: successor.Id, Term: l.term})
+		r.raft.SendTimeoutNow(successor.Id)
 	}
 }
 
@@ -247,7 +211,7 @@ func (l *leadership) findBestFollower(isEligible func(member *wire.Replica) bool
 		if member.Id == r.id || member.Role == roleLearner || !r.store.peers.canLead(member.Store.Id) || !isEligible(member) {
 			continue
 		}
-		if best == nil || l.gate.GetRealIndex(uint64(member.Id)) > l.gate.GetRealIndex(uint64(best.Id)) {
+		if best == nil || r.raft.GetMatchIndex(member.Id) > r.raft.GetMatchIndex(best.Id) {
 			best = member
 		}
 	}
@@ -257,8 +221,8 @@ func (l *leadership) findBestFollower(isEligible func(member *wire.Replica) bool
 // isCaughtUp reports whether member can reach the end of the log within about a round trip.
 func (l *leadership) isCaughtUp(member *wire.Replica) bool {
 	const maxLagEntries = 16
-	index := l.gate.GetRealIndex(uint64(member.Id))
-	return index > 0 && index+maxLagEntries >= l.replica.log.commit && l.replica.store.peers.isLive(member.Store.Id)
+	index := l.replica.raft.GetMatchIndex(member.Id)
+	return index > 0 && index+maxLagEntries >= l.replica.log.Commit && l.replica.store.peers.isLive(member.Store.Id)
 }
 
 func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64) {
@@ -294,10 +258,8 @@ func (l *leadership) canSucceed(member *wire.Replica) bool {
 }
 
 func (l *leadership) transferTo(successor *wire.Replica) {
-	if l.transferTicks == 0 {
-		l.transferTicks = leaderQuorumTicks + 1 // Raft abandons a transfer one tick earlier
-		l.replica.raft.TransferLeader(uint64(successor.Id))
-		l.replica.wake()
-		l.replica.store.scheduler.schedule(l.replica)
+	if r := l.replica; r.raft.CanPropose() {
+		r.raft.TransferLeadership(successor.Id)
+		r.wake()
 	}
 }

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
@@ -44,8 +43,17 @@ type logBatch struct {
 	number        uint64
 	advancesMark  bool
 	startsSegment bool
-	callbacks     []func()
+	// messages and callbacks wait for the batch to be durable.
+	messages  []waitingMessage
+	callbacks []func()
 }
+
+type waitingMessage struct {
+	replica *replica
+	message raft.Message
+}
+
+func (b *logBatch) isAwaited() bool { return len(b.messages) > 0 || len(b.callbacks) > 0 }
 
 func newLogWriter(s *Store, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
 	w := &logWriter{store: s, file: file, mark: bootMark, open: &logBatch{number: 1}, other: &logBatch{}}
@@ -53,35 +61,22 @@ func newLogWriter(s *Store, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
 	return w
 }
 
-// save records the entries and the hard state of a MsgStorageAppend, in memory and in the batch.
-func (w *logWriter) save(r *replica, message *raftpb.Message) {
-	if entries := message.GetEntries(); len(entries) > 0 {
-		r.log.append(entries)
-		w.open.Append(r.getGroupID(), entries)
-		w.markWritten(r)
-	}
-	if message.Term == nil {
-		return
-	}
-	if message.GetTerm() != r.log.term || message.GetVote() != r.log.vote {
-		w.markWritten(r)
-	}
-	r.log.term, r.log.vote, r.log.commit = message.GetTerm(), message.GetVote(), message.GetCommit()
-	w.saveHardState(r)
+func (w *logWriter) saveEntries(r *replica, entries []raft.Entry) {
+	w.open.Append(r.getGroupID(), entries)
+	w.markWritten(r)
 }
 
 // reset records that the log of r starts anew at its base.
 func (w *logWriter) reset(r *replica) {
-	w.open.Reset(r.getGroupID(), r.log.base)
-	w.saveHardState(r)
-	w.markWritten(r)
+	w.open.Reset(r.getGroupID(), r.log.GetBase())
+	w.saveHardState(r, true)
 }
 
 // startSegment calls done once a new segment is durable that holds all that the replicas need
 // beyond their applied state.
 func (w *logWriter) startSegment(done func()) {
 	w.onSegmentStarted = done
-	w.runAfterSync(w.open.number, func() {})
+	w.runAfterSync(func() {})
 }
 
 // saveSegmentHeader must fill an empty batch: an earlier record could continue entries that only
@@ -89,20 +84,21 @@ func (w *logWriter) startSegment(done func()) {
 func (w *logWriter) saveSegmentHeader() {
 	w.open.startsSegment = true
 	for _, r := range w.store.replicas.list() {
-		if r.raft == nil {
+		if r.id == 0 {
 			continue
 		}
 		w.open.Rebase(r.getGroupID(), r.getApplied())
-		if entries := r.log.getEntriesAfter(r.getApplied().Index()); len(entries) > 0 {
-			w.open.Append(r.getGroupID(), entries)
-		}
-		w.saveHardState(r)
+		w.open.Append(r.getGroupID(), r.log.GetEntriesAfter(r.getApplied().Index()))
+		w.saveHardState(r, false)
 	}
 	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
 }
 
-func (w *logWriter) saveHardState(r *replica) {
-	w.open.SetHardState(r.getGroupID(), r.log.term, r.log.vote, r.log.commit)
+func (w *logWriter) saveHardState(r *replica, mustSync bool) {
+	w.open.SetHardState(r.getGroupID(), r.log.HardState)
+	if mustSync {
+		w.markWritten(r)
+	}
 }
 
 // saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
@@ -117,17 +113,29 @@ func (w *logWriter) markWritten(r *replica) {
 	r.lastWrite, w.open.advancesMark = w.open.number, true
 }
 
-// runAfterSync calls callback once the batch with the given number is durable.
-func (w *logWriter) runAfterSync(number uint64, callback func()) {
-	switch {
-	case number <= w.syncedNumber:
-		callback()
-	case number == w.open.number:
-		w.open.callbacks = append(w.open.callbacks, callback)
-		w.scheduleWrite()
-	default:
-		w.other.callbacks = append(w.other.callbacks, callback)
+func (w *logWriter) isSynced(number uint64) bool { return number <= w.syncedNumber }
+
+// awaitBatch returns the batch with number, which must not be durable yet, and sees to its write.
+func (w *logWriter) awaitBatch(number uint64) *logBatch {
+	if number != w.open.number {
+		return w.other
 	}
+	if !w.open.isAwaited() {
+		w.scheduleWrite()
+	}
+	return w.open
+}
+
+// runAfterSync calls callback once all that has been saved is durable.
+func (w *logWriter) runAfterSync(callback func()) {
+	batch := w.awaitBatch(w.open.number)
+	batch.callbacks = append(batch.callbacks, callback)
+}
+
+// deliverAfterSync delivers message once r.lastWrite, which is not durable yet, is.
+func (w *logWriter) deliverAfterSync(r *replica, message *raft.Message) {
+	batch := w.awaitBatch(r.lastWrite)
+	batch.messages = append(batch.messages, waitingMessage{r, *message})
 }
 
 func (w *logWriter) tick() {
@@ -182,13 +190,19 @@ func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
 	if batch.startsSegment {
 		w.bytesSinceCheckpoint = 0
 	}
+	for index := range batch.messages {
+		waiting := &batch.messages[index]
+		waiting.replica.deliver(&waiting.message)
+	}
 	for _, callback := range batch.callbacks {
 		callback()
 	}
 	batch.Clear()
+	clear(batch.messages)
 	clear(batch.callbacks)
+	batch.messages = batch.messages[:0]
 	batch.callbacks, batch.advancesMark, batch.startsSegment = batch.callbacks[:0], false, false
-	if len(w.open.callbacks) > 0 {
+	if w.open.isAwaited() {
 		w.scheduleWrite()
 	}
 }

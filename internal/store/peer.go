@@ -6,21 +6,17 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-const (
-	// maxBatchBytes splits what one iteration sends into frames below the transport's limit.
-	maxBatchBytes = 4 << 20
-	// maxBufferedBytes is the backlog of a connection at which Raft messages are dropped.
-	maxBufferedBytes = 32 << 20
-)
-
-// peer is another store. Each of the two sends on a connection that it has dialed itself.
+// peer is another store. Each of the two sends on connections that it has dialed itself.
 type peer struct {
-	member   *wire.Member
-	outbound *rpc.Peer
-	inbound  event.Conn
+	member *wire.Member
+	// bulk carries appends, and control everything else, so that heartbeats, votes and acknowledgements
+	// never queue behind entries. Only control decides whether the peer is live. A leader notices a lost
+	// append by itself, because it stays awake until its entries are acknowledged.
+	control, bulk outbox
+	// inbound is the peer's control connection.
+	inbound event.Conn
 	// rangeCount is the number of local descriptors that name the peer.
 	rangeCount int
 	// unneededTicks counts the ticks since either side last had a range that names the other.
@@ -43,7 +39,6 @@ type peer struct {
 	// which would replace the proof of a rollback.
 	hasConfirmed bool
 
-	outbox         []*wire.RaftMessage
 	isHeartbeatDue bool
 }
 
@@ -61,20 +56,16 @@ func (p *peer) getClockOffset() time.Duration {
 	return time.Duration(p.heartbeat.ReceiverLagNanoseconds)/2 - p.lag/2
 }
 
-// takeMessages removes up to about maxBatchBytes of messages from the outbox.
-func (p *peer) takeMessages() []*wire.RaftMessage {
-	const messageOverheadBytes = 64
-	count, byteCount := 0, 0
-	for count < len(p.outbox) && byteCount < maxBatchBytes {
-		byteCount += messageOverheadBytes
-		for _, entry := range p.outbox[count].Entries {
-			byteCount += messageOverheadBytes + len(entry.Data)
-		}
-		count++
+func (p *peer) close() {
+	p.control.conn.Close()
+	p.bulk.conn.Close()
+}
+
+// checkConnections replaces the connections that do not reach the peer.
+func (p *peer) checkConnections() {
+	if !p.heartbeat.GetHearsReceiver() {
+		p.control.conn.Close()
+	} else if p.isLive {
+		p.bulk.sendPing()
 	}
-	messages := p.outbox[:count]
-	if p.outbox = p.outbox[count:]; len(p.outbox) == 0 {
-		p.outbox = nil
-	}
-	return messages
 }

@@ -51,8 +51,9 @@ func newPeerSet(s *Store, marks map[uint32]*wire.Mark) *peerSet {
 func (s *peerSet) getOrAdd(member *wire.Member) *peer {
 	p := s.byID[member.Id]
 	if p == nil {
-		p = &peer{member: member.CloneVT(), outbound: rpc.NewPeer(s.store.loop, member.Address)}
-		p.outbound.OnDisconnect = func(error) { s.markSilent(p) }
+		p = &peer{member: member.CloneVT()}
+		p.control.conn, p.bulk.conn = rpc.NewMemberPeer(s.store.loop, p.member), rpc.NewMemberPeer(s.store.loop, p.member)
+		p.control.conn.OnDisconnect = func(error) { s.markSilent(p) }
 		s.byID[member.Id], s.ordered = p, append(s.ordered, p)
 		s.sendHeartbeat(p)
 	}
@@ -72,7 +73,7 @@ func (s *peerSet) countRange(d *wire.Descriptor, delta int) {
 
 func (s *peerSet) close() {
 	for _, p := range s.ordered {
-		p.outbound.Close()
+		p.close()
 	}
 }
 
@@ -140,15 +141,28 @@ func (s *peerSet) recordMark(storeID uint32, mark *wire.Mark) {
 	}
 }
 
-// send queues a Raft message, or drops it if it could not be of use.
-func (s *peerSet) send(storeID uint32, message *wire.RaftMessage) (isQueued bool) {
+// openOutbox returns the outbox for a message that is about to be added, or nil if it could not be of use.
+func (s *peerSet) openOutbox(storeID uint32, isBulk bool) *outbox {
 	p := s.byID[storeID]
-	if p == nil || !p.isLive || !s.store.isHealthy() || p.outbound.BufferedBytes() > maxBufferedBytes {
-		return false
+	if p == nil || !p.isLive || !s.store.isHealthy() {
+		return nil
 	}
-	p.outbox = append(p.outbox, message)
+	outbox := &p.control
+	if isBulk {
+		outbox = &p.bulk
+	}
+	if outbox.isFull() {
+		return nil
+	}
 	s.flusher.Schedule()
-	return true
+	return outbox
+}
+
+// sendNotice queues a message that is not one of Raft's, or drops it if it could not be of use.
+func (s *peerSet) sendNotice(storeID uint32, notice *wire.RaftMessage) {
+	if outbox := s.openOutbox(storeID, false); outbox != nil {
+		outbox.addNotice(notice)
+	}
 }
 
 func (s *peerSet) sendHeartbeat(p *peer) {
@@ -163,21 +177,30 @@ func (s *peerSet) sendHeartbeats() {
 }
 
 func (s *peerSet) flush() {
-	store := s.store
+	if s.store.isHalted {
+		return
+	}
 	for _, p := range s.ordered {
-		for !store.isHalted && (p.isHeartbeatDue || len(p.outbox) > 0) {
-			batch := &wire.StoreBatch{
-				From: store.self, ToStoreId: p.member.Id, ClusterId: store.clusterID, BootEpoch: store.log.mark.BootEpoch, Messages: p.takeMessages(),
-			}
-			if p.hasConfirmed {
-				batch.Mark = store.log.mark
-			}
+		if p.isHeartbeatDue || len(p.control.messages) > 0 {
+			header := s.newBatchHeader(p, false)
 			if p.isHeartbeatDue {
-				batch.Heartbeat, p.isHeartbeatDue = s.newHeartbeat(p), false
+				header.Heartbeat, p.isHeartbeatDue = s.newHeartbeat(p), false
 			}
-			p.outbound.Send(&wire.Message{Body: &wire.Message_StoreBatch{StoreBatch: batch}})
+			p.control.flush(header)
+		}
+		if len(p.bulk.messages) > 0 {
+			p.bulk.flush(s.newBatchHeader(p, true))
 		}
 	}
+}
+
+func (s *peerSet) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
+	mark := s.store.log.mark
+	header := &wire.StoreBatch{From: s.store.self, ToStoreId: p.member.Id, BootEpoch: mark.BootEpoch, IsBulk: isBulk}
+	if p.hasConfirmed {
+		header.Mark = mark
+	}
+	return header
 }
 
 func (s *peerSet) newHeartbeat(p *peer) *wire.StoreHeartbeat {
@@ -198,8 +221,8 @@ func (s *peerSet) tick() {
 		if !p.isLive {
 			s.countDownTick(p)
 		}
-		if !p.heartbeat.GetHearsReceiver() && s.store.tickCount%peerRedialTicks == 0 {
-			p.outbound.Close()
+		if s.store.tickCount%peerRedialTicks == 0 {
+			p.checkConnections()
 		}
 		if p.unneededTicks++; p.rangeCount > 0 {
 			p.unneededTicks = 0
@@ -209,7 +232,7 @@ func (s *peerSet) tick() {
 		if p.unneededTicks < peerLingerTicks {
 			return false
 		}
-		p.outbound.Close()
+		p.close()
 		delete(s.byID, p.member.Id)
 		return true
 	})
@@ -238,7 +261,7 @@ func (s *peerSet) isLongDown(storeID uint32) bool {
 
 func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	store := s.store
-	if store.self.Id == 0 || batch.ToStoreId != store.self.Id || batch.ClusterId != store.clusterID || batch.From.GetId() == 0 {
+	if store.self.Id == 0 || batch.ToStoreId != store.self.Id || batch.From.GetId() == 0 {
 		return
 	}
 	isNeeded := batch.Heartbeat.GetSharesRange() || len(batch.Messages) > 0
@@ -253,7 +276,9 @@ func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 		p.bootEpoch = batch.BootEpoch
 		s.markSilent(p)
 	}
-	p.inbound, p.silentTicks = conn, 0
+	if !batch.IsBulk {
+		p.inbound, p.silentTicks = conn, 0
+	}
 	if isNeeded {
 		p.unneededTicks = 0
 	}
@@ -307,6 +332,9 @@ func (s *peerSet) setLive(p *peer, isLive bool) {
 	}
 	if p.isLive, p.downTicks = isLive, 0; isLive {
 		s.store.withdrawDeclaredLoss(p.member.Id)
+		p.bulk.sendPing() // connects before the first append
+	} else {
+		p.bulk.conn.Close()
 	}
 	s.store.logger.Info("a peer's liveness changed", "peer", p.member.Address, "is_live", isLive)
 	s.sendHeartbeat(p)

@@ -3,9 +3,8 @@ package store
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 const (
@@ -28,8 +27,8 @@ type bufferedPreVote struct {
 
 // add ignores any other type of message, and drops a request while the buffer is full.
 func (b *preVoteBuffer) add(fromStoreID uint32, message *wire.RaftMessage) {
-	if raftpb.MessageType(message.Type) == raftpb.MsgPreVote && len(b.requests) < maxBufferedPreVotes {
-		b.requests = append(b.requests, bufferedPreVote{fromStoreID, message, b.store.tickCount + preVoteRetentionTicks})
+	if raft.MessageType(message.Type) == raft.MsgPreVote && len(b.requests) < maxBufferedPreVotes {
+		b.requests = append(b.requests, bufferedPreVote{fromStoreID, message.CloneVT(), b.store.tickCount + preVoteRetentionTicks})
 	}
 }
 

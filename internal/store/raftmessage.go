@@ -1,61 +1,60 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // maxUnappliedEntries is how far a follower's state may trail its commit index before its leader stops
-// sending it entries. With maxInflightBytes that bounds the follower's memory, and it slows the leader
+// sending it entries. With Raft's window that bounds the follower's memory, and it slows the leader
 // if a quorum trails. A follower that dropped the entries itself would be sent each several times.
 const maxUnappliedEntries = 1024
 
 func (r *replica) countUnappliedEntries() uint64 {
-	return r.log.commit - min(r.log.commit, r.getApplied().Index())
+	return r.log.Commit - min(r.log.Commit, r.getApplied().Index())
 }
 
-func (r *replica) send(message *raftpb.Message) {
-	encoded := &wire.RaftMessage{
-		Type: uint32(message.GetType()), To: uint32(message.GetTo()), Term: message.GetTerm(),
-		LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
-		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
+// send queues message, unless it could not be of use.
+func (r *replica) send(message *raft.Message) (isSent bool) {
+	if len(message.Entries) > 0 && r.leader != nil && r.leader.applyBacklogs[message.To] >= maxUnappliedEntries {
+		return false
 	}
-	for _, entry := range message.GetEntries() {
-		encoded.Entries = append(encoded.Entries, &wire.RaftEntry{
-			Term: entry.GetTerm(), Index: entry.GetIndex(), Type: uint32(entry.GetType()), Data: entry.GetData(),
-		})
+	// MsgTimeoutNow must not overtake the appends that let its receiver win.
+	isBulk := message.Type == raft.MsgAppend || message.Type == raft.MsgTimeoutNow
+	outbox := r.store.peers.openOutbox(r.getStoreID(message.To), isBulk)
+	if outbox == nil {
+		return false
 	}
-	if r.sendEncoded(encoded) && message.GetType() == raftpb.MsgApp {
+	encoded := outbox.addMessage(message.Entries)
+	encoded.RangeId, encoded.Type, encoded.From, encoded.To = r.getRangeID(), uint32(message.Type), message.From, message.To
+	encoded.Term, encoded.Position, encoded.Index = message.Term, uint64(message.Position), message.Index
+	encoded.Commit, encoded.ReadRound = message.Commit, message.ReadRound
+	encoded.IsQuiescing, encoded.IsRejection, encoded.IsTransfer = message.IsQuiescing, message.IsRejection, message.IsTransfer
+	if r.leader != nil {
+		encoded.ReplicatedIndex = r.replicatedIndex
+	} else {
+		encoded.UnappliedCount = r.countUnappliedEntries()
+	}
+	if message.Type == raft.MsgAppend {
 		r.wake() // the append wakes the follower, which then expects heartbeats
 	}
+	return true
 }
 
-func (r *replica) sendEncoded(message *wire.RaftMessage) (isSent bool) {
-	message.RangeId, message.From = r.getRangeID(), r.id
-	if r.leader != nil {
-		message.ReplicatedIndex = r.replicatedIndex
-	} else {
-		message.UnappliedCount = r.countUnappliedEntries()
-	}
-	return r.store.peers.send(r.getStoreID(message.To), message)
-}
-
-func decodeRaftMessage(message *wire.RaftMessage) *raftpb.Message {
-	decoded := &raftpb.Message{
-		Type: new(raftpb.MessageType(message.Type)), From: new(uint64(message.From)), To: new(uint64(message.To)),
-		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,
-		Reject: &message.Reject, RejectHint: &message.RejectHint, Context: message.Context,
-	}
+// decodeRaftMessage appends the entries to buffer. It copies their data, so message can be recycled.
+func decodeRaftMessage(message *wire.RaftMessage, buffer []raft.Entry) raft.Message {
 	for _, entry := range message.Entries {
-		decoded.Entries = append(decoded.Entries, &raftpb.Entry{
-			Term: &entry.Term, Index: &entry.Index, Type: new(raftpb.EntryType(entry.Type)), Data: entry.Data,
-		})
+		buffer = append(buffer, raft.Entry{Position: routing.Position(entry.Position), Data: bytes.Clone(entry.Data)})
 	}
-	return decoded
+	return raft.Message{
+		Type: raft.MessageType(message.Type), From: message.From, To: message.To, Term: message.Term,
+		Position: routing.Position(message.Position), Index: message.Index, Commit: message.Commit, ReadRound: message.ReadRound,
+		IsQuiescing: message.IsQuiescing, IsRejection: message.IsRejection, IsTransfer: message.IsTransfer, Entries: buffer,
+	}
 }
 
 // handleRaftMessage finds the addressee of a message from another store.
@@ -80,7 +79,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 
 // recordUnlistedSender notes the store of a sender that is newer than the applied descriptor.
 func (r *replica) recordUnlistedSender(storeID, replicaID uint32) {
-	if replicaID < r.descriptor().NextReplicaId {
+	if r.members.findStoreID(replicaID) != 0 || replicaID < r.descriptor().NextReplicaId {
 		return
 	}
 	if r.unlistedSenders == nil {
@@ -91,43 +90,37 @@ func (r *replica) recordUnlistedSender(storeID, replicaID uint32) {
 
 // answerForAbsentReplica sends a notice in place of the response to a request.
 func (s *Store) answerForAbsentReplica(fromStoreID uint32, request *wire.RaftMessage, isDestroyed bool) {
-	responseType, isRequest := responseTypes[raftpb.MessageType(request.Type)]
-	if !isRequest {
+	responseType := raft.MessageType(request.Type).GetResponseType()
+	if responseType == 0 {
 		return
 	}
 	if !isDestroyed {
 		s.preVotes.add(fromStoreID, request)
 	}
-	s.peers.send(fromStoreID, &wire.RaftMessage{
+	s.peers.sendNotice(fromStoreID, &wire.RaftMessage{
 		RangeId: request.RangeId, From: request.To, To: request.From, IsMissing: !isDestroyed, IsDestroyed: isDestroyed,
-		Type: uint32(responseType), Term: request.Term, Index: request.Index + uint64(len(request.Entries)), Context: request.Context,
+		Type: uint32(responseType), Term: request.Term, ReadRound: request.ReadRound,
+		Index: routing.Position(request.Position).Index() + uint64(len(request.Entries)),
 	})
 }
 
-var responseTypes = map[raftpb.MessageType]raftpb.MessageType{
-	raftpb.MsgApp: raftpb.MsgAppResp, raftpb.MsgHeartbeat: raftpb.MsgHeartbeatResp,
-	raftpb.MsgPreVote: raftpb.MsgPreVoteResp, raftpb.MsgVote: raftpb.MsgVoteResp,
-}
-
 func (r *replica) receive(fromStoreID uint32, message *wire.RaftMessage) {
-	d := r.descriptor()
-	sender := routing.FindReplica(d, message.From)
 	switch {
 	case message.RemovedBy != nil:
 		r.handleRemove(call{}, message.RemovedBy)
 	case message.IsMissing:
-		r.handleMissing(sender)
+		r.handleMissing(routing.FindReplica(r.descriptor(), message.From))
 	case message.IsDestroyed:
 		// An outgoing voter is destroyed only after the new configuration has committed, so its
 		// half no longer decides anything. Without this, survivors that have not learned of the
 		// commit could never elect a leader.
-		if sender.GetRole() == roleOutgoing {
-			r.step(decodeRaftMessage(message))
+		if routing.FindReplica(r.descriptor(), message.From).GetRole() == roleOutgoing {
+			r.receiveFromMember(message)
 		}
-	case sender == nil && message.From < d.NextReplicaId:
-		r.store.sendRemovalNotice(fromStoreID, message.From, d)
+	case r.members.findStoreID(message.From) == 0 && message.From < r.descriptor().NextReplicaId:
+		r.store.sendRemovalNotice(fromStoreID, message.From, r.descriptor())
 	case message.AwaitedIndex != 0:
-		if r.leader != nil && sender != nil {
+		if r.leader != nil {
 			r.leader.addCommitWaiter(commitWaiter{message.From, message.AwaitedIndex})
 		}
 	default:
@@ -135,69 +128,73 @@ func (r *replica) receive(fromStoreID uint32, message *wire.RaftMessage) {
 	}
 }
 
-func (r *replica) receiveFromMember(message *wire.RaftMessage) {
-	decoded := decodeRaftMessage(message)
-	switch decoded.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		r.receiveFromLeader(message, decoded)
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if message.From == r.leaderID {
-			r.forgetLeader()
-		}
-		if len(message.Context) > 0 && message.Term > r.log.term {
-			r.election.isTransferVote = true // Raft sets the context of no other vote request
-		}
-		r.wake() // a leader answers with heartbeats, and a follower starts to expect them
-		if r.isVoteFenced(message) {
-			return
-		}
-		r.step(decoded)
-		if r.leaderID == 0 && decoded.GetType() == raftpb.MsgVote {
-			r.expectElection() // leave the candidate time to win
-		}
-	case raftpb.MsgTimeoutNow:
-		r.drainReady()
-		r.election.transfer, r.election.transferIndex = decoded, r.log.commit
+func (r *replica) receiveFromMember(encoded *wire.RaftMessage) {
+	s := r.store
+	message := decodeRaftMessage(encoded, s.entryBuffer[:0])
+	switch message.Type {
+	case raft.MsgAppend, raft.MsgHeartbeat:
+		r.receiveFromLeader(&message, encoded.ReplicatedIndex)
+	case raft.MsgPreVote, raft.MsgVote:
+		r.receiveVoteRequest(&message)
+	case raft.MsgTimeoutNow:
+		r.election.transfer, r.election.transferIndex = new(message), r.log.Commit
 		r.acceptTransfer()
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raft.MsgAppendResponse, raft.MsgHeartbeatResponse, raft.MsgPreVoteResponse, raft.MsgVoteResponse:
 		if r.leader != nil {
-			r.leader.recordApplyBacklog(message.From, message.UnappliedCount)
+			r.leader.recordApplyBacklog(message.From, encoded.UnappliedCount)
 		}
-		r.step(decoded)
+		r.step(&message)
 	default:
-		// Proposals and ReadIndex requests are never forwarded, and snapshots travel apart.
+	}
+	clear(message.Entries)
+	s.entryBuffer = message.Entries
+}
+
+func (r *replica) receiveVoteRequest(message *raft.Message) {
+	if message.From == r.leaderID {
+		r.forgetLeader()
+	}
+	if message.IsTransfer && message.Term > r.log.Term {
+		r.election.isTransferVote = true
+	}
+	r.wake() // a leader answers with heartbeats, and a follower starts to expect them
+	if r.isVoteFenced(message) {
+		return
+	}
+	r.step(message)
+	if r.leaderID == 0 && message.Type == raft.MsgVote {
+		r.expectElection() // leave the candidate time to win
 	}
 }
 
-func (r *replica) receiveFromLeader(message *wire.RaftMessage, decoded *raftpb.Message) {
-	if message.Term < r.log.term {
-		r.step(decoded) // the response deposes the sender
+func (r *replica) receiveFromLeader(message *raft.Message, replicatedIndex uint64) {
+	if message.Term < r.log.Term {
+		r.step(message) // the response deposes the sender
 		return
 	}
 	if r.hasForgottenAcknowledgement(message) {
 		r.store.retire(fmt.Sprintf("the disk is an old one: the leader of range %d has its acknowledgement of entry %d, and the log ends at %s",
-			r.getRangeID(), message.Commit, r.log.getLastPosition()))
+			r.getRangeID(), message.Commit, r.log.GetLastPosition()))
 		return
 	}
 	if r.log.isCommitContradicted(message) {
-		r.isolateDivergedLog(message)
+		r.isolateDivergedLog(message.Term)
 		return
 	}
-	r.step(decoded)
-	r.replicatedIndex = max(r.replicatedIndex, message.ReplicatedIndex)
-	r.truncateLog()
-	if message.Quiesce {
-		r.drainReady()
+	r.step(message)
+	if replicatedIndex > r.replicatedIndex {
+		r.replicatedIndex = replicatedIndex
+		r.truncateLog()
 	}
 	r.resetLeaderTimeout()
 	r.wake()
-	if message.Quiesce && r.leaderID == message.From && r.log.getLastIndex() == message.Commit && len(r.waitingReads) == 0 {
+	if message.IsQuiescing && r.log.GetLastIndex() == message.Commit && len(r.waitingReads) == 0 {
 		r.isAwake = false
 	}
 }
 
 // hasForgottenAcknowledgement catches a rollback that no mark has revealed, at which Raft would
 // panic. A heartbeat commits only entries that its receiver has acknowledged.
-func (r *replica) hasForgottenAcknowledgement(message *wire.RaftMessage) bool {
-	return raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat && message.Commit > r.log.getLastIndex()
+func (r *replica) hasForgottenAcknowledgement(message *raft.Message) bool {
+	return message.Type == raft.MsgHeartbeat && message.Commit > r.log.GetLastIndex()
 }

@@ -24,7 +24,7 @@ func (a *rangeIDAllocator) startEpoch() {
 	a.epoch, a.counter, a.isDurable = a.epoch+1, 0, false
 	log.open.SetRangeIDEpoch(a.epoch)
 	log.open.advancesMark = true // so that a disk from before this epoch is recognized as old
-	log.runAfterSync(log.open.number, func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
+	log.runAfterSync(func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
 }
 
 func (a *rangeIDAllocator) canAllocate(count int) bool {

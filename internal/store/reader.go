@@ -95,7 +95,7 @@ func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
 
 // isTrailing reports whether the replica follows a leader that will apply position much sooner.
 func (r *replica) isTrailing(position routing.Position) bool {
-	return r.leader == nil && r.leaderID != 0 && (r.log.getLastPosition() < position || r.countUnappliedEntries() >= maxUnappliedEntries/2)
+	return r.leader == nil && r.leaderID != 0 && (r.log.GetLastPosition() < position || r.countUnappliedEntries() >= maxUnappliedEntries/2)
 }
 
 func (i *read) getKeys() [][]byte {

@@ -1,10 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
-
-	"go.etcd.io/raft/v3"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -26,8 +22,8 @@ func (c confirmation) isConfirmed() bool { return c.commitIndex != 0 }
 // started, because that round could predate a write that the waiter must see.
 type readIndexQueue struct {
 	waiting, inRound []func(confirmation)
-	roundNumber      uint64
-	lastPosition     routing.Position
+	// result is what the round in progress will confirm.
+	result confirmation
 }
 
 func (q *readIndexQueue) isEmpty() bool { return len(q.waiting) == 0 && len(q.inRound) == 0 }
@@ -41,34 +37,32 @@ func (l *leadership) confirm(done func(confirmation)) {
 	idleTicks := l.idleTicks
 	l.replica.wake()
 	l.idleTicks = idleTicks
-	l.replica.store.scheduler.schedule(l.replica)
+	if len(l.readIndex.waiting) == 1 {
+		l.replica.store.scheduler.scheduleReadRound(l)
+	}
 }
 
-// startReadRound must follow drainReady. Raft would forward the request of a deposed leader.
 func (l *leadership) startReadRound() {
-	q := &l.readIndex
-	if len(q.waiting) == 0 || len(q.inRound) > 0 || !l.isEstablished {
+	r, q := l.replica, &l.readIndex
+	if len(q.waiting) == 0 || len(q.inRound) > 0 || !l.isEstablished || l.hasEnded {
 		return
 	}
 	q.inRound, q.waiting = q.waiting, nil
-	q.roundNumber++
-	q.lastPosition = l.replica.log.getLastPosition()
-	l.replica.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, q.roundNumber))
+	q.result = confirmation{commitIndex: r.log.Commit, lastPosition: r.log.GetLastPosition()}
+	r.raft.StartReadRound()
 }
 
-func (l *leadership) finishReadRound(states []raft.ReadState) {
+func (l *leadership) finishReadRound() {
 	q := &l.readIndex
-	for _, state := range states {
-		if binary.BigEndian.Uint64(state.RequestCtx) != q.roundNumber {
-			continue
-		}
-		waiters := q.inRound
-		q.inRound = nil
-		for _, done := range waiters {
-			done(confirmation{commitIndex: state.Index, lastPosition: q.lastPosition})
-		}
-		l.replica.store.loop.Defer(func() { l.replica.store.scheduler.schedule(l.replica) })
+	if len(q.inRound) == 0 || !l.replica.raft.IsReadRoundConfirmed() {
+		return
 	}
+	waiters, result := q.inRound, q.result
+	q.inRound = nil
+	for _, done := range waiters {
+		done(result)
+	}
+	l.replica.store.scheduler.scheduleReadRound(l)
 }
 
 func (l *leadership) failReadRounds() {

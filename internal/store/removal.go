@@ -12,7 +12,7 @@ import (
 const destroyTimeout = time.Second
 
 func (s *Store) sendRemovalNotice(storeID, replicaID uint32, d *wire.Descriptor) {
-	s.peers.send(storeID, &wire.RaftMessage{RangeId: d.RangeId, To: replicaID, RemovedBy: d})
+	s.peers.sendNotice(storeID, &wire.RaftMessage{RangeId: d.RangeId, To: replicaID, RemovedBy: d})
 }
 
 // handleRemove destroys the replica if evidence proves it obsolete.

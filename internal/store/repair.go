@@ -66,9 +66,8 @@ func (p *repairer) startAttempt() {
 		if sources := p.listSources(r); len(sources) > 0 && slices.ContainsFunc(spans, apply.GetSpan(r.descriptor()).Overlaps) && r.canStopForRepair() {
 			source := sources[p.failureCount%len(sources)]
 			s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
-			r.drainReady()
 			r.stop()
-			s.peers.send(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
+			s.peers.sendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
 			p.stopped, p.waitTicks = r, repairOfferTicks
 			return
 		}
@@ -93,7 +92,7 @@ func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
 // off, because its store is degraded.
 func (r *replica) canStopForRepair() bool {
 	return r.isActive() && r.leader == nil && !r.apply.isRunning && r.descriptor().FrozenFor == nil &&
-		!slices.ContainsFunc(r.log.getEntriesAfter(r.getApplied().Index()), isAdminEntry)
+		!slices.ContainsFunc(r.log.GetEntriesAfter(r.getApplied().Index()), isAdminEntry)
 }
 
 func (p *repairer) watchAttempt() {
@@ -116,7 +115,8 @@ func (p *repairer) watchAttempt() {
 // It drops the entries unless they continue state.
 func (s *Store) continueReplica(stopped *replica, state *wire.RangeState) *replica {
 	log := &stopped.log
-	r := s.addReplica(state, &raftlog.Recovered{Term: log.term, Vote: log.vote, Commit: log.commit, Base: log.base, Entries: log.entries}, stopped.fence)
+	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
+	r := s.addReplica(state, previous, stopped.fence)
 	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
 	return r
 }

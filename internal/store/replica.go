@@ -1,31 +1,13 @@
 package store
 
 import (
-	"fmt"
-	"io"
-	"log"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
-)
-
-const (
-	// leaderHeartbeatTicks and leaderQuorumTicks apply only to ranges that are awake.
-	leaderHeartbeatTicks = 2
-	leaderQuorumTicks    = 24
-
-	maxAppendBytes     = 1 << 20
-	maxInflightAppends = 256
-	// maxInflightBytes is what one iteration may have to encode and encrypt for a replica that
-	// catches up. The loop serves nothing else meanwhile.
-	maxInflightBytes      = 4 << 20
-	maxApplyingEntryBytes = 8 << 20
 )
 
 // replica is this store's member of one Raft group.
@@ -34,8 +16,12 @@ type replica struct {
 	id    uint32
 	// state is the applied state. It is replaced and never modified, so workers may hold it.
 	state *wire.RangeState
-	raft  *raft.RawNode
-	log   memoryLog
+	// rangeID and members repeat parts of state.
+	rangeID uint64
+	members memberIndex
+	// raft is not started if id is 0. Every call that can change its role or log is followed by handleRaftChanges.
+	raft raft.Node
+	log  memoryLog
 	// lastWrite numbers the log batch that holds the newest entry, term or vote of this replica.
 	lastWrite uint64
 	// replicatedIndex is the highest index that the leader knows all replicas to have.
@@ -62,8 +48,8 @@ type replica struct {
 	fence recovery.Fence
 	// isStopped means that the replica only occupies its keys until it is removed.
 	isStopped bool
-	// isScheduled and isAwake record membership in the scheduler's lists, and isTicking too.
-	isScheduled, isAwake, isTicking bool
+	// isAwake means that the replica needs ticks, and isTicking that it is in the scheduler's list.
+	isAwake, isTicking bool
 }
 
 // addReplica starts a replica from its applied state. It continues previous, or else the log
@@ -73,7 +59,8 @@ func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recove
 	if previous == nil {
 		previous = s.replicas.claimRecoveredLog(groupID)
 	}
-	r := &replica{store: s, id: groupID.ReplicaID, state: rangeState, fence: fence, createdAt: s.loop.Now()}
+	r := &replica{store: s, id: groupID.ReplicaID, rangeID: groupID.RangeID, state: rangeState, fence: fence, createdAt: s.loop.Now()}
+	r.members.update(rangeState.Range)
 	s.replicas.add(r)
 	s.retainMembers(rangeState.Range)
 	if r.id == 0 {
@@ -83,25 +70,15 @@ func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recove
 
 	var isContinued bool
 	r.log, isContinued = newMemoryLog(previous, r.getApplied())
-	r.replayIndex = r.log.commit
+	r.replayIndex = r.log.Commit
 	if !isContinued {
 		s.log.reset(r)
 	}
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(r.id), Storage: raftStorage{&r.log, r}, Applied: r.getApplied().Index(),
-		ElectionTick: leaderQuorumTicks, HeartbeatTick: leaderHeartbeatTicks,
-		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingEntryBytes,
-		MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
-		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
-		DisableProposalForwarding: true, StepDownOnRemoval: true, Logger: raftLogger,
-	})
-	if err != nil {
-		panic(fmt.Sprintf("start replica %d of range %d: %v", r.id, r.getRangeID(), err))
-	}
+	r.raft.Start(r.id, &r.log.Log, getRaftMembers(rangeState.Range), raftHost{r})
+	r.apply.queuedIndex = r.getApplied().Index()
 	r.expectElection()
 	s.recovery.Start(r.getRangeID(), r)
-	s.scheduler.schedule(r)
+	r.handleRaftChanges()
 	s.reporter.markChanged(r.getRangeID())
 	return r
 }
@@ -134,7 +111,7 @@ func (s *Store) releaseMembers(d *wire.Descriptor) {
 }
 
 func (r *replica) descriptor() *wire.Descriptor { return r.state.Range }
-func (r *replica) getRangeID() uint64           { return r.state.Range.RangeId }
+func (r *replica) getRangeID() uint64           { return r.rangeID }
 func (r *replica) getApplied() routing.Position { return routing.Position(r.state.AppliedPosition) }
 
 func (r *replica) getGroupID() raftlog.GroupID {
@@ -146,15 +123,15 @@ func (r *replica) getGroupID() raftlog.GroupID {
 func (r *replica) getRoute() *wire.Route {
 	route := &wire.Route{Range: r.descriptor(), LeaderStoreId: r.getStoreID(r.leaderID)}
 	if route.LeaderStoreId != 0 {
-		route.Term = r.log.term
+		route.Term = r.log.Term
 	}
 	return route
 }
 
 // getStoreID returns the store of a replica of this range, or 0 if it is unknown.
 func (r *replica) getStoreID(replicaID uint32) uint32 {
-	if member := routing.FindReplica(r.descriptor(), replicaID); member != nil {
-		return member.Store.Id
+	if storeID := r.members.findStoreID(replicaID); storeID != 0 {
+		return storeID
 	}
 	return r.unlistedSenders[replicaID]
 }
@@ -165,23 +142,5 @@ func (r *replica) isActive() bool { return r.fence.IsAdmitted && !r.isStopped }
 // isIdle reports whether the replica has applied all that it knows to be committed, so that no
 // worker has its state or is about to.
 func (r *replica) isIdle() bool {
-	return !r.isStopped && !r.apply.isRunning && r.getApplied().Index() >= r.log.commit
+	return !r.isStopped && !r.apply.isRunning && r.getApplied().Index() >= r.log.Commit
 }
-
-// raftStorage completes a memoryLog to a raft.Storage.
-type raftStorage struct {
-	*memoryLog
-	replica *replica
-}
-
-func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	hardState := &raftpb.HardState{Term: new(s.term), Vote: new(s.vote), Commit: new(s.commit)}
-	return hardState, getConfState(s.replica.descriptor()), nil
-}
-
-// raftLogger keeps the library's panics and drops its per-range log lines.
-var raftLogger = silentLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
-
-type silentLogger struct{ raft.Logger }
-
-func (silentLogger) Infof(string, ...any) {}

@@ -19,7 +19,7 @@ func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*re
 	set := newReplicaSet(map[uint64]uint32{}, logs)
 	var replicas []*replica
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
-		replicas = append(replicas, &replica{state: &wire.RangeState{Range: d}})
+		replicas = append(replicas, &replica{rangeID: d.RangeId, state: &wire.RangeState{Range: d}})
 	}
 	for _, index := range []int{2, 0, 1} {
 		set.add(replicas[index])

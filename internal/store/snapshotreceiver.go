@@ -61,13 +61,12 @@ func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*r
 	for _, r := range replaced {
 		position := routing.Position(offered.AppliedPosition)
 		isSameReplica := r.getRangeID() == d.RangeId && r.id == replicaID
-		r.drainReady()
 		switch absorber := r.getAbsorber(); {
 		case isSameReplica && r == store.repairer.stopped:
 			if position < r.getApplied() { // After a crash, its log would not continue the state.
 				return nil, fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.getApplied())
 			}
-		case isSameReplica && (position <= r.getApplied() || r.log.contains(position)):
+		case isSameReplica && (position <= r.getApplied() || r.log.Contains(position)):
 			// Installing would drop later entries that this replica has acknowledged.
 			return nil, errSnapshotNotNeeded
 		case !isSameReplica && !routing.IsReplicaObsolete(r.descriptor(), store.self.Id, d):

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -78,10 +76,10 @@ func (s *snapshotSender) request(r *replica, replicaID uint32) {
 	isSame := func(other *outgoingSnapshot) bool { return other.replica == r && other.target.Id == replicaID }
 	switch {
 	case slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
-	case s.takeDelivered(isSame, r.log.base.Index()):
-		r.reportSnapshot(replicaID, raft.SnapshotFinish)
+	case s.takeDelivered(isSame, r.log.GetBase().Index()):
+		r.reportSnapshot(replicaID, true)
 	case target == nil || len(s.queued) >= maxQueuedSnapshots:
-		r.reportSnapshot(replicaID, raft.SnapshotFailure)
+		r.reportSnapshot(replicaID, false)
 	default:
 		s.queued = append(s.queued, &outgoingSnapshot{replica: r, target: target})
 		s.startTransfers()
@@ -105,18 +103,17 @@ func (s *snapshotSender) takeDelivered(isSame func(*outgoingSnapshot) bool, base
 func (s *snapshotSender) getTruncationLimit(r *replica) uint64 {
 	limit := r.getApplied().Index()
 	for _, transfer := range slices.Concat(s.running, s.delivered) {
-		if transfer.replica == r && transfer.lastIndex >= r.log.base.Index() {
+		if transfer.replica == r && transfer.lastIndex >= r.log.GetBase().Index() {
 			limit = min(limit, transfer.lastIndex)
 		}
 	}
 	return limit
 }
 
-func (r *replica) reportSnapshot(replicaID uint32, status raft.SnapshotStatus) {
+func (r *replica) reportSnapshot(replicaID uint32, isInstalled bool) {
 	if !r.isStopped {
-		r.raft.ReportSnapshot(uint64(replicaID), status)
+		r.raft.FinishSnapshot(replicaID, isInstalled)
 		r.wake()
-		r.store.scheduler.schedule(r)
 	}
 }
 
@@ -129,7 +126,7 @@ func (s *snapshotSender) startTransfers() {
 		transfer := s.queued[0]
 		s.queued = slices.Delete(s.queued, 0, 1)
 		if transfer.replica.isStopped || !s.store.peers.isLive(transfer.target.Store.Id) {
-			transfer.replica.reportSnapshot(transfer.target.Id, raft.SnapshotFailure)
+			transfer.replica.reportSnapshot(transfer.target.Id, false)
 			continue
 		}
 		s.running = append(s.running, transfer)
@@ -203,12 +200,12 @@ func (s *snapshotSender) sendChunk(transfer *outgoingSnapshot) {
 // running replica can apply, or where the log has been truncated.
 func (t *outgoingSnapshot) takeLogTail() (tail []byte) {
 	r := t.replica
-	for t.lastIndex >= r.log.base.Index() && t.lastIndex < r.getApplied().Index() && len(tail) < maxLogTailBytes {
-		entry := r.log.getEntriesAfter(t.lastIndex)[0]
+	for t.lastIndex >= r.log.GetBase().Index() && t.lastIndex < r.getApplied().Index() && len(tail) < maxLogTailBytes {
+		entry := r.log.GetEntriesAfter(t.lastIndex)[0]
 		if isAdminEntry(entry) {
 			break
 		}
-		tail = apply.AppendTailEntry(tail, getEntryPosition(entry), entry.Data[min(1, len(entry.Data)):])
+		tail = apply.AppendTailEntry(tail, entry.Position, entry.Data[min(1, len(entry.Data)):])
 		t.lastIndex++
 	}
 	return tail
@@ -224,9 +221,9 @@ func (s *snapshotSender) finish(transfer *outgoingSnapshot, err error) {
 	}
 	transfer.isFinished = true
 	transfer.release()
-	status, delay := raft.SnapshotFinish, time.Duration(0)
+	isInstalled, delay := true, time.Duration(0)
 	if err != nil {
-		status, delay = raft.SnapshotFailure, snapshotRetryDelay
+		isInstalled, delay = false, snapshotRetryDelay
 		s.store.logger.Debug("a snapshot failed", "range", transfer.replica.getRangeID(), "to", transfer.target.Store.Address, "error", err)
 	}
 	s.store.loop.After(delay, func() {
@@ -235,7 +232,7 @@ func (s *snapshotSender) finish(transfer *outgoingSnapshot, err error) {
 			s.delivered = append(s.delivered, transfer)
 			s.store.loop.After(catchUpPeriod, func() { s.delivered = slices.Delete(s.delivered, 0, 1) })
 		}
-		transfer.replica.reportSnapshot(transfer.target.Id, status)
+		transfer.replica.reportSnapshot(transfer.target.Id, isInstalled)
 		s.startTransfers()
 	})
 }

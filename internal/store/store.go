@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/witness"
@@ -61,6 +62,9 @@ type Store struct {
 	reporter    *reporter
 	controllers *controllerHost
 
+	// entryBuffer is memory for the entries of the Raft message that is being handled.
+	entryBuffer []raft.Entry
+
 	tickCount        int
 	runningWorkCount int // calls of runOnWorker that have not finished
 	onDrained        func()
@@ -88,7 +92,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.peers = newPeerSet(s, disk.log.GetPeerMarks())
 	s.log = newLogWriter(s, disk.log, disk.bootMark)
 	s.checkpoints = &checkpointer{store: s}
-	s.scheduler = newScheduler(s)
+	s.scheduler = newScheduler(loop, s.metrics.awakeReplicas)
 	s.proposer = newProposer(s)
 	s.applier = newApplier(s)
 	s.preVotes = &preVoteBuffer{store: s}
@@ -135,6 +139,9 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 	switch body := message.Body.(type) {
 	case *wire.Message_StoreBatch:
 		s.peers.handleBatch(conn, body.StoreBatch)
+		if body.StoreBatch.Heartbeat == nil { // The peer keeps a heartbeat.
+			s.loop.RecycleMessage(message)
+		}
 	case *wire.Message_ReadRequest:
 		s.reader.handleRequest(s.newCall(conn, message), body.ReadRequest)
 	case *wire.Message_WriteRequest:

@@ -25,8 +25,8 @@ func (l *leadership) handleVerify(c call) {
 	}
 	command := l.newCommand()
 	command.ComputesChecksum = true
-	l.change = &proposedChange{index: r.log.getLastIndex() + 1, call: c, onApplied: func() { r.compareChecksums(c) }}
-	l.finishProposal(r.raft.Propose(encodeCommand(command)))
+	l.change = &proposedChange{index: r.log.GetLastIndex() + 1, call: c, onApplied: func() { r.compareChecksums(c) }}
+	l.propose(command)
 }
 
 // computeChecksum must be called before the replica applies another entry.

@@ -70,7 +70,7 @@ func (l *leadership) enqueueWrites(batch *writeBatch) {
 func (l *leadership) proposeWrites() {
 	q, r := &l.writes, l.replica
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.canPropose() {
-		p := &proposal{index: r.log.getLastIndex() + 1, command: l.newCommand()}
+		p := &proposal{index: r.log.GetLastIndex() + 1, command: l.newCommand()}
 		p.command.Writes = make([]*wire.Write, 0, l.prefetchPendingWrites())
 		batchCount := 0
 		for byteCount := 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
@@ -79,7 +79,7 @@ func (l *leadership) proposeWrites() {
 		q.pending = slices.Delete(q.pending, 0, batchCount)
 		if len(p.batches) > 0 {
 			q.proposals = append(q.proposals, p)
-			l.finishProposal(r.raft.Propose(encodeCommand(p.command)))
+			l.propose(p.command)
 		}
 	}
 }

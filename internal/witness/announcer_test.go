@@ -29,16 +29,13 @@ func (f *fixture) deliverPackets(packets []*simloop.Packet) {
 	f.RunFor(time.Millisecond)
 }
 
-func TestGateClampsToWitnessedPrefix(t *testing.T) {
+func TestGateStopsAtFirstEntryThatNeedsWitnesses(t *testing.T) {
 	gate := NewGate(10)
 	gate.Append(11, nil, []*wire.Member{{}})
 	gate.Append(12, &wire.Announcement{}, nil)
 	gate.Append(13, &wire.Announcement{}, []*wire.Member{{}})
 	gate.Append(14, nil, nil)
-	require.EqualValues(t, 12, gate.Clamp(1, 14))
-	require.EqualValues(t, 9, gate.Clamp(1, 9))
-	require.EqualValues(t, 14, gate.GetRealIndex(1))
-	require.Zero(t, gate.GetRealIndex(2))
+	require.EqualValues(t, 12, gate.Witnessed())
 	require.Panics(t, func() { gate.Append(16, nil, nil) })
 }
 

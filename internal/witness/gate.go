@@ -16,15 +16,8 @@ type Gate struct {
 	// witnessed ends the prefix of the log that is committed, or acknowledged in this term.
 	witnessed uint64
 	// entries holds the log from witnessed+1, without gaps. The first one lacks a quorum.
-	entries []*gateEntry
-	// realIndexes holds the highest index that each replica has acknowledged in this term.
-	realIndexes []replicaIndex
-	isClosed    bool
-}
-
-type replicaIndex struct {
-	replicaID uint64
-	index     uint64
+	entries  []*gateEntry
+	isClosed bool
 }
 
 // gateEntry is a log entry that needs a witness quorum. A nil one needs none.
@@ -44,25 +37,6 @@ func NewGate(commitIndex uint64) *Gate { return &Gate{witnessed: commitIndex} }
 // it is added through [Announcer.Announce].
 func (g *Gate) Append(index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
 	g.appendEntry(index, announcement, witnesses)
-}
-
-// Clamp records that a replica has acknowledged the log up to index, and returns the index to
-// report to Raft.
-func (g *Gate) Clamp(replicaID uint64, index uint64) uint64 {
-	if known := g.findReplica(replicaID); known != nil {
-		known.index = max(known.index, index)
-	} else {
-		g.realIndexes = append(g.realIndexes, replicaIndex{replicaID, index})
-	}
-	return min(index, g.witnessed)
-}
-
-// GetRealIndex returns the highest index that was passed to Clamp for a replica, or 0.
-func (g *Gate) GetRealIndex(replicaID uint64) uint64 {
-	if known := g.findReplica(replicaID); known != nil {
-		return known.index
-	}
-	return 0
 }
 
 // Witnessed returns the highest index that may commit.
@@ -86,15 +60,6 @@ func (g *Gate) GetBlockingWitnessIDs() (ids []uint32) {
 		}
 	}
 	return ids
-}
-
-func (g *Gate) findReplica(replicaID uint64) *replicaIndex {
-	for i := range g.realIndexes {
-		if g.realIndexes[i].replicaID == replicaID {
-			return &g.realIndexes[i]
-		}
-	}
-	return nil
 }
 
 // appendEntry returns nil if there is nothing to announce.

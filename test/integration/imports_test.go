@@ -26,6 +26,7 @@ var layers = [][]string{
 	{"internal/storage/table", "internal/net/listing"},
 	{"internal/storage/page", "internal/storage/blockio"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/tableindex", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
+	{"internal/store/raft"},
 	{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
 		"internal/net/budget", "internal/net/certs", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -81,8 +81,8 @@ func TestAbsentVoterElectsNoLeader(t *testing.T) {
 	grantCount := 0
 	for _, m := range messages.raftMessages {
 		require.LessOrEqual(t, m.Term, route.Term+1)
-		require.False(t, m.hasType(raftpb.MsgVote))
-		if m.hasType(raftpb.MsgPreVoteResp) && !m.Reject {
+		require.False(t, m.hasType(raft.MsgVote))
+		if m.hasType(raft.MsgPreVoteResponse) && !m.IsRejection {
 			grantCount++
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -14,7 +14,7 @@ import (
 func TestFollowerWithApplyBacklogIsSentNoEntriesUntilItHasApplied(t *testing.T) {
 	const maxUnappliedEntries = 1024
 	s := newScenario(t, simulation.Options{})
-	_, follower, _ := s.getReplicas(leftKey)
+	leader, follower, _ := s.getReplicas(leftKey)
 	rangeID := s.getRangeID(leftKey)
 	follower.Kill()
 	for range maxUnappliedEntries + 100 {
@@ -25,7 +25,7 @@ func TestFollowerWithApplyBacklogIsSentNoEntriesUntilItHasApplied(t *testing.T) 
 	s.observeRaftMessages(func(m raftMessage) bool {
 		if m.RangeId == rangeID && m.isFrom(follower) {
 			unappliedCount = m.UnappliedCount
-			if m.hasType(raftpb.MsgAppResp) && !m.Reject {
+			if m.hasType(raft.MsgAppendResponse) && !m.IsRejection {
 				matchedIndex = max(matchedIndex, m.Index)
 			}
 		}
@@ -45,6 +45,7 @@ func TestFollowerWithApplyBacklogIsSentNoEntriesUntilItHasApplied(t *testing.T) 
 	require.False(t, appends.hasMatched())
 
 	follower.Process.SetWorkDelay(simloop.DefaultWorkDelay)
-	s.waitUntil("the follower has all entries", func() bool { return matchedIndex >= maxUnappliedEntries+110 && unappliedCount == 0 })
+	s.waitUntil("the follower has all entries", func() bool { return matchedIndex >= maxUnappliedEntries+110 })
+	s.pollUntil("it has applied them", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
 	require.True(t, appends.hasMatched())
 }

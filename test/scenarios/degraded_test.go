@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -42,7 +42,7 @@ func (s *scenario) requireHandOff(degraded *node, repair func()) {
 	require.Zero(s.t, s.countLeaderships(degraded))
 	require.Nil(s.t, s.attemptWrite(s.writer, s.newWrite(leftKey)))
 
-	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.hasType(raftpb.MsgTimeoutNow) })
+	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgTimeoutNow) })
 	s.requireSuccess(s.startReconfiguration(s.getRoute(leftKey), &wire.Reconfigure{LeaderStoreId: degraded.GetID()}, callTimeout))
 	s.RunFor(rehabilitationDelay)
 	require.False(s.t, transfers.hasMatched())
@@ -231,7 +231,7 @@ func TestAttemptsEndWithinOneSecondWhileWritesCannotCommit(t *testing.T) {
 	client := clientcore.New(s.StartProcess("timed-client"), clientcore.Config{CacheAddresses: []string{s.writerCache.Address}})
 	s.waitUntil("the client is ready", client.IsReady)
 	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == s.getRangeID(leftKey) && m.hasType(raftpb.MsgAppResp)
+		return m.RangeId == s.getRangeID(leftKey) && m.hasType(raft.MsgAppendResponse)
 	})
 	s.getLeader(leftKey).Kill() // so that the write waits for a leader, which the cache's own limit exempts
 

@@ -148,7 +148,7 @@ func TestWipedStoreNeverVotesUnderOldIdentity(t *testing.T) {
 	})
 	wiped.Start()
 	s.RunFor(5 * time.Second)
-	require.True(t, contacts.hasMatched())
+	require.False(t, contacts.hasMatched(), "the handshake must refuse a connection for the old ID")
 	s.requireError(s.startReadIndexRead(lagging, d, leftKey), wire.Code_CODE_NOT_LEADER)
 
 	leader.Start()

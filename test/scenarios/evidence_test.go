@@ -7,11 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -95,7 +95,7 @@ func TestLeaderThatLostItsLastWriteVotesOnlyForALogThatHasIt(t *testing.T) {
 	latest := s.putValue(leftKey)
 
 	// The two that lack the write are a majority, and the third cannot campaign.
-	campaigns := s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(current) && m.hasType(raftpb.MsgPreVote) })
+	campaigns := s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(current) && m.hasType(raft.MsgPreVote) })
 	s.restartWithDisk(leader, image)
 	lagging.Start()
 	s.requireNoWrite(rightKey, 5*time.Second)
@@ -112,12 +112,12 @@ func TestOldDiskGrantsNoVoteBelowItsFloor(t *testing.T) {
 	image := leader.SaveDisk()
 	s.putValue(leftKey)
 
-	s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(current) && m.hasType(raftpb.MsgPreVote) })
+	s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(current) && m.hasType(raft.MsgPreVote) })
 	rangeID := s.getRangeID(leftKey)
 	requests := s.observeRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == rangeID && m.isFrom(lagging) && m.isTo(leader) && m.hasType(raftpb.MsgPreVote)
+		return m.RangeId == rangeID && m.isFrom(lagging) && m.isTo(leader) && m.hasType(raft.MsgPreVote)
 	})
-	elections := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.hasType(raftpb.MsgVote) })
+	elections := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.hasType(raft.MsgVote) })
 	s.restartWithDisk(leader, image)
 	s.RunFor(5 * time.Second)
 	require.True(t, requests.hasMatched())
@@ -130,17 +130,19 @@ func TestOldDiskGrantsNoSecondVoteInATerm(t *testing.T) {
 	first, second, voter := s.getReplicas(leftKey)
 	route := s.getRoute(leftKey)
 	s.dropMarks()
-	isOfType := func(m raftMessage, messageType raftpb.MessageType) bool {
+	isOfType := func(m raftMessage, messageType raft.MessageType) bool {
 		return m.RangeId == route.Range.RangeId && m.hasType(messageType)
 	}
 	// No candidate gets an answer to its vote request, and none gets beyond its first term.
-	grants := s.holdRaftMessages(func(m raftMessage) bool { return isOfType(m, raftpb.MsgVoteResp) && m.isFrom(voter) && !m.Reject })
+	grants := s.holdRaftMessages(func(m raftMessage) bool {
+		return isOfType(m, raft.MsgVoteResponse) && m.isFrom(voter) && !m.IsRejection
+	})
 	s.holdRaftMessages(func(m raftMessage) bool {
-		return isOfType(m, raftpb.MsgPreVote) && (m.isFrom(voter) || m.Term > route.Term+1) ||
+		return isOfType(m, raft.MsgPreVote) && (m.isFrom(voter) || m.Term > route.Term+1) ||
 			m.RangeId == route.Range.RangeId && !m.isFrom(voter) && !m.isTo(voter)
 	})
-	rejections := s.observeRaftMessages(func(m raftMessage) bool { return isOfType(m, raftpb.MsgVoteResp) })
-	requests := s.holdRaftMessages(func(m raftMessage) bool { return isOfType(m, raftpb.MsgVote) && m.isTo(voter) })
+	rejections := s.observeRaftMessages(func(m raftMessage) bool { return isOfType(m, raft.MsgVoteResponse) })
+	requests := s.holdRaftMessages(func(m raftMessage) bool { return isOfType(m, raft.MsgVote) && m.isTo(voter) })
 	first.Kill()
 	first.Start()
 	s.waitUntil("two vote requests", func() bool { return len(requests.raftMessages) == 2 })
@@ -176,7 +178,7 @@ func TestOldDiskFollowsNoDeposedLeader(t *testing.T) {
 	image := restored.SaveDisk()
 	deposed.Process.Pause()
 	s.holdRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == rangeID && m.isFrom(restored) && m.hasType(raftpb.MsgPreVote)
+		return m.RangeId == rangeID && m.isFrom(restored) && m.hasType(raft.MsgPreVote)
 	})
 	s.SetIsolated(deposed, true)
 	require.Same(t, successor, s.waitForNewLeader(leftKey, deposed))
@@ -311,7 +313,7 @@ func TestStoreThatForgotAConfirmedFreezeIsRebuilt(t *testing.T) {
 	s.dropMarks()
 	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
 	s.holdRaftMessages(func(m raftMessage) bool { // The leader keeps the merge in its log.
-		return m.RangeId == d.RangeId && m.isTo(restored) && m.hasType(raftpb.MsgApp) && s.getRoute(rightKey).Range.FrozenFor != nil
+		return m.RangeId == d.RangeId && m.isTo(restored) && m.hasType(raft.MsgAppend) && s.getRoute(rightKey).Range.FrozenFor != nil
 	})
 	s.commitMerge(s.freezeRightRange())
 	s.RunFor(settleDelay)
@@ -364,7 +366,7 @@ func TestWitnessThatKnowsALaterEntryLeavesTheSkipToTheOperator(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 4})
 	leader, first, second := s.getReplicas(leftKey)
 	s.putValue(leftKey)
-	appends := s.holdRaftMessages(func(m raftMessage) bool { return m.hasType(raftpb.MsgApp) })
+	appends := s.holdRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgAppend) })
 	s.startWrite(s.writer, s.newWrite(leftKey))
 	s.RunFor(100 * time.Millisecond)
 	lostID := leader.GetID()

@@ -10,12 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -67,7 +67,7 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	other := s.selectStores(func(store *node) bool { return store != leader && store != full })[0]
 
 	// Now a majority needs the full disk.
-	acknowledgements := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(full) && m.hasType(raftpb.MsgAppResp) })
+	acknowledgements := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(full) && m.hasType(raft.MsgAppendResponse) })
 	other.Kill()
 	write := s.newWrite(leftKey)
 	failureCount.Store(0)

@@ -4,10 +4,9 @@ import (
 	"slices"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -28,8 +27,8 @@ type raftMessage struct {
 	packet *simloop.Packet
 }
 
-func (m raftMessage) hasType(messageType raftpb.MessageType) bool {
-	return raftpb.MessageType(m.Type) == messageType
+func (m raftMessage) hasType(messageType raft.MessageType) bool {
+	return raft.MessageType(m.Type) == messageType
 }
 
 func (m raftMessage) isFrom(store *node) bool { return m.packet.From == store.Address }
@@ -115,7 +114,7 @@ func (s *scenario) addInterceptor(i *interceptor) *interceptor {
 // holdAppends makes the replica on store lag behind the range that now contains key.
 func (s *scenario) holdAppends(key string, store *node) *interceptor {
 	rangeID := s.getRangeID(key)
-	return s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.isTo(store) && m.hasType(raftpb.MsgApp) })
+	return s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.isTo(store) && m.hasType(raft.MsgAppend) })
 }
 
 func (s *scenario) holdRoutingUpdates(cache *node) *interceptor {
@@ -144,11 +143,6 @@ func (s *scenario) observeReply(request *simloop.Packet) *interceptor {
 // decodeCommand returns the command of a log entry, or nil if the entry is empty.
 func (s *scenario) decodeCommand(entry *wire.RaftEntry) *wire.Command {
 	data := entry.Data
-	if raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 {
-		change := &raftpb.ConfChangeV2{}
-		require.NoError(s.t, proto.Unmarshal(data, change))
-		data = change.Context
-	}
 	if len(data) == 0 {
 		return nil
 	}

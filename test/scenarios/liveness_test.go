@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -55,10 +55,10 @@ func TestOnlyElectableFollowerWakesAfterRejectingVote(t *testing.T) {
 
 	// The outdated follower campaigns first: the other's pre-votes are lost until it has rejected one.
 	rejections := s.observeRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == rangeID && m.isFrom(electable) && m.hasType(raftpb.MsgPreVoteResp) && m.Reject
+		return m.RangeId == rangeID && m.isFrom(electable) && m.hasType(raft.MsgPreVoteResponse) && m.IsRejection
 	})
 	s.holdRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == rangeID && m.isFrom(electable) && m.hasType(raftpb.MsgPreVote) && !rejections.hasMatched()
+		return m.RangeId == rangeID && m.isFrom(electable) && m.hasType(raft.MsgPreVote) && !rejections.hasMatched()
 	})
 	s.SetIsolated(outdated, false)
 	s.SetIsolated(leader, true)
@@ -136,7 +136,7 @@ func TestLeaderWithBlockedGateTransfersLeadership(t *testing.T) {
 	announcements := s.holdMessages(func(p *simloop.Packet) bool {
 		return p.From == leader.Address && len(p.Message.GetAnnounceRequest().GetAnnouncements()) > 0
 	})
-	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.hasType(raftpb.MsgTimeoutNow) })
+	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.hasType(raft.MsgTimeoutNow) })
 	responses := s.observeMessages(func(p *simloop.Packet) bool { return p.From == leader.Address && p.Message.GetWriteResponse() != nil })
 
 	startedAt := s.Now()

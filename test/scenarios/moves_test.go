@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -24,7 +24,7 @@ func withSmallLogMemory(options simulation.Options) simulation.Options {
 
 // overflowLogMemory writes more entries than withSmallLogMemory allows, and waits for the truncation.
 func (s *scenario) overflowLogMemory(key string) {
-	for range 60 {
+	for range 160 {
 		s.putValue(key)
 	}
 	s.RunFor(time.Second)
@@ -139,7 +139,7 @@ func TestDestroyedOutgoingVoterLetsSurvivorsElectLeader(t *testing.T) {
 	s.holdRaftMessages(func(m raftMessage) bool {
 		for _, entry := range m.Entries {
 			if d := s.decodeCommand(entry).GetChange().GetRange(); d != nil && routing.FindReplicaOnStore(d, outgoing.GetID()) == nil {
-				leaveIndex = entry.Index
+				leaveIndex = routing.Position(entry.Position).Index()
 			}
 		}
 		return m.RangeId == rangeID && m.isFrom(leader) && !m.isTo(outgoing) && m.Commit >= leaveIndex && len(m.Entries) == 0
@@ -154,7 +154,7 @@ func TestDestroyedOutgoingVoterLetsSurvivorsElectLeader(t *testing.T) {
 	answers := s.observeRaftMessages(func(m raftMessage) bool { return m.isFrom(outgoing) && m.IsDestroyed })
 	leader.Kill()
 	s.putValue(leftKey)
-	require.True(t, slices.ContainsFunc(answers.raftMessages, func(m raftMessage) bool { return m.hasType(raftpb.MsgVoteResp) }))
+	require.True(t, slices.ContainsFunc(answers.raftMessages, func(m raftMessage) bool { return m.hasType(raft.MsgVoteResponse) }))
 }
 
 func TestRecoverRebuildsRangeFromLastReplica(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -28,7 +28,7 @@ func TestDeposedLeaderAnswersNoRead(t *testing.T) {
 	latest := s.putValue(leftKey)
 
 	rounds := s.observeRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == s.getRangeID(leftKey) && m.isFrom(deposed) && m.hasType(raftpb.MsgHeartbeat) && len(m.Context) > 0
+		return m.RangeId == s.getRangeID(leftKey) && m.isFrom(deposed) && m.hasType(raft.MsgHeartbeat) && m.ReadRound > 0
 	})
 	fallbacks := s.observeMessages(func(p *simloop.Packet) bool {
 		return p.From == s.readerCache.Address && p.To == deposed.Address && p.Message.GetReadRequest().GetUseReadIndex()
@@ -54,7 +54,7 @@ func TestNewLeaderConfirmsNothingBeforeItsFirstCommit(t *testing.T) {
 	latest := s.putValue(leftKey)
 	position := s.getAppliedPosition(previous, leftKey)
 	s.waitUntil("the leader has tried to send its commit index", commitIndexes.hasMatched)
-	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == d.RangeId && m.hasType(raftpb.MsgAppResp) })
+	acknowledgements := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == d.RangeId && m.hasType(raft.MsgAppendResponse) })
 	previous.Kill()
 	leader := s.waitForNewLeader(leftKey, previous)
 	require.True(t, commitIndexes.hasMatched())
@@ -80,7 +80,7 @@ func TestOldHeartbeatResponsesConfirmNoLaterRead(t *testing.T) {
 	d, deposed := s.getRoute(leftKey).Range, s.getLeader(leftKey)
 
 	responses := s.holdRaftMessages(func(m raftMessage) bool {
-		return m.RangeId == d.RangeId && m.hasType(raftpb.MsgHeartbeatResp) && len(m.Context) > 0
+		return m.RangeId == d.RangeId && m.hasType(raft.MsgHeartbeatResponse) && m.ReadRound > 0
 	})
 	early := s.startReadIndexRead(deposed, d, leftKey)
 	s.waitUntil("both followers have responded", func() bool { return len(responses.raftMessages) == 2 })

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -32,8 +33,8 @@ func TestScansSpreadOverReplicasWithoutWaitingForHeartbeats(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	// A follower then learns of the last commit only from an append.
 	s.observeRaftMessages(func(m raftMessage) bool {
-		if m.RangeId == s.getRangeID(leftKey) && m.Index == 0 {
-			m.Commit, m.Quiesce = 0, false
+		if m.RangeId == s.getRangeID(leftKey) && !m.hasType(raft.MsgAppend) {
+			m.Commit, m.IsQuiescing = 0, false
 		}
 		return false
 	})
@@ -48,7 +49,9 @@ func TestTrailingFollowerLeavesScansToTheLeader(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, trailing, _ := s.getReplicas(leftKey)
 	s.holdAppends(leftKey, trailing)
-	refusals := s.observeMessages(func(p *simloop.Packet) bool { return p.From == trailing.Address && p.Message.GetError().GetRoutes() != nil })
+	refusals := s.observeMessages(func(p *simloop.Packet) bool {
+		return p.From == trailing.Address && p.Message.GetError().GetRoutes() != nil
+	})
 	require.Zero(t, s.listAfterWrites(listCount)[trailing.Address])
 	require.True(t, refusals.hasMatched())
 }

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -113,7 +113,7 @@ func TestReplicaWithoutLeaderCreatesMissingChild(t *testing.T) {
 
 	// The survivor needs the vote of a replica that does not exist.
 	chunks := s.holdSnapshotChunks(lagging)
-	votes := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == child.RangeId && m.hasType(raftpb.MsgVote) })
+	votes := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == child.RangeId && m.hasType(raft.MsgVote) })
 	leader.Kill()
 	s.waitUntil("a snapshot is sent", chunks.hasMatched)
 	s.RunFor(100 * time.Millisecond)

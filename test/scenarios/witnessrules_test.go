@@ -85,7 +85,7 @@ func TestNewLeaderAnnouncesEachEntryToTheSetInItsStamp(t *testing.T) {
 	// The followers store a witness change and a write behind it, and learn of neither commit.
 	s.observeRaftMessages(func(m raftMessage) bool {
 		if m.RangeId == old.Range.RangeId && m.isFrom(previous) {
-			m.Commit, m.Quiesce = 0, false
+			m.Commit, m.IsQuiescing = 0, false
 		}
 		return false
 	})

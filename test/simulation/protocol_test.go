@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -224,10 +224,10 @@ func TestScriptRevokedWitnessesNeverAnswerUnderTheirOldIDs(t *testing.T) {
 func TestScriptCandidateSyncsBeforeRequestingVotes(t *testing.T) {
 	s := newScript(t, Options{})
 	s.putValue(s.writer)
-	counts := map[raftpb.MessageType]int{}
+	counts := map[raft.MessageType]int{}
 	s.Filter = func(packet *simloop.Packet) bool {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
-			counts[raftpb.MessageType(message.Type)]++
+			counts[raft.MessageType(message.Type)]++
 		}
 		return true
 	}
@@ -238,8 +238,8 @@ func TestScriptCandidateSyncsBeforeRequestingVotes(t *testing.T) {
 	}
 	s.getLeader().Kill()
 	s.RunFor(500 * time.Millisecond)
-	require.Positive(t, counts[raftpb.MsgPreVoteResp])
-	require.Zero(t, counts[raftpb.MsgVote])
+	require.Positive(t, counts[raft.MsgPreVoteResponse])
+	require.Zero(t, counts[raft.MsgVote])
 
 	for _, follower := range followers {
 		follower.Process.SetWorkStalled(false)
@@ -270,7 +270,7 @@ func TestScriptReplicaWithOutdatedDescriptorVotes(t *testing.T) {
 	route, hasNewLeader := s.getRoute(), false
 	s.Filter = func(packet *simloop.Packet) bool {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
-			isAppend := raftpb.MessageType(message.Type) == raftpb.MsgApp
+			isAppend := raft.MessageType(message.Type) == raft.MsgAppend
 			hasNewLeader = hasNewLeader || isAppend && message.RangeId == route.Range.RangeId && message.Term > route.Term
 		}
 		return true

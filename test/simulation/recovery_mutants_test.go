@@ -12,11 +12,10 @@ func init() { mutants = append(mutants, recoveryMutants...) }
 var recoveryMutants = []mutant{
 	{"replica-needs-no-evidence", simulationPackage, replace(verdictFile, "v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil", "")},
 	{"no-floor", scenariosPackage, replace(verdictFile, "v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))", "")},
-	{"campaign-below-floor", scenariosPackage, replace("store/election.go", " && r.log.getLastPosition() >= r.fence.Floor", "")},
-	{"vote-below-floor", scenariosPackage, replace("store/election.go", "routing.NewPosition(request.LogTerm, request.Index) < r.fence.Floor",
-		"routing.NewPosition(request.LogTerm, request.Index) == 0")},
+	{"campaign-below-floor", scenariosPackage, replace("store/election.go", " && r.log.GetLastPosition() >= r.fence.Floor", "")},
+	{"vote-below-floor", scenariosPackage, replace("store/election.go", "request.Position < r.fence.Floor", "request.Position == 0")},
 	{"vote-in-forgotten-term", scenariosPackage, replace("store/election.go", "request.Term <= r.fence.Term", "false")},
-	{"highest-term-is-not-adopted", scenariosPackage, replace("store/evidence.go", "fence.Term > r.log.term", "false")},
+	{"highest-term-is-not-adopted", scenariosPackage, replace("store/evidence.go", "r.raft.AdoptTerm(fence.Term)", "")},
 	{"child-of-split-needs-no-evidence", scenariosPackage, replace("store/split.go", "s.getFenceOfNewReplica(childState.Range)", "r.fence")},
 	{"snapshot-needs-no-evidence", scenariosPackage, replace("store/snapshotreceiver.go", "fence := store.getFenceOfNewReplica(d)",
 		"fence := store.getFenceOfNewReplica(d)\nfence.IsAdmitted = true")},
@@ -49,8 +48,8 @@ var recoveryMutants = []mutant{
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peerset.go", "s.store.withdrawDeclaredLoss(p.member.Id)", "")},
 
 	{"no-voter-is-absent", scenariosPackage, replace("store/leadership.go", "\tl.updateAbsences()\n", "")},
-	{"absent-voter-acknowledges", scenariosPackage, replace("store/scheduler.go", "index = min(index, r.log.commit)", "")},
-	{"absent-voter-votes", scenariosPackage, replace("store/scheduler.go", "if isVote && ", "if false && isVote && ")},
+	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},
+	{"absent-voter-votes", scenariosPackage, replace("store/raft/election.go", "if n.host.IsIgnored(voter.ID) {", "if false {")},
 	{"absent-voter-never-counts", scenariosPackage, replace("store/absence.go", " && !r.hasLostVoter()", "")},
 	{"store-is-ready-while-absent", scenariosPackage, replace("store/store.go", " s.hasRecovered &&", "")},
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -26,7 +26,7 @@ func (s *script) createApplyBacklog(t *testing.T, follower *Node) {
 	hasBacklog := false
 	s.Filter = func(packet *simloop.Packet) bool {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
-			hasBacklog = hasBacklog || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp && message.UnappliedCount >= entryCount
+			hasBacklog = hasBacklog || raft.MessageType(message.Type) == raft.MsgHeartbeatResponse && message.UnappliedCount >= entryCount
 		}
 		return true
 	}
@@ -85,7 +85,7 @@ func TestScriptTransferOnSlowStoresTakesOneTerm(t *testing.T) {
 	preVoteCount := 0
 	s.Filter = func(packet *simloop.Packet) bool {
 		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
-			if raftpb.MessageType(message.Type) == raftpb.MsgPreVote {
+			if raft.MessageType(message.Type) == raft.MsgPreVote {
 				preVoteCount++
 			}
 		}

@@ -22,11 +22,14 @@ const InitialPosition = Position(1<<indexBits | 1)
 // NewPosition packs term and index. It panics if either does not fit, because a wrapped position
 // would let a stale value pass a barrier.
 func NewPosition(term, index uint64) Position {
-	if term >= 1<<(64-indexBits) || index >= 1<<indexBits {
+	if !FitsPosition(term, index) {
 		panic(fmt.Sprintf("term %d or index %d does not fit in a position", term, index))
 	}
 	return Position(term<<indexBits | index)
 }
+
+// FitsPosition reports whether NewPosition accepts term and index.
+func FitsPosition(term, index uint64) bool { return term < 1<<(64-indexBits) && index < 1<<indexBits }
 
 // Term returns the Raft term.
 func (p Position) Term() uint64 { return uint64(p) >> indexBits }

@@ -16,6 +16,7 @@ const (
 	listField            = 9
 	readResponseField    = 12
 	writeResponseField   = 14
+	storeBatchField      = 15
 	checkRequestField    = 16
 	checkResponseField   = 17
 	announceRequestField = 18
@@ -120,6 +121,9 @@ func resetBody(message *wire.Message) protowire.Number {
 	case *wire.Message_WriteResponse:
 		body.WriteResponse.ResetVT()
 		return writeResponseField
+	case *wire.Message_StoreBatch:
+		body.StoreBatch.ResetVT()
+		return storeBatchField
 	case *wire.Message_CheckRequest:
 		body.CheckRequest.ResetVT()
 		return checkRequestField

@@ -3,10 +3,9 @@ package raftlog
 import (
 	"encoding/binary"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // recordType is the first field of a record. The values are part of the disk format.
@@ -21,6 +20,14 @@ const (
 	recordRangeIDEpoch
 	recordBootEpoch
 	recordStateGeneration
+)
+
+// An entry's format is part of its record. Only disk format 1 has wrapped entries, whose data is the
+// field wrappedDataField of a Protobuf message.
+const (
+	plainEntryFormat   = 0
+	wrappedEntryFormat = 2
+	wrappedDataField   = 3
 )
 
 // appendRecord appends recordType and fields as varints.
@@ -50,19 +57,19 @@ type Batch struct {
 }
 
 // SetHardState records the Raft hard state of the group.
-func (b *Batch) SetHardState(id GroupID, term, vote, commit uint64) {
-	b.addGroupRecord(recordHardState, id, term, vote, commit)
+func (b *Batch) SetHardState(id GroupID, state raft.HardState) {
+	b.addGroupRecord(recordHardState, id, state.Term, uint64(state.Vote), state.Commit)
 }
 
 // Append adds entries, which have consecutive indexes, and discards every earlier entry at or
 // above the first index. It has no effect on a group that Reset or Rebase has not created.
-func (b *Batch) Append(id GroupID, entries []*raftpb.Entry) {
+func (b *Batch) Append(id GroupID, entries []raft.Entry) {
 	if len(entries) == 0 {
 		return
 	}
-	b.addGroupRecord(recordAppend, id, entries[0].GetIndex(), uint64(len(entries)))
+	b.addGroupRecord(recordAppend, id, entries[0].Position.Index(), uint64(len(entries)))
 	for _, entry := range entries {
-		b.groupRecords = appendFields(b.groupRecords, entry.GetTerm(), uint64(entry.GetType()), uint64(len(entry.Data)))
+		b.groupRecords = appendFields(b.groupRecords, entry.Position.Term(), plainEntryFormat, uint64(len(entry.Data)))
 		b.groupRecords = append(b.groupRecords, entry.Data...)
 	}
 }

@@ -3,13 +3,14 @@ package raftlog
 import (
 	"encoding/binary"
 	"fmt"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -53,8 +54,8 @@ func benchmarkSegments(b *testing.B, batchBytes int) {
 	measureWrites(b, batchBytes, func(index uint64, data []byte, isSegmentStart bool) {
 		batch.Clear()
 		for group := range uint64(benchmarkGroupCount) {
-			batch.SetHardState(GroupID{RangeID: group}, 1, 1, index)
-			batch.Append(GroupID{RangeID: group}, []*raftpb.Entry{{Index: &index, Data: data}})
+			batch.SetHardState(GroupID{RangeID: group}, raft.HardState{Term: 1, Vote: 1, Commit: index})
+			batch.Append(GroupID{RangeID: group}, []raft.Entry{{Position: routing.NewPosition(1, index), Data: data}})
 		}
 		_, err := log.Write(&batch, isSegmentStart)
 		require.NoError(b, err)

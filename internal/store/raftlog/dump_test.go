@@ -6,14 +6,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 func TestDumpPrintsRecordsAndReportsDamage(t *testing.T) {
 	var batch Batch
 	group, id := GroupID{RangeID: 7, ReplicaID: 2}, segmentID{number: 1, salt: 99}
-	batch.Append(group, []*raftpb.Entry{{Term: new(uint64(3)), Index: new(uint64(11)), Data: []byte("data")}})
-	batch.SetHardState(group, 3, 1, 10)
+	batch.Append(group, []raft.Entry{{Position: routing.NewPosition(3, 11), Data: []byte("data")}})
+	batch.SetHardState(group, raft.HardState{Term: 3, Vote: 1, Commit: 10})
 	batch.SetStateGeneration(5)
 	content := appendFrame(appendFrame(nil, id, 1, batch.groupRecords), id, 2, batch.storeRecords)
 	dump := func() (string, error) {

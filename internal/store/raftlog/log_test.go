@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 const testDirectory = "data/store/log"
@@ -42,10 +42,10 @@ func writeBatch(t testing.TB, log *Log, startsSegment bool, fill func(*Batch)) *
 }
 
 // newEntries returns entries whose data is determined by term and index.
-func newEntries(term, firstIndex uint64, count int) []*raftpb.Entry {
-	var entries []*raftpb.Entry
+func newEntries(term, firstIndex uint64, count int) []raft.Entry {
+	var entries []raft.Entry
 	for index := firstIndex; index < firstIndex+uint64(count); index++ {
-		entry := &raftpb.Entry{Term: new(term), Index: new(index), Type: new(raftpb.EntryType(index % 3))}
+		entry := raft.Entry{Position: routing.NewPosition(term, index)}
 		if size := int(index * 977 % 3000); size > 500 {
 			entry.Data = bytes.Repeat([]byte{byte(term), byte(index)}, size)
 		}
@@ -93,17 +93,17 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 	})
 	writeBatch(t, log, true, func(b *Batch) {
 		b.Append(testGroup, newEntries(2, 8, 1))
-		b.SetHardState(testGroup, 2, 1, 5)
+		b.SetHardState(testGroup, raft.HardState{Term: 2, Vote: 1, Commit: 5})
 		b.Rebase(testGroup, routing.NewPosition(2, 5))
 		b.Append(testGroup, newEntries(2, 6, 3))
 	})
 	_, groups := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	require.Equal(t, &Recovered{2, 1, 5, routing.InitialPosition, newEntries(2, 2, 7)}, groups[testGroup])
+	require.Equal(t, &Recovered{raft.HardState{Term: 2, Vote: 1, Commit: 5}, routing.InitialPosition, newEntries(2, 2, 7)}, groups[testGroup])
 	require.Contains(t, groups, omittedGroup)
 
 	require.NoError(t, log.ReleaseOldSegments())
 	log, groups = openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	require.Equal(t, map[GroupID]*Recovered{testGroup: {2, 1, 5, routing.NewPosition(2, 5), newEntries(2, 6, 3)}}, groups)
+	require.Equal(t, map[GroupID]*Recovered{testGroup: {raft.HardState{Term: 2, Vote: 1, Commit: 5}, routing.NewPosition(2, 5), newEntries(2, 6, 3)}}, groups)
 	require.Equal(t, map[uint32]*wire.Mark{5: {BootEpoch: 3, Sequence: 4}}, log.GetPeerMarks())
 	require.EqualValues(t, 9, log.GetRangeIDEpoch())
 	require.EqualValues(t, 6, log.GetStateGeneration())
@@ -115,12 +115,12 @@ func TestRebaseToUnknownPositionResets(t *testing.T) {
 		log, _ := openLog(t, fs)
 		writeBatch(t, log, false, func(b *Batch) {
 			b.Reset(testGroup, routing.InitialPosition)
-			b.SetHardState(testGroup, 3, 1, 2)
+			b.SetHardState(testGroup, raft.HardState{Term: 3, Vote: 1, Commit: 2})
 			b.Append(testGroup, newEntries(2, 2, 6))
 			b.Rebase(testGroup, base)
 		})
 		_, groups := openLog(t, fs)
-		require.Equal(t, &Recovered{Term: 3, Vote: 1, Commit: 2, Base: base}, groups[testGroup])
+		require.Equal(t, &Recovered{HardState: raft.HardState{Term: 3, Vote: 1, Commit: 2}, Base: base}, groups[testGroup])
 	}
 }
 
@@ -202,11 +202,11 @@ func writeRandomBatch(t *testing.T, log *Log, state Recovered, random *rand.Rand
 	state.Entries = slices.Concat(state.Entries[:keptCount], appended)
 	startsSegment := random.IntN(3) == 0
 	writeBatch(t, log, startsSegment, func(b *Batch) {
-		b.SetHardState(testGroup, state.Term, 0, 0)
+		b.SetHardState(testGroup, raft.HardState{Term: state.Term})
 		if startsSegment {
 			if keptCount > 0 {
 				last := state.Entries[keptCount-1]
-				state.Base, state.Entries = routing.NewPosition(last.GetTerm(), last.GetIndex()), appended
+				state.Base, state.Entries = last.Position, appended
 			}
 			b.Rebase(testGroup, state.Base)
 		}
@@ -221,7 +221,7 @@ func writeRandomBatch(t *testing.T, log *Log, state Recovered, random *rand.Rand
 // requireSuffix allows actual to have entries before the base of expected.
 func requireSuffix(t *testing.T, expected Recovered, actual *Recovered) {
 	require.Equal(t, expected.Term, actual.Term)
-	require.True(t, actual.containsPosition(expected.Base))
+	require.True(t, actual.ContainsPosition(expected.Base))
 	require.Equal(t, expected.Entries, actual.Entries[expected.Base.Index()-actual.Base.Index():])
 }
 
@@ -261,7 +261,7 @@ func writeSampleLog(t testing.TB, fs vfs.FS) {
 	log, _ := openLog(t, fs)
 	for index := range uint64(sampleSegmentCount * sampleFramesPerSegment) {
 		writeBatch(t, log, index%sampleFramesPerSegment == 0, func(b *Batch) {
-			b.SetHardState(testGroup, index+1, 0, 0)
+			b.SetHardState(testGroup, raft.HardState{Term: index + 1})
 			if index == 0 {
 				b.Reset(testGroup, routing.InitialPosition)
 			}
@@ -426,7 +426,7 @@ func FuzzRecovery(f *testing.F) {
 func FuzzReplay(f *testing.F) {
 	var batch Batch
 	batch.Reset(testGroup, routing.InitialPosition)
-	batch.Append(testGroup, []*raftpb.Entry{{Index: new(uint64(2)), Data: []byte("data")}})
+	batch.Append(testGroup, []raft.Entry{{Position: routing.NewPosition(1, 2), Data: []byte("data")}})
 	batch.SetPeerMark(1, &wire.Mark{BootEpoch: 1})
 	f.Add(slices.Concat(batch.storeRecords, batch.groupRecords))
 	f.Fuzz(func(t *testing.T, records []byte) {
@@ -436,8 +436,20 @@ func FuzzReplay(f *testing.F) {
 		}
 		for _, group := range groups {
 			for offset, entry := range group.Entries {
-				require.Equal(t, group.Base.Index()+uint64(offset)+1, entry.GetIndex())
+				require.Equal(t, group.Base.Index()+uint64(offset)+1, entry.Position.Index())
 			}
 		}
 	})
+}
+
+func TestWrappedEntryOfFormat1IsUnwrapped(t *testing.T) {
+	wrapper := []byte("\x08\x02\x12\x04\x08\x00\x10\x04\x1a\x07command")
+	record := append(appendFields(nil, 3, wrappedEntryFormat, uint64(len(wrapper))), wrapper...)
+	d := &decoder{remaining: record}
+	require.Equal(t, raft.Entry{Position: routing.NewPosition(3, 9), Data: []byte("command")}, d.readEntry(9))
+	require.NoError(t, d.err)
+
+	d = &decoder{remaining: append(appendFields(nil, 3, wrappedEntryFormat, 2), wrapper[:2]...)}
+	d.readEntry(9)
+	require.ErrorContains(t, d.err, "lacks field 3")
 }

@@ -6,18 +6,19 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // Recovered is the durable state of one group.
 type Recovered struct {
-	Term, Vote, Commit uint64
+	raft.HardState
 	// Base is the position before the first entry. It is 0 if the group has only a hard state.
 	Base    routing.Position
-	Entries []*raftpb.Entry
+	Entries []raft.Entry
 }
 
 // recoveredGroups is the state of all groups while the log is replayed.
@@ -26,12 +27,13 @@ type recoveredGroups struct {
 	trimmer trimmer
 }
 
-func (r *Recovered) containsPosition(position routing.Position) bool {
+// ContainsPosition reports whether position is that of an entry or the base.
+func (r *Recovered) ContainsPosition(position routing.Position) bool {
 	if position.Index() <= r.Base.Index() {
 		return position == r.Base
 	}
 	offset := position.Index() - r.Base.Index() - 1
-	return offset < uint64(len(r.Entries)) && r.Entries[offset].GetTerm() == position.Term()
+	return offset < uint64(len(r.Entries)) && r.Entries[offset].Position == position
 }
 
 // decoder reads the fields of records. After an error it returns zero values.
@@ -62,6 +64,33 @@ func (d *decoder) readBytes() []byte {
 	data := bytes.Clone(d.remaining[:length])
 	d.remaining = d.remaining[length:]
 	return data
+}
+
+func (d *decoder) readEntry(index uint64) raft.Entry {
+	term, format, data := d.readField(), d.readField(), d.readBytes()
+	if !routing.FitsPosition(term, index) {
+		d.setError(fmt.Errorf("an entry has term %d and index %d, which is no position", term, index))
+		return raft.Entry{}
+	}
+	if format == wrappedEntryFormat {
+		data = d.unwrapData(data)
+	}
+	return raft.Entry{Position: routing.NewPosition(term, index), Data: data}
+}
+
+func (d *decoder) unwrapData(message []byte) []byte {
+	for {
+		field, fieldType, length := protowire.ConsumeField(message)
+		if length < 0 {
+			d.setError(fmt.Errorf("a wrapped entry lacks field %d", wrappedDataField))
+			return nil
+		}
+		if field == wrappedDataField && fieldType == protowire.BytesType {
+			data, _ := protowire.ConsumeBytes(message[protowire.SizeTag(field):])
+			return data
+		}
+		message = message[length:]
+	}
 }
 
 func (d *decoder) setError(err error) {
@@ -102,10 +131,10 @@ func replayGroupRecord(d *decoder, recordType recordType, groups *recoveredGroup
 	}
 	switch recordType {
 	case recordHardState:
-		group.Term, group.Vote, group.Commit = d.readField(), d.readField(), d.readField()
+		group.Term, group.Vote, group.Commit = d.readField(), uint32(d.readField()), d.readField()
 		groups.byID[id] = group
 	case recordReset, recordRebase:
-		if base := routing.Position(d.readField()); recordType == recordReset || !group.containsPosition(base) {
+		if base := routing.Position(d.readField()); recordType == recordReset || !group.ContainsPosition(base) {
 			group.Base, group.Entries = base, nil
 		}
 		groups.byID[id] = group
@@ -122,15 +151,10 @@ func replayAppend(d *decoder, id GroupID, group *Recovered, trimmer *trimmer) {
 			id.RangeID, id.ReplicaID, firstIndex, lastIndex))
 	}
 	for offset := uint64(0); offset < entryCount && d.err == nil; offset++ {
-		entry := &raftpb.Entry{
-			Index: new(firstIndex + offset),
-			Term:  new(d.readField()),
-			Type:  new(raftpb.EntryType(d.readField())),
-			Data:  d.readBytes(),
-		}
-		if group.Base != 0 && entry.GetIndex() > baseIndex {
-			group.Entries = append(group.Entries[:entry.GetIndex()-baseIndex-1], entry)
-			trimmer.addEntry(id, entry)
+		entry := d.readEntry(firstIndex + offset)
+		if group.Base != 0 && entry.Position.Index() > baseIndex {
+			group.Entries = append(group.Entries[:entry.Position.Index()-baseIndex-1], entry)
+			trimmer.addEntry(id, group, entry)
 		}
 	}
 }

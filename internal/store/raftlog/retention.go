@@ -1,9 +1,8 @@
 package raftlog
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 // Retention bounds the recovered entries that the state machine has already applied. They only spare
@@ -26,20 +25,25 @@ type trimmer struct {
 }
 
 type groupEntry struct {
-	id    GroupID
-	entry *raftpb.Entry
+	id        GroupID
+	group     *Recovered
+	position  routing.Position
+	byteCount int
 }
 
-func (t *trimmer) addEntry(id GroupID, entry *raftpb.Entry) {
-	if entry.GetIndex() > t.AppliedIndexes[id] {
+func (t *trimmer) addEntry(id GroupID, group *Recovered, entry raft.Entry) {
+	if entry.Position.Index() > t.AppliedIndexes[id] {
 		return
 	}
-	t.retained = append(t.retained, groupEntry{id, entry})
+	t.retained = append(t.retained, groupEntry{id, group, entry.Position, len(entry.Data)})
 	for t.retainedBytes += len(entry.Data); t.retainedBytes > t.MaxBytes; t.retained = t.retained[1:] {
 		oldest := t.retained[0]
-		t.trimmedIndexes[oldest.id] = max(t.trimmedIndexes[oldest.id], oldest.entry.GetIndex())
-		t.retainedBytes -= len(oldest.entry.Data)
-		oldest.entry.Data = nil
+		index, baseIndex := oldest.position.Index(), oldest.group.Base.Index()
+		t.trimmedIndexes[oldest.id] = max(t.trimmedIndexes[oldest.id], index)
+		t.retainedBytes -= oldest.byteCount
+		if index > baseIndex && oldest.group.ContainsPosition(oldest.position) {
+			oldest.group.Entries[index-baseIndex-1].Data = nil
+		}
 	}
 }
 
@@ -49,7 +53,7 @@ func (t *trimmer) removeTrimmedEntries(groups map[GroupID]*Recovered) {
 		if count := min(index-min(index, group.Base.Index()), uint64(len(group.Entries))); count > 0 {
 			last := group.Entries[count-1]
 			clear(group.Entries[:count])
-			group.Base, group.Entries = routing.NewPosition(last.GetTerm(), last.GetIndex()), group.Entries[count:]
+			group.Base, group.Entries = last.Position, group.Entries[count:]
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
 func TestRetentionDropsOnlyTheOldestAppliedEntries(t *testing.T) {
@@ -32,7 +32,7 @@ func TestRetentionDropsOnlyTheOldestAppliedEntries(t *testing.T) {
 			droppedCount := len(all) - len(group.Entries)
 			require.Equal(t, all[droppedCount:], group.Entries)
 			if droppedCount > 0 {
-				require.Equal(t, routing.NewPosition(all[droppedCount-1].GetTerm(), all[droppedCount-1].GetIndex()), group.Base)
+				require.Equal(t, all[droppedCount-1].Position, group.Base)
 				require.LessOrEqual(t, group.Base.Index(), appliedIndex)
 				require.Less(t, maxBytes, 2*countDataBytes(all))
 			}
@@ -42,7 +42,7 @@ func TestRetentionDropsOnlyTheOldestAppliedEntries(t *testing.T) {
 	}
 }
 
-func countDataBytes(entries []*raftpb.Entry) (byteCount int) {
+func countDataBytes(entries []raft.Entry) (byteCount int) {
 	for _, entry := range entries {
 		byteCount += len(entry.Data)
 	}

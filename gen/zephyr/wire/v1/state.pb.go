@@ -24,12 +24,11 @@ const (
 // Command is the payload of a log entry: writes, a descriptor change, a checksum request or an import.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stamp: the epoch and witnesses of the proposer's applied descriptor.
-	WitnessEpoch    uint32    `protobuf:"varint,1,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
-	Witnesses       []*Member `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	UnixNanoseconds int64     `protobuf:"varint,3,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
-	Writes          []*Write  `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
-	Change          *Change   `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
+	// The stamp: the epoch of the proposer's applied descriptor, which identifies its witnesses.
+	WitnessEpoch    uint32   `protobuf:"varint,1,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
+	UnixNanoseconds int64    `protobuf:"varint,3,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	Writes          []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Change          *Change  `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	// Every replica computes a checksum of its state at this entry.
 	ComputesChecksum bool    `protobuf:"varint,6,opt,name=computes_checksum,json=computesChecksum,proto3" json:"computes_checksum,omitempty"`
 	Import           *Import `protobuf:"bytes,16,opt,name=import,proto3" json:"import,omitempty"`
@@ -72,13 +71,6 @@ func (x *Command) GetWitnessEpoch() uint32 {
 		return x.WitnessEpoch
 	}
 	return 0
-}
-
-func (x *Command) GetWitnesses() []*Member {
-	if x != nil {
-		return x.Witnesses
-	}
-	return nil
 }
 
 func (x *Command) GetUnixNanoseconds() int64 {
@@ -396,15 +388,14 @@ var File_zephyr_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xcb\x02\n" +
+	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\"\x9b\x02\n" +
 	"\aCommand\x12#\n" +
-	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x124\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12)\n" +
+	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x03 \x01(\x03R\x0funixNanoseconds\x12-\n" +
 	"\x06writes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\x12.\n" +
 	"\x06change\x18\x05 \x01(\v2\x16.zephyr.wire.v1.ChangeR\x06change\x12+\n" +
 	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12.\n" +
-	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06import\"]\n" +
+	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03\"]\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -447,24 +438,22 @@ var file_zephyr_wire_v1_state_proto_goTypes = []any{
 	(*Change)(nil),        // 2: zephyr.wire.v1.Change
 	(*RangeState)(nil),    // 3: zephyr.wire.v1.RangeState
 	(*SnapshotChunk)(nil), // 4: zephyr.wire.v1.SnapshotChunk
-	(*Member)(nil),        // 5: zephyr.wire.v1.Member
-	(*Write)(nil),         // 6: zephyr.wire.v1.Write
-	(*Descriptor)(nil),    // 7: zephyr.wire.v1.Descriptor
+	(*Write)(nil),         // 5: zephyr.wire.v1.Write
+	(*Descriptor)(nil),    // 6: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_state_proto_depIdxs = []int32{
-	5, // 0: zephyr.wire.v1.Command.witnesses:type_name -> zephyr.wire.v1.Member
-	6, // 1: zephyr.wire.v1.Command.writes:type_name -> zephyr.wire.v1.Write
-	2, // 2: zephyr.wire.v1.Command.change:type_name -> zephyr.wire.v1.Change
-	1, // 3: zephyr.wire.v1.Command.import:type_name -> zephyr.wire.v1.Import
-	7, // 4: zephyr.wire.v1.Change.range:type_name -> zephyr.wire.v1.Descriptor
-	7, // 5: zephyr.wire.v1.Change.children:type_name -> zephyr.wire.v1.Descriptor
-	7, // 6: zephyr.wire.v1.Change.absorbed:type_name -> zephyr.wire.v1.Descriptor
-	7, // 7: zephyr.wire.v1.RangeState.range:type_name -> zephyr.wire.v1.Descriptor
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 0: zephyr.wire.v1.Command.writes:type_name -> zephyr.wire.v1.Write
+	2, // 1: zephyr.wire.v1.Command.change:type_name -> zephyr.wire.v1.Change
+	1, // 2: zephyr.wire.v1.Command.import:type_name -> zephyr.wire.v1.Import
+	6, // 3: zephyr.wire.v1.Change.range:type_name -> zephyr.wire.v1.Descriptor
+	6, // 4: zephyr.wire.v1.Change.children:type_name -> zephyr.wire.v1.Descriptor
+	6, // 5: zephyr.wire.v1.Change.absorbed:type_name -> zephyr.wire.v1.Descriptor
+	6, // 6: zephyr.wire.v1.RangeState.range:type_name -> zephyr.wire.v1.Descriptor
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_state_proto_init() }

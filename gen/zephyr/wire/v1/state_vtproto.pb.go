@@ -30,13 +30,6 @@ func (m *Command) CloneVT() *Command {
 	r.Change = m.Change.CloneVT()
 	r.ComputesChecksum = m.ComputesChecksum
 	r.Import = m.Import.CloneVT()
-	if rhs := m.Witnesses; rhs != nil {
-		tmpContainer := make([]*Member, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Witnesses = tmpContainer
-	}
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -168,23 +161,6 @@ func (this *Command) EqualVT(that *Command) bool {
 	}
 	if this.WitnessEpoch != that.WitnessEpoch {
 		return false
-	}
-	if len(this.Witnesses) != len(that.Witnesses) {
-		return false
-	}
-	for i, vx := range this.Witnesses {
-		vy := that.Witnesses[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Member{}
-			}
-			if q == nil {
-				q = &Member{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
 	}
 	if this.UnixNanoseconds != that.UnixNanoseconds {
 		return false
@@ -426,18 +402,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixNanoseconds))
 		i--
 		dAtA[i] = 0x18
-	}
-	if len(m.Witnesses) > 0 {
-		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Witnesses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
-		}
 	}
 	if m.WitnessEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessEpoch))
@@ -699,17 +663,12 @@ var vtprotoPool_Command = sync.Pool{
 
 func (m *Command) ResetVT() {
 	if m != nil {
-		for _, mm := range m.Witnesses {
-			mm.Reset()
-		}
-		f0 := m.Witnesses[:0]
 		for _, mm := range m.Writes {
 			mm.Reset()
 		}
-		f1 := m.Writes[:0]
+		f0 := m.Writes[:0]
 		m.Reset()
-		m.Witnesses = f0
-		m.Writes = f1
+		m.Writes = f0
 	}
 }
 func (m *Command) ReturnToVTPool() {
@@ -729,12 +688,6 @@ func (m *Command) SizeVT() (n int) {
 	_ = l
 	if m.WitnessEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessEpoch))
-	}
-	if len(m.Witnesses) > 0 {
-		for _, e := range m.Witnesses {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.UnixNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixNanoseconds))
@@ -904,47 +857,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.Witnesses) == cap(m.Witnesses) {
-				m.Witnesses = append(m.Witnesses, &Member{})
-			} else {
-				m.Witnesses = m.Witnesses[:len(m.Witnesses)+1]
-				if m.Witnesses[len(m.Witnesses)-1] == nil {
-					m.Witnesses[len(m.Witnesses)-1] = &Member{}
-				}
-			}
-			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)
@@ -1798,47 +1710,6 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if len(m.Witnesses) == cap(m.Witnesses) {
-				m.Witnesses = append(m.Witnesses, &Member{})
-			} else {
-				m.Witnesses = m.Witnesses[:len(m.Witnesses)+1]
-				if m.Witnesses[len(m.Witnesses)-1] == nil {
-					m.Witnesses[len(m.Witnesses)-1] = &Member{}
-				}
-			}
-			if err := m.Witnesses[len(m.Witnesses)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnixNanoseconds", wireType)

@@ -21,17 +21,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// StoreBatch is everything that one store sends to another in one iteration of its loop.
+// StoreBatch is what one store sends to another on one connection in one iteration of its loop.
 type StoreBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	From      *Member                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	ToStoreId uint32                 `protobuf:"varint,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
 	// The sender's newest fsynced mark. Absent until the receiver has confirmed the sender's disk.
-	Mark          *Mark           `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	Heartbeat     *StoreHeartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Messages      []*RaftMessage  `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
-	ClusterId     uint64          `protobuf:"fixed64,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	BootEpoch     uint64          `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	Mark      *Mark           `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	Heartbeat *StoreHeartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Messages  []*RaftMessage  `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	BootEpoch uint64          `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	// The batch is on the connection for appends, which says nothing about the one for heartbeats.
+	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,18 +102,18 @@ func (x *StoreBatch) GetMessages() []*RaftMessage {
 	return nil
 }
 
-func (x *StoreBatch) GetClusterId() uint64 {
-	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
 func (x *StoreBatch) GetBootEpoch() uint64 {
 	if x != nil {
 		return x.BootEpoch
 	}
 	return 0
+}
+
+func (x *StoreBatch) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 type StoreHeartbeat struct {
@@ -251,34 +252,33 @@ func (x *StoreHeartbeat) GetIsDegraded() bool {
 	return false
 }
 
-// RaftMessage is a raftpb.Message of one range, or a notice about its addressee.
+// RaftMessage is a raft.Message of one range, or a notice about its addressee.
 type RaftMessage struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	RangeId    uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Type       uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	From       uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	To         uint32                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
-	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm    uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit     uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject     bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
-	Entries    []*RaftEntry           `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
-	// On a heartbeat: the leader stops sending heartbeats.
-	Quiesce bool `protobuf:"varint,13,opt,name=quiesce,proto3" json:"quiesce,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RangeId   uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Type      uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	From      uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To        uint32                 `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	Term      uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Position  uint64                 `protobuf:"fixed64,6,opt,name=position,proto3" json:"position,omitempty"`
+	Index     uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit    uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	ReadRound uint64                 `protobuf:"varint,9,opt,name=read_round,json=readRound,proto3" json:"read_round,omitempty"`
+	Entries   []*RaftEntry           `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
+	// From a leader: every replica has the log up to this index.
+	ReplicatedIndex uint64 `protobuf:"varint,11,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
+	// From a follower: the number of committed entries that it has yet to apply.
+	UnappliedCount uint64 `protobuf:"varint,12,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
+	IsQuiescing    bool   `protobuf:"varint,13,opt,name=is_quiescing,json=isQuiescing,proto3" json:"is_quiescing,omitempty"`
+	IsRejection    bool   `protobuf:"varint,14,opt,name=is_rejection,json=isRejection,proto3" json:"is_rejection,omitempty"`
+	IsTransfer     bool   `protobuf:"varint,15,opt,name=is_transfer,json=isTransfer,proto3" json:"is_transfer,omitempty"`
 	// Notice: the sending store has no replica "from", which needs a snapshot.
-	IsMissing bool `protobuf:"varint,14,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
-	// Notice: this descriptor no longer lists the replica "to".
-	RemovedBy *Descriptor `protobuf:"bytes,15,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
+	IsMissing bool `protobuf:"varint,16,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
 	// Notice: the sending store has destroyed the replica "from". The other fields hold the
 	// positive response to the message that was addressed to it.
-	IsDestroyed bool `protobuf:"varint,16,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
-	// From a leader: every replica has the log up to this index.
-	ReplicatedIndex uint64 `protobuf:"varint,17,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	// From a follower: the number of committed entries that it has yet to apply.
-	UnappliedCount uint64 `protobuf:"varint,18,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
+	IsDestroyed bool `protobuf:"varint,17,opt,name=is_destroyed,json=isDestroyed,proto3" json:"is_destroyed,omitempty"`
+	// Notice: this descriptor no longer lists the replica "to".
+	RemovedBy *Descriptor `protobuf:"bytes,18,opt,name=removed_by,json=removedBy,proto3" json:"removed_by,omitempty"`
 	// Notice from a follower: a read waits for the commit of this index.
 	AwaitedIndex  uint64 `protobuf:"varint,19,opt,name=awaited_index,json=awaitedIndex,proto3" json:"awaited_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -350,9 +350,9 @@ func (x *RaftMessage) GetTerm() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetLogTerm() uint64 {
+func (x *RaftMessage) GetPosition() uint64 {
 	if x != nil {
-		return x.LogTerm
+		return x.Position
 	}
 	return 0
 }
@@ -371,25 +371,11 @@ func (x *RaftMessage) GetCommit() uint64 {
 	return 0
 }
 
-func (x *RaftMessage) GetReject() bool {
+func (x *RaftMessage) GetReadRound() uint64 {
 	if x != nil {
-		return x.Reject
-	}
-	return false
-}
-
-func (x *RaftMessage) GetRejectHint() uint64 {
-	if x != nil {
-		return x.RejectHint
+		return x.ReadRound
 	}
 	return 0
-}
-
-func (x *RaftMessage) GetContext() []byte {
-	if x != nil {
-		return x.Context
-	}
-	return nil
 }
 
 func (x *RaftMessage) GetEntries() []*RaftEntry {
@@ -397,34 +383,6 @@ func (x *RaftMessage) GetEntries() []*RaftEntry {
 		return x.Entries
 	}
 	return nil
-}
-
-func (x *RaftMessage) GetQuiesce() bool {
-	if x != nil {
-		return x.Quiesce
-	}
-	return false
-}
-
-func (x *RaftMessage) GetIsMissing() bool {
-	if x != nil {
-		return x.IsMissing
-	}
-	return false
-}
-
-func (x *RaftMessage) GetRemovedBy() *Descriptor {
-	if x != nil {
-		return x.RemovedBy
-	}
-	return nil
-}
-
-func (x *RaftMessage) GetIsDestroyed() bool {
-	if x != nil {
-		return x.IsDestroyed
-	}
-	return false
 }
 
 func (x *RaftMessage) GetReplicatedIndex() uint64 {
@@ -441,6 +399,48 @@ func (x *RaftMessage) GetUnappliedCount() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetIsQuiescing() bool {
+	if x != nil {
+		return x.IsQuiescing
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsRejection() bool {
+	if x != nil {
+		return x.IsRejection
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsTransfer() bool {
+	if x != nil {
+		return x.IsTransfer
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsMissing() bool {
+	if x != nil {
+		return x.IsMissing
+	}
+	return false
+}
+
+func (x *RaftMessage) GetIsDestroyed() bool {
+	if x != nil {
+		return x.IsDestroyed
+	}
+	return false
+}
+
+func (x *RaftMessage) GetRemovedBy() *Descriptor {
+	if x != nil {
+		return x.RemovedBy
+	}
+	return nil
+}
+
 func (x *RaftMessage) GetAwaitedIndex() uint64 {
 	if x != nil {
 		return x.AwaitedIndex
@@ -450,10 +450,8 @@ func (x *RaftMessage) GetAwaitedIndex() uint64 {
 
 type RaftEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Type          uint32                 `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Position      uint64                 `protobuf:"fixed64,1,opt,name=position,proto3" json:"position,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,23 +486,9 @@ func (*RaftEntry) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *RaftEntry) GetTerm() uint64 {
+func (x *RaftEntry) GetPosition() uint64 {
 	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *RaftEntry) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *RaftEntry) GetType() uint32 {
-	if x != nil {
-		return x.Type
+		return x.Position
 	}
 	return 0
 }
@@ -1630,7 +1614,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb7\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -1639,9 +1623,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\theartbeat\x18\x04 \x01(\v2\x1e.zephyr.wire.v1.StoreHeartbeatR\theartbeat\x127\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\x06R\tclusterId\x12\x1d\n" +
-	"\n" +
-	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\"\xef\x03\n" +
+	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xef\x03\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x129\n" +
 	"\rreceiver_mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\freceiverMark\x12\x1d\n" +
@@ -1657,36 +1640,35 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x18receiver_lag_nanoseconds\x18\n" +
 	" \x01(\x12R\x16receiverLagNanoseconds\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
-	"isDegraded\"\xd5\x04\n" +
+	"isDegraded\"\xef\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\rR\x02to\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
-	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x14\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\x06R\bposition\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
-	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x16\n" +
-	"\x06reject\x18\t \x01(\bR\x06reject\x12\x1f\n" +
-	"\vreject_hint\x18\n" +
-	" \x01(\x04R\n" +
-	"rejectHint\x12\x18\n" +
-	"\acontext\x18\v \x01(\fR\acontext\x123\n" +
-	"\aentries\x18\f \x03(\v2\x19.zephyr.wire.v1.RaftEntryR\aentries\x12\x18\n" +
-	"\aquiesce\x18\r \x01(\bR\aquiesce\x12\x1d\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x1d\n" +
 	"\n" +
-	"is_missing\x18\x0e \x01(\bR\tisMissing\x129\n" +
+	"read_round\x18\t \x01(\x04R\treadRound\x123\n" +
+	"\aentries\x18\n" +
+	" \x03(\v2\x19.zephyr.wire.v1.RaftEntryR\aentries\x12)\n" +
+	"\x10replicated_index\x18\v \x01(\x04R\x0freplicatedIndex\x12'\n" +
+	"\x0funapplied_count\x18\f \x01(\x04R\x0eunappliedCount\x12!\n" +
+	"\fis_quiescing\x18\r \x01(\bR\visQuiescing\x12!\n" +
+	"\fis_rejection\x18\x0e \x01(\bR\visRejection\x12\x1f\n" +
+	"\vis_transfer\x18\x0f \x01(\bR\n" +
+	"isTransfer\x12\x1d\n" +
 	"\n" +
-	"removed_by\x18\x0f \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12!\n" +
-	"\fis_destroyed\x18\x10 \x01(\bR\visDestroyed\x12)\n" +
-	"\x10replicated_index\x18\x11 \x01(\x04R\x0freplicatedIndex\x12'\n" +
-	"\x0funapplied_count\x18\x12 \x01(\x04R\x0eunappliedCount\x12#\n" +
-	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\"]\n" +
-	"\tRaftEntry\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x89\t\n" +
+	"is_missing\x18\x10 \x01(\bR\tisMissing\x12!\n" +
+	"\fis_destroyed\x18\x11 \x01(\bR\visDestroyed\x129\n" +
+	"\n" +
+	"removed_by\x18\x12 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tremovedBy\x12#\n" +
+	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\";\n" +
+	"\tRaftEntry\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x89\t\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"fmt"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+)
+
+// applyJob is one atomic batch of the state machine, with the entries of several replicas.
+type applyJob struct {
+	tasks []applyTask
+	// entries holds those of all tasks, in their order.
+	entries []jobEntry
+	// decoded is memory for a command that only the worker needs.
+	decoded wire.Command
+}
+
+// applyTask is one replica's part of a job: a run of write entries, or one admin entry.
+type applyTask struct {
+	replica    *replica
+	entryCount int
+	// leader is the leadership that proposed some of the entries, if it still exists.
+	leader   *leadership
+	initial  *wire.RangeState
+	absorbed *replica
+
+	writeCount, deleteCount int
+}
+
+type jobEntry struct {
+	raft.Entry
+	// command is set for an admin entry, and for writes whose callers wait on this store.
+	command *wire.Command
+	outcome apply.Outcome
+}
+
+// listTasks yields each task with its entries.
+func (j *applyJob) listTasks(yield func(*applyTask, []jobEntry) bool) {
+	entries := j.entries
+	for index := range j.tasks {
+		task := &j.tasks[index]
+		if !yield(task, entries[:task.entryCount]) {
+			return
+		}
+		entries = entries[task.entryCount:]
+	}
+}
+
+func (j *applyJob) reset() {
+	clear(j.tasks)
+	clear(j.entries)
+	j.tasks, j.entries = j.tasks[:0], j.entries[:0]
+}
+
+// run is the part of a job that runs on a worker. It is repeated if its batch fails.
+func (j *applyJob) run(machine *apply.StateMachine) error {
+	batch := machine.NewBatch()
+	defer batch.Abort()
+	for task, entries := range j.listTasks {
+		if err := task.run(batch, entries, &j.decoded); err != nil {
+			return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
+		}
+	}
+	return batch.Commit()
+}
+
+func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Command) (err error) {
+	t.writeCount, t.deleteCount = 0, 0
+	var absorbed *wire.RangeState
+	if t.absorbed != nil {
+		absorbed = t.absorbed.state // stopped, so the loop no longer changes it
+	}
+	current := t.initial
+	for index := range entries {
+		entry := &entries[index]
+		command := entry.command
+		if command == nil {
+			decoded.ResetVT()
+			if command, err = decodeCommandInto(decoded, entry.Entry); err != nil {
+				return fmt.Errorf("decode entry %s: %w", entry.Position, err)
+			}
+		}
+		if entry.outcome, err = batch.Apply(current, entry.Position, command, absorbed, entry.command != nil); err != nil {
+			return fmt.Errorf("entry %s: %w", entry.Position, err)
+		}
+		current = entry.outcome.State
+		t.writeCount += len(command.GetWrites())
+		for _, write := range command.GetWrites() {
+			if write.IsDelete {
+				t.deleteCount++
+			}
+		}
+	}
+	return nil
+}
+
+func (t *applyTask) finish(entries []jobEntry) {
+	r := t.replica
+	r.state, r.apply.isRunning = entries[len(entries)-1].outcome.State, false
+	r.store.proposer.rounds.recordApplied(t.writeCount)
+	r.store.compactor.countDeletes(r, t.deleteCount)
+	if first := &entries[0]; isAdminEntry(first.Entry) {
+		r.finishAdminEntry(first.Entry, first.command, t.initial.Range, first.outcome, t.absorbed)
+	} else {
+		t.answerWrites(entries)
+	}
+	r.truncateLog()
+	r.acceptTransfer()
+	r.store.reader.retryWaitingReads(r)
+	if l := r.leader; l != nil {
+		if !l.isEstablished && r.getApplied().Term() == l.term {
+			l.establish()
+		}
+		l.advanceReconfiguration()
+		r.store.proposer.schedule(l)
+	}
+}
+
+func (t *applyTask) answerWrites(entries []jobEntry) {
+	for index := range entries {
+		entry := &entries[index]
+		if entry.command == nil || t.leader.hasEnded {
+			continue
+		}
+		if entry.outcome.IsRejected {
+			panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", t.replica.getRangeID(), entry.Position))
+		}
+		t.leader.finishWrites(entry.Position, entry.outcome.Results)
+	}
+}

@@ -1,0 +1,111 @@
+package raft
+
+const (
+	maxAppendBytes = 32 << 10
+	// maxInflightBytes is what one event may make the host encode for a follower that catches up.
+	maxInflightBytes = 4 << 20
+)
+
+// sendEntries sends a matched follower what it has not been sent, as far as the window and the host permit.
+func (n *Node) sendEntries(follower *progress) (isSent bool) {
+	for follower.state == stateStreaming && follower.sentIndex < n.log.GetLastIndex() {
+		if follower.sentIndex < n.log.base.Index() {
+			n.sendEmptyAppend(follower)
+			return true
+		}
+		if n.log.getOffset(follower.sentIndex)-follower.matchOffset >= maxInflightBytes {
+			break
+		}
+		entries := n.log.getBatch(follower.sentIndex, maxAppendBytes)
+		if !n.sendAppend(follower, entries) {
+			break
+		}
+		follower.sentIndex, isSent = follower.sentIndex+uint64(len(entries)), true
+	}
+	return isSent
+}
+
+// sendEmptyAppend carries the commit index. The follower rejects it if it lacks an entry that was sent.
+func (n *Node) sendEmptyAppend(follower *progress) {
+	if follower.state == stateSnapshot {
+		return
+	}
+	if base := n.log.base.Index(); follower.sentIndex < base {
+		follower.state, follower.sentIndex = stateProbing, base
+	}
+	n.sendAppend(follower, nil)
+}
+
+func (n *Node) sendAppend(follower *progress, entries []Entry) (isSent bool) {
+	return n.host.Send(Message{
+		Type: MsgAppend, From: n.id, To: follower.ID, Term: n.log.Term,
+		Position: n.log.GetPosition(follower.sentIndex), Entries: entries, Commit: n.log.Commit,
+	})
+}
+
+func (n *Node) handleAppendResponse(follower *progress, m Message) {
+	follower.isActive = true
+	if m.IsRejection {
+		n.handleRejection(follower, m)
+		return
+	}
+	if m.Index < follower.matchIndex || m.Index > n.log.GetLastIndex() {
+		return
+	}
+	hasAdvanced := m.Index > follower.matchIndex
+	follower.matchIndex, follower.matchOffset = m.Index, n.log.getOffset(m.Index)
+	if follower.state != stateStreaming && m.Index >= n.log.base.Index() {
+		follower.state, follower.sentIndex = stateStreaming, m.Index
+	}
+	follower.sentIndex = max(follower.sentIndex, m.Index)
+	if hasAdvanced {
+		follower.hasAdvanced = true
+		if follower.ID == n.successorID {
+			n.continueTransfer()
+		}
+		n.AdvanceCommit()
+	}
+	n.sendEntries(follower)
+}
+
+// handleRejection probes further back, unless the rejected append has been superseded.
+func (n *Node) handleRejection(follower *progress, m Message) {
+	if m.Index <= follower.matchIndex || follower.state == stateSnapshot || follower.state == stateProbing && m.Index != follower.sentIndex {
+		return
+	}
+	index := max(follower.matchIndex, min(n.log.findPossibleMatch(m.Position), m.Index-1))
+	if index < n.log.base.Index() {
+		follower.state = stateSnapshot
+		n.host.SendSnapshot(follower.ID)
+		return
+	}
+	follower.state, follower.sentIndex = stateProbing, index
+	n.sendEmptyAppend(follower)
+}
+
+func (n *Node) handleHeartbeatResponse(follower *progress, m Message) {
+	follower.isActive, follower.readRound = true, max(follower.readRound, m.ReadRound)
+	if (follower.matchIndex < n.log.GetLastIndex() || follower.state == stateProbing) && !n.sendEntries(follower) {
+		n.sendEmptyAppend(follower)
+	}
+}
+
+// ReportUnreachable reports that the appends in flight to a member may be lost. Any role may call it.
+func (n *Node) ReportUnreachable(id uint32) {
+	if follower := n.members.find(id); follower != nil && follower.state == stateStreaming && follower.sentIndex > follower.matchIndex {
+		follower.state = stateProbing
+	}
+}
+
+// FinishSnapshot reports the end of a transfer to a member. After a failure, the member's response to the
+// next heartbeat leads to another one. Any role may call it.
+func (n *Node) FinishSnapshot(id uint32, isInstalled bool) {
+	follower := n.members.find(id)
+	if n.role != roleLeader || follower == nil {
+		return
+	}
+	follower.state, follower.sentIndex = stateProbing, n.log.GetLastIndex()
+	if isInstalled {
+		n.sendEmptyAppend(follower)
+	}
+}

@@ -1,0 +1,22 @@
+package simulation
+
+const raftPackage = "internal/store/raft"
+
+func init() { mutants = append(mutants, raftMutants...) }
+
+// raftMutants remove the rules of Raft itself, and those that keep a slow link from causing an election.
+var raftMutants = []mutant{
+	{"earlier-term-commits", raftPackage, replace("store/raft/leader.go", " && candidate >= n.firstIndex", "")},
+	{"leader-counts-unsynced-entry", raftPackage, replace("store/raft/leader.go", "\tn.appendEntries([]Entry{{Position: n.getNextPosition(), Data: data}})\n",
+		"n.appendEntries([]Entry{{Position: n.getNextPosition(), Data: data}})\nn.members.find(n.id).matchIndex = n.log.GetLastIndex()\n")},
+	{"vote-is-granted-twice", raftPackage, replace("store/raft/election.go", "n.log.Vote == 0 && n.leaderID == 0", "n.leaderID == 0")},
+	{"vote-ignores-log", raftPackage, replace("store/raft/election.go", " || m.Position < n.log.GetLastPosition()", "")},
+	{"joint-quorum-needs-one-half", raftPackage, replace("store/raft/members.go", "oldLead > 0 && newLead > 0", "oldLead > 0 || newLead > 0")},
+	{"append-ignores-previous-term", raftPackage, replace("store/raft/node.go", "case n.log.Contains(m.Position):", "case m.Position.Index() <= n.log.GetLastIndex():")},
+	{"follower-commits-unmatched-entry", raftPackage, replace("store/raft/node.go", "min(m.Commit, response.Index)", "min(m.Commit, n.log.GetLastIndex())")},
+	{"response-of-earlier-term-counts", raftPackage, replace("store/raft/node.go", "\tcase m.Term < n.log.Term:\n", "")},
+	{"sync-of-replaced-entry-counts", raftPackage, replace("store/raft/node.go", "m.Term != n.log.overwriteCount", "false")},
+	{"earlier-read-round-counts", raftPackage, replace("store/raft/replication.go", "max(follower.readRound, m.ReadRound)", "n.readRound")},
+	{"unapplied-configuration-is-ignored", "internal/store", replace("store/configuration.go", "isCommitted && !hasSameRaftMembers", "!isCommitted && !hasSameRaftMembers")},
+	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/peerset.go", "\toutbox := &p.control\n", "outbox := &p.control\nisBulk = false\n")},
+}
