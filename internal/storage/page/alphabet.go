@@ -7,6 +7,8 @@ const (
 	// maxRanges admits both variants of base64, with padding. Each range costs five instructions
 	// per word of text.
 	maxRanges = 6
+	// previousAlphabet, as a number of ranges, repeats the alphabet of the preceding column.
+	previousAlphabet = maxRanges + 1
 	// binaryWidth is the width of the alphabet of all bytes, whose codes are the bytes themselves.
 	binaryWidth = 8
 )
@@ -44,9 +46,17 @@ func (a *alphabet) setRanges(ranges []span) {
 
 func getCodeWidth(symbolCount int) int { return bits.Len(uint(symbolCount-1) | 1) }
 
-func (a *alphabet) parse(in *input) {
+// parse reads an alphabet. previous is that of the preceding column, or nil.
+func (a *alphabet) parse(in *input, previous *alphabet) {
+	rangeCount := in.readParameter(previousAlphabet)
+	if rangeCount == previousAlphabet {
+		if in.require(previous != nil); previous != nil {
+			*a = *previous
+		}
+		return
+	}
 	var storage [maxRanges]span
-	ranges, minimum := storage[:in.readParameter(maxRanges)], 0
+	ranges, minimum := storage[:rangeCount], 0
 	bounds := in.page[in.takeHeader(2*len(ranges)):in.headerOffset]
 	for i := range len(bounds) / 2 {
 		start, end := int(bounds[2*i]), int(bounds[2*i+1])

@@ -1,12 +1,23 @@
 package page
 
-// fixedEncoder encodes texts of equal length. The positions at which all rows agree become
-// literals, and each span between them a column. The spans share one alphabet.
+// fixedColumn is one span of varying positions, or several that are close together.
+type fixedColumn struct {
+	span
+	symbolCount int
+	// isVarying counts from start. It is valid if isScattered.
+	isVarying positionMask
+}
+
+func (c *fixedColumn) isScattered() bool { return c.symbolCount < c.getLength() }
+
+// fixedEncoder encodes texts of equal length. The positions at which all rows agree are stored once,
+// and the others in columns that share one alphabet.
 type fixedEncoder struct {
 	rowCount, length int
 	// isVarying is 1 at the positions at which the rows differ. It is padded to whole words.
 	isVarying []byte
 	spans     []span
+	columns   []fixedColumn
 	symbols   alphabetLearner
 }
 
@@ -14,7 +25,7 @@ func (e *fixedEncoder) reset() { e.rowCount = 0 }
 
 func (e *fixedEncoder) update(arena []byte, cells []cell) {
 	if e.rowCount == 0 {
-		e.length, e.spans = cells[0].getLength(), e.spans[:0]
+		e.length, e.spans, e.columns = cells[0].getLength(), e.spans[:0], e.columns[:0]
 		e.isVarying = append(e.isVarying[:0], make([]byte, (e.length+wordBytes-1)&^(wordBytes-1))...)
 		e.symbols.reset()
 	}
@@ -26,7 +37,7 @@ func (e *fixedEncoder) update(arena []byte, cells []cell) {
 			break
 		}
 		if e.markVarying(arena, first, added[0]) {
-			e.spans = appendSpans(e.spans[:0], e.isVarying)
+			e.findColumns()
 			// At the new positions, all earlier rows equal the first.
 			e.observe(arena, first)
 		}
@@ -51,6 +62,18 @@ func (e *fixedEncoder) markVarying(arena []byte, first, c cell) (hasChanged bool
 	return added != 0
 }
 
+func (e *fixedEncoder) findColumns() {
+	e.spans, e.columns = appendSpans(e.spans[:0], e.isVarying), e.columns[:0]
+	for i, current := range e.spans {
+		if i == 0 || current.end-e.columns[len(e.columns)-1].start > maxScatteredLength {
+			e.columns = append(e.columns, fixedColumn{span: current})
+		}
+		column := &e.columns[len(e.columns)-1]
+		column.end, column.symbolCount = current.end, column.symbolCount+current.getLength()
+		column.isVarying |= getPositionMask(span{current.start - column.start, current.end - column.start})
+	}
+}
+
 func (e *fixedEncoder) observe(arena []byte, c cell) {
 	for _, current := range e.spans {
 		e.symbols.observe(arena[c.start+current.start : c.start+current.end])
@@ -59,43 +82,58 @@ func (e *fixedEncoder) observe(arena []byte, c cell) {
 
 func (e *fixedEncoder) measure(s *sizer) {
 	position := 0
-	for i, current := range e.spans {
-		s.addLiteral(current.start - position)
+	for i := range e.columns {
+		column := &e.columns[i]
+		s.addLiteral(column.start - position)
 		s.startColumn()
 		if i == 0 {
 			e.symbols.measure(s)
+		} else {
+			s.addParameter(previousAlphabet)
 		}
-		s.addParameter(current.getLength())
-		s.addPacked(e.rowCount*current.getLength(), e.symbols.width)
-		position = current.end
+		if column.isScattered() {
+			measureScattered(s, column.isVarying, column.getLength()-column.symbolCount)
+		} else {
+			s.addParameter(column.symbolCount)
+		}
+		s.addPacked(e.rowCount*column.symbolCount, e.symbols.width)
+		position = column.end
 	}
 	s.addLiteral(e.length - position)
 }
 
 func (e *fixedEncoder) write(o *output, arena []byte, cells []cell) {
 	first, position := cells[0].getText(arena), 0
-	for i, current := range e.spans {
-		o.addLiteral(first[position:current.start])
-		if i == 0 {
-			o.startColumn(kindFixed)
-			e.symbols.write(o)
+	for i, column := range e.columns {
+		o.addLiteral(first[position:column.start])
+		if column.isScattered() {
+			e.startColumn(o, kindScattered, i)
+			writeScattered(o, &e.symbols.alphabet, arena, cells, column.start, column.isVarying)
 		} else {
-			o.startColumn(kindFixedContinued)
+			e.startColumn(o, kindFixed, i)
+			o.addParameter(column.symbolCount)
+			o.text = concatenateTrimmed(o.text, arena, cells, column.start, e.length-column.end, len(cells)*column.symbolCount)
+			o.addSymbols(&e.symbols.alphabet, o.text)
 		}
-		length := current.getLength()
-		o.addParameter(length)
-		o.addSymbols(&e.symbols.alphabet, arena, cells, current.start, e.length-current.end, len(cells)*length)
-		position = current.end
+		position = column.end
 	}
 	o.addLiteral(first[position:])
 }
 
+func (e *fixedEncoder) startColumn(o *output, kind columnKind, index int) {
+	if o.startColumn(kind); index == 0 {
+		e.symbols.write(o)
+	} else {
+		o.addParameter(previousAlphabet)
+	}
+}
+
+// fixedDecoder locates length symbols for each row.
 type fixedDecoder struct {
 	length, bitOffset, rowBits int
 }
 
-func (d *fixedDecoder) parse(in *input, rowCount int, symbols *alphabet) {
-	d.length = in.readParameter(8 * len(in.page))
-	d.rowBits = d.length * symbols.width
+func (d *fixedDecoder) parse(in *input, rowCount, length, width int) {
+	d.length, d.rowBits = length, length*width
 	d.bitOffset = in.takePacked(rowCount, d.rowBits).bitOffset
 }

@@ -65,7 +65,8 @@ func (e *variableEncoder) write(o *output, arena []byte, cells []cell) {
 	e.symbols.write(o)
 	o.addParameter(symbolCount)
 	o.addPacked(len(cells), getWidth(uint64(symbolCount)), e.getEnd)
-	o.addSymbols(&e.symbols.alphabet, arena, cells, e.prefixLength, e.suffixLength, symbolCount)
+	o.text = concatenateTrimmed(o.text, arena, cells, e.prefixLength, e.suffixLength, symbolCount)
+	o.addSymbols(&e.symbols.alphabet, o.text)
 	o.addLiteral(first[len(first)-e.suffixLength:])
 }
 

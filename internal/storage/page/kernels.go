@@ -2,12 +2,12 @@ package page
 
 import "slices"
 
-// The four inner loops of the package. Each has an equivalent in kernels_amd64.s, which handles 64
+// The inner loops of the package. Each has an equivalent in kernels_amd64.s, which handles 64
 // bytes per instruction, and which runs if hasVectorKernels. The assembly checks no bounds: it relies
 // on template.parse and on the invariants of cell.
 
 // expandSegments writes the literals and columns of row to text[offset:], which has the template's
-// reservedBytes. It stops after the literal of the first segment that is neither a number nor fixed,
+// reservedBytes. It stops after the literal of the first segment of another kind than number, fixed or scattered,
 // and returns the index of that segment and the new offset.
 func expandSegments(text []byte, offset int, page []byte, segments []segment, row int) (index, end int) {
 	if hasVectorKernels {
@@ -23,22 +23,42 @@ func expandSegments(text []byte, offset int, page []byte, segments []segment, ro
 		case kindFixed:
 			s.symbols.unpack(text, offset, page, s.fixed.bitOffset+row*s.fixed.rowBits, s.fixed.length)
 			offset += s.fixed.length
+		case kindScattered:
+			var symbols [maxScatteredLength + wordBytes]byte
+			s.symbols.unpack(symbols[:], 0, page, s.fixed.bitOffset+row*s.fixed.rowBits, s.fixed.length)
+			s.scattered.isVarying.scatter(text[offset:], symbols[:])
+			s.scattered.isConstant.scatter(text[offset:], page[s.scattered.constantsOffset:])
+			offset += s.scattered.extent
 		default:
 			return index, offset
 		}
 	}
 }
 
-// appendTrimmed appends the texts of cells without their prefixes and suffixes, byteCount bytes in all.
-// A word of spare capacity follows the result.
-func appendTrimmed(buffer, arena []byte, cells []cell, prefixLength, suffixLength, byteCount int) []byte {
-	buffer = slices.Grow(buffer, byteCount+wordBytes)
+// concatenateTrimmed fills buffer with the texts of cells without their prefixes and suffixes,
+// byteCount bytes in all. A word of spare capacity follows the result.
+func concatenateTrimmed(buffer, arena []byte, cells []cell, prefixLength, suffixLength, byteCount int) []byte {
+	buffer = slices.Grow(buffer[:0], byteCount+wordBytes)
 	if hasVectorKernels {
-		concatenateVector(&buffer[:len(buffer)+1][len(buffer)], &arena[prefixLength], cells, prefixLength+suffixLength)
-		return buffer[:len(buffer)+byteCount]
+		concatenateTrimmedVector(&buffer[:1][0], &arena[prefixLength], cells, prefixLength+suffixLength)
+		return buffer[:byteCount]
 	}
 	for _, c := range cells {
 		buffer = append(buffer, arena[c.start+prefixLength:c.start+c.getLength()-suffixLength]...)
+	}
+	return buffer
+}
+
+// concatenateSelected is like concatenateTrimmed for the given positions of each text.
+func concatenateSelected(buffer, arena []byte, cells []cell, positions positionMask) []byte {
+	byteCount := len(cells) * positions.countPositions()
+	buffer = slices.Grow(buffer[:0], byteCount+wordBytes)
+	if hasVectorKernels {
+		concatenateSelectedVector(&buffer[:1][0], &arena[0], cells, positions)
+		return buffer[:byteCount]
+	}
+	for _, c := range cells {
+		buffer = positions.appendSelected(buffer, arena[c.start:])
 	}
 	return buffer
 }

@@ -2,7 +2,7 @@ package page
 
 import "golang.org/x/sys/cpu"
 
-var hasVectorKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI2
+var hasVectorKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 
 const vectorBytes = 64
 
@@ -31,7 +31,10 @@ var vectorLanesByWidth = func() (table [binaryWidth]vectorLanes) {
 func expandSegmentsVector(text, page *byte, segments *segment, row int) (index, length int)
 
 //go:noescape
-func concatenateVector(text, arena *byte, cells []cell, trimmedLength int)
+func concatenateTrimmedVector(text, arena *byte, cells []cell, trimmedLength int)
+
+//go:noescape
+func concatenateSelectedVector(text, arena *byte, cells []cell, positions positionMask)
 
 //go:noescape
 func packSymbolsVector(data *byte, text []byte, a *alphabet)

@@ -61,6 +61,8 @@ column:
 	JEQ  fixed
 	CMPB segment_kind(BX), $const_kindNumber
 	JEQ  number
+	CMPB segment_kind(BX), $const_kindScattered
+	JEQ  fixed
 	SUBQ text+0(FP), DI
 	MOVQ R10, index+32(FP)
 	MOVQ DI, length+40(FP)
@@ -116,8 +118,15 @@ fixed:
 	MOVQ  (segment_symbols+alphabet_width)(BX), R12
 	CMPQ  R12, $const_binaryWidth
 	JNE   ascii
+	CMPB  segment_kind(BX), $const_kindScattered
+	JEQ   loadBinary
 	COPY(copyBinary)
 	JMP   next
+
+loadBinary:
+	MASK(CX, K1)
+	VMOVDQU8.Z (SI), K1, Z17
+	JMP        scatter
 
 ascii:
 	ANDL         $7, R11                         // the bit offset of the first code at SI
@@ -155,6 +164,8 @@ addGap:
 	JMP    addGap
 
 store:
+	CMPB     segment_kind(BX), $const_kindScattered
+	JEQ      scatter
 	VMOVDQU8 Z17, K1, (DI)
 	LEAQ     (SI)(R12*8), SI
 	ADDQ     $64, DI
@@ -163,8 +174,20 @@ store:
 	ADDQ     CX, DI
 	JMP      next
 
-// func concatenateVector(text, arena *byte, cells []cell, trimmedLength int)
-TEXT ·concatenateVector(SB), NOSPLIT, $0-48
+scatter:
+	// Z17 has all symbols of the row.
+	KMOVQ       (segment_scattered+scatteredDecoder_isVarying)(BX), K1
+	KMOVQ       (segment_scattered+scatteredDecoder_isConstant)(BX), K2
+	MOVQ        (segment_scattered+scatteredDecoder_constantsOffset)(BX), SI
+	VPEXPANDB.Z (R8)(SI*1), K2, Z16
+	VPEXPANDB   Z17, K1, Z16
+	KORQ        K1, K2, K1
+	VMOVDQU8    Z16, K1, (DI)
+	ADDQ        (segment_scattered+scatteredDecoder_extent)(BX), DI
+	JMP         next
+
+// func concatenateTrimmedVector(text, arena *byte, cells []cell, trimmedLength int)
+TEXT ·concatenateTrimmedVector(SB), NOSPLIT, $0-48
 	MOVQ text+0(FP), DI
 	MOVQ arena+8(FP), R8
 	MOVQ cells_base+16(FP), BX
@@ -181,6 +204,31 @@ row:
 	COPY(copyRow)
 	ADDQ $cell__size, BX
 	JMP  row
+
+done:
+	RET
+
+// func concatenateSelectedVector(text, arena *byte, cells []cell, positions positionMask)
+TEXT ·concatenateSelectedVector(SB), NOSPLIT, $0-48
+	MOVQ    text+0(FP), DI
+	MOVQ    arena+8(FP), R8
+	MOVQ    cells_base+16(FP), BX
+	MOVQ    cells_len+24(FP), R9
+	MOVQ    positions+40(FP), CX
+	KMOVQ   CX, K2
+	POPCNTQ CX, CX
+	MASK(CX, K1)
+
+row:
+	DECQ          R9
+	JS            done
+	MOVQ          cell_start(BX), SI
+	VMOVDQU8.Z    (R8)(SI*1), K2, Z16
+	VPCOMPRESSB.Z Z16, K2, Z16
+	VMOVDQU8      Z16, K1, (DI)
+	ADDQ          CX, DI
+	ADDQ          $cell__size, BX
+	JMP           row
 
 done:
 	RET

@@ -8,7 +8,9 @@ const noVectorKernels = "page: this architecture has no vector kernels"
 
 func expandSegmentsVector(_, _ *byte, _ *segment, _ int) (index, length int) { panic(noVectorKernels) }
 
-func concatenateVector(_, _ *byte, _ []cell, _ int) { panic(noVectorKernels) }
+func concatenateTrimmedVector(_, _ *byte, _ []cell, _ int) { panic(noVectorKernels) }
+
+func concatenateSelectedVector(_, _ *byte, _ []cell, _ positionMask) { panic(noVectorKernels) }
 
 func packSymbolsVector(*byte, []byte, *alphabet) { panic(noVectorKernels) }
 

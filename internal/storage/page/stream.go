@@ -24,7 +24,7 @@ type output struct {
 	header, data []byte
 	// literal holds the constant bytes since the last column of the current template.
 	literal []byte
-	// text is scratch space for addSymbols.
+	// text is scratch space for the symbols of a column.
 	text []byte
 }
 
@@ -54,15 +54,13 @@ func (o *output) addPacked(count, width int, getNumber func(index int) int) {
 	}
 }
 
-// addSymbols appends the codes of the texts of cells without their prefixes and suffixes, which
-// leaves symbolCount symbols.
-func (o *output) addSymbols(symbols *alphabet, arena []byte, cells []cell, prefixLength, suffixLength, symbolCount int) {
+// addSymbols appends the codes of text, which has a word of spare capacity, to the data.
+func (o *output) addSymbols(symbols *alphabet, text []byte) {
 	if symbols.width == binaryWidth {
-		o.data = appendTrimmed(o.data, arena, cells, prefixLength, suffixLength, symbolCount)
-		return
+		o.data = append(o.data, text...)
+	} else {
+		packSymbols(o.reservePacked(len(text), symbols.width), text, symbols)
 	}
-	o.text = appendTrimmed(o.text[:0], arena, cells, prefixLength, suffixLength, symbolCount)
-	packSymbols(o.reservePacked(symbolCount, symbols.width), o.text, symbols)
 }
 
 // sizer counts the bytes that the same calls would add to an output.

@@ -12,20 +12,20 @@ const (
 	kindEnd columnKind = iota
 	kindNumber
 	kindFixed
-	// kindFixedContinued has the alphabet of the column before it.
-	kindFixedContinued
+	kindScattered
 	kindVariable
 	kindDictionary
 
 	kindBits = 3
 )
 
-// segment is a literal and the column after it. Only the decoder of its kind is initialized.
+// segment is a literal and the column after it. Only the decoders that its kind uses are initialized.
 type segment struct {
 	kind                         columnKind
 	literalOffset, literalLength int
 	number                       numberDecoder
 	fixed                        fixedDecoder
+	scattered                    scatteredDecoder
 	symbols                      alphabet
 	variable                     variableDecoder
 	dictionary                   dictionaryDecoder
@@ -41,35 +41,35 @@ type template struct {
 // parse reads a template of at least one row.
 func (t *template) parse(in *input, rowCount int) {
 	t.segments, t.reservedBytes = t.segments[:0], wordBytes
+	var previous *alphabet
 	for !in.isCorrupt {
 		t.segments = extend(t.segments)
-		index, parameter := len(t.segments)-1, in.readParameter(len(in.page)<<kindBits)
-		s := &t.segments[index]
+		s, parameter := &t.segments[len(t.segments)-1], in.readParameter(len(in.page)<<kindBits)
 		s.kind, s.literalLength = columnKind(parameter%(1<<kindBits)), parameter>>kindBits
 		s.literalOffset = in.takeHeader(s.literalLength)
 		t.reservedBytes += s.literalLength
-		switch {
-		case s.kind == kindEnd:
+		switch s.kind {
+		case kindEnd:
 			return
-		case s.kind == kindNumber:
+		case kindNumber:
 			s.number.parse(in, rowCount)
 			t.reservedBytes += binary.MaxVarintLen64
-		case s.kind == kindFixed:
-			s.symbols.parse(in)
-		case s.kind == kindFixedContinued && index > 0 && t.segments[index-1].kind == kindFixed:
-			s.kind, s.symbols = kindFixed, t.segments[index-1].symbols
-		case s.kind == kindVariable:
-			s.symbols.parse(in)
+		case kindFixed:
+			s.symbols.parse(in, previous)
+			s.fixed.parse(in, rowCount, in.readParameter(8*len(in.page)), s.symbols.width)
+			t.reservedBytes, previous = t.reservedBytes+s.fixed.length, &s.symbols
+		case kindScattered:
+			s.symbols.parse(in, previous)
+			s.fixed.parse(in, rowCount, s.scattered.parse(in), s.symbols.width)
+			t.reservedBytes, previous = t.reservedBytes+s.scattered.extent, &s.symbols
+		case kindVariable:
+			s.symbols.parse(in, nil)
 			s.variable.parse(in, rowCount, s.symbols.width)
-		case s.kind == kindDictionary:
+		case kindDictionary:
 			s.symbols.setRanges(nil)
 			s.dictionary.parse(in, rowCount)
 		default:
 			in.isCorrupt = true
-		}
-		if s.kind == kindFixed {
-			s.fixed.parse(in, rowCount, &s.symbols)
-			t.reservedBytes += s.fixed.length
 		}
 	}
 }
