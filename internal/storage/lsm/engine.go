@@ -19,7 +19,7 @@ var (
 
 // Engine implements storage.Engine.
 //
-// Its locks are taken in this order: flusher.mutex or merger.mutex, treeWriter.mutex, commitMutex.
+// Its locks are taken in this order: flusher.mutex, merger.mutex, treeWriter.mutex, commitMutex.
 type Engine struct {
 	options storage.Options
 	limits  limits
@@ -27,6 +27,9 @@ type Engine struct {
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 	goroutines  sync.WaitGroup
+	// closeMutex guards isClosed, and keeps Close from overlapping a scrape of the metrics.
+	closeMutex sync.RWMutex
+	isClosed   bool
 
 	files     *table.Store
 	memTables memTablePool
@@ -127,10 +130,11 @@ func (e *Engine) Close() error {
 	}
 	e.goroutines.Wait()
 	// Callers that work or commit notice the end of the lifetime, and then leave these mutexes.
-	for _, mutex := range []sync.Locker{&e.flusher.mutex, &e.merger.mutex, &e.treeWriter.mutex, &e.commitMutex} {
+	for _, mutex := range []sync.Locker{&e.flusher.mutex, &e.merger.mutex, &e.treeWriter.mutex, &e.commitMutex, &e.closeMutex} {
 		mutex.Lock()
 		defer mutex.Unlock()
 	}
+	e.isClosed = true
 	e.removeUnusedFiles()
 	for _, t := range e.versions.current.Load().memTables {
 		t.Close()

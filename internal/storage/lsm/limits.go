@@ -14,6 +14,8 @@ const (
 	maxMemTableCount = 3
 	// maxBufferBytes covers the read-ahead and the output of a flush, a merge and a few copies.
 	maxBufferBytes = 16 << 20
+	// debtBytesPerMemoryByte gives a tenth of the memory to filters, which have about 1.3% of their files' size.
+	debtBytesPerMemoryByte = 8
 )
 
 // limits is the sizes that follow from the options.
@@ -23,8 +25,10 @@ type limits struct {
 	memTableBytes int64
 	minFileBytes  int64
 	// runCount is the number of delta runs above which some are merged with each other.
-	runCount           int
-	manifestSlackBytes int64
+	runCount int
+	// Under load, the debt may reach a share of the base between these two.
+	minDebtShare, maxDebtShare float64
+	manifestSlackBytes         int64
 }
 
 func computeLimits(options storage.Options) limits {
@@ -32,7 +36,7 @@ func computeLimits(options storage.Options) limits {
 	l := limits{
 		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
 		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
-		runCount:      6, manifestSlackBytes: 1 << 20,
+		runCount:      6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
 	}
 	if options.IsDeterministic || options.IsReadOnly {
 		// A short simulation reaches every kind of merge.
@@ -45,6 +49,12 @@ func computeLimits(options storage.Options) limits {
 // getCacheBytes returns what remains for the cache. The second memtable is counted from the start.
 func (l limits) getCacheBytes(memTableBytes int64) int64 {
 	return max(l.sharedBytes-max(memTableBytes, 2*int64(memtable.GetMemoryBytes(int(l.memTableBytes)))), l.sharedBytes/16)
+}
+
+// getDebtShare returns the share of a base of baseBytes that the debt may reach under load. More debt
+// means less rewriting, but larger filters.
+func (l limits) getDebtShare(baseBytes int64) float64 {
+	return min(max(float64(debtBytesPerMemoryByte*l.sharedBytes)/float64(baseBytes+1), l.minDebtShare), l.maxDebtShare)
 }
 
 // getStallRunCount returns the number of delta runs at which flushes wait for merges.

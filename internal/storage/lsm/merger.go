@@ -23,8 +23,8 @@ const (
 type merger struct {
 	engine *Engine
 	wake   signal
-	// fileBytes is the current size of new files, and debtBytes is that of the last plan.
-	fileBytes, debtBytes atomic.Int64
+	// fileBytes is the current size of new files, and excessBytes the debt above its limit in the last plan.
+	fileBytes, excessBytes atomic.Int64
 	// backlog has the bits of the result of scheduler.getBacklog before the running step.
 	backlog atomic.Uint64
 	// isWorking is false while the merger has nothing to do, or cannot do it.
@@ -64,12 +64,12 @@ func (m *merger) reportChange() {
 		return
 	}
 	for hasWorked := true; hasWorked; {
-		hasWorked, _ = m.tryStep(busyDebtShare) // The next change repeats a failed merge.
+		hasWorked, _ = m.tryStep(false) // The next change repeats a failed merge.
 	}
 }
 
 func (m *merger) run() {
-	e, debtShare, committedBytes := m.engine, busyDebtShare, int64(0)
+	e, isIdle, committedBytes := m.engine, false, int64(0)
 	ticker := time.NewTicker(idleInterval)
 	defer ticker.Stop()
 	for {
@@ -77,16 +77,14 @@ func (m *merger) run() {
 		case <-e.lifetime.Done():
 			return
 		case <-ticker.C:
-			previousBytes, previousShare := committedBytes, debtShare
-			if committedBytes, debtShare = e.committedBytes.Load(), busyDebtShare; committedBytes-previousBytes < idleBytes {
-				debtShare = idleDebtShare
-			}
-			if debtShare == previousShare {
+			previousBytes, wasIdle := committedBytes, isIdle
+			committedBytes = e.committedBytes.Load()
+			if isIdle = committedBytes-previousBytes < idleBytes; isIdle == wasIdle {
 				continue
 			}
 		case <-m.wake:
 		}
-		hasWorked, err := m.tryStep(debtShare)
+		hasWorked, err := m.tryStep(isIdle)
 		if m.isWorking.Store(hasWorked); hasWorked {
 			m.wake.notify()
 		} else if err != nil && e.lifetime.Err() == nil {
@@ -97,18 +95,18 @@ func (m *merger) run() {
 }
 
 // tryStep takes one step of the most pressing job, if there is any.
-func (m *merger) tryStep(debtShare float64) (hasWorked bool, err error) {
+func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err := m.engine.checkWritable(); err != nil {
 		return false, err
 	}
 	v := m.engine.versions.pin()
-	job := m.scheduler.chooseJob(v.tree, debtShare)
+	job := m.scheduler.chooseJob(v.tree, isIdle)
 	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
 	m.engine.versions.unpin(v)
 	m.fileBytes.Store(m.scheduler.fileBytes)
-	m.debtBytes.Store(m.scheduler.plan.debtBytes)
+	m.excessBytes.Store(max(m.scheduler.plan.debtBytes-m.scheduler.plan.allowedBytes, 0))
 	if job == nil {
 		return false, nil
 	}

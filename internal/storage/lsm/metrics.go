@@ -14,6 +14,8 @@ type counters struct {
 	stallCount                                                   atomic.Int64
 }
 
+func (c *counters) getMergedBytes() int64 { return c.runMergedBytes.Load() + c.baseMergedBytes.Load() }
+
 type metricDefinition struct {
 	description *prometheus.Desc
 	valueType   prometheus.ValueType
@@ -33,18 +35,24 @@ var metricDefinitions = []metricDefinition{
 		func(e *Engine) int64 { return sumFileBytes(e.treeWriter.getTree()) }),
 	defineGauge("delta_bytes", "Size of the files of the delta.",
 		func(e *Engine) int64 { return sumFileBytes(e.treeWriter.getTree().getDelta()) }),
-	defineGauge("delta_runs", "Number of sorted runs above the base.",
-		func(e *Engine) int64 { return int64(len(e.treeWriter.getTree().getDelta())) }),
-	defineGauge("merge_debt_bytes", "Estimated size of the delta, the records that it deletes, and the unused parts of files.",
-		func(e *Engine) int64 { return e.merger.debtBytes.Load() }),
+	defineGauge("read_amplification", "Number of sorted runs of files.",
+		func(e *Engine) int64 { return int64(len(e.treeWriter.getTree())) }),
+	defineGauge("compaction_debt_bytes", "Estimated bytes of delta and garbage above their limit, which merges have yet to remove.",
+		func(e *Engine) int64 { return e.merger.excessBytes.Load() }),
 	defineGauge("memtable_bytes", "Memory of the memtables.",
 		func(e *Engine) int64 { return e.memTables.getAllocatedBytes() }),
+	defineGauge("table_index_bytes", "Memory of the cached indexes and filters of files.",
+		func(e *Engine) int64 { return e.files.GetStatistics().IndexBytes }),
+	defineGauge("page_cache_bytes", "Memory of the cached pages of files.",
+		func(e *Engine) int64 { return e.files.GetStatistics().PageBytes }),
+	defineCounter("file_reads_total", "Disk reads of the files, for requests and for merges.",
+		func(e *Engine) int64 { return e.files.GetStatistics().ReadCount }),
+	defineCounter("file_read_bytes_total", "Bytes of those reads.",
+		func(e *Engine) int64 { return e.files.GetStatistics().ReadBytes }),
 	defineCounter("flushed_bytes_total", "Bytes written by flushes.",
 		func(e *Engine) int64 { return e.counters.flushedBytes.Load() }),
-	defineCounter("delta_merged_bytes_total", "Bytes written by merges within the delta.",
-		func(e *Engine) int64 { return e.counters.runMergedBytes.Load() }),
-	defineCounter("base_merged_bytes_total", "Bytes written by merges into the base.",
-		func(e *Engine) int64 { return e.counters.baseMergedBytes.Load() }),
+	defineCounter("compacted_bytes_total", "Bytes written by merges.",
+		func(e *Engine) int64 { return e.counters.getMergedBytes() }),
 	defineCounter("ingested_bytes_total", "Bytes staged for snapshots and imports.",
 		func(e *Engine) int64 { return e.counters.ingestedBytes.Load() }),
 	defineCounter("write_stalls_total", "Commits that waited because all memtables were full.",
@@ -64,7 +72,7 @@ func sumFileBytes(t tree) (byteCount int64) {
 	return byteCount
 }
 
-// collector exports the metrics of an engine. It reads only the Go heap, so it may overlap Close.
+// collector exports the metrics of an engine.
 type collector struct{ engine *Engine }
 
 func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -74,6 +82,11 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	c.engine.closeMutex.RLock()
+	defer c.engine.closeMutex.RUnlock()
+	if c.engine.isClosed {
+		return
+	}
 	for _, definition := range metricDefinitions {
 		metrics <- prometheus.MustNewConstMetric(definition.description, definition.valueType, float64(definition.getValue(c.engine)))
 	}

@@ -23,19 +23,19 @@ const maxOpenFileCount = 16384
 
 // Open implements storage.OpenFunc. It reads the manifest and the directory, and no data file.
 func Open(options storage.Options) (storage.Engine, error) {
-	e, err := openEngine(options)
+	e, err := openEngine(options, computeLimits(options))
 	if err != nil {
 		return nil, fmt.Errorf("open the storage engine in %s: %w", options.Directory, err)
 	}
 	return e, nil
 }
 
-func openEngine(options storage.Options) (*Engine, error) {
+func openEngine(options storage.Options, limits limits) (*Engine, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{options: options, limits: computeLimits(options), cleanupSignal: newSignal()}
+	e := &Engine{options: options, limits: limits, cleanupSignal: newSignal()}
 	names, content, err := e.openManifest()
 	if err != nil {
 		return nil, err

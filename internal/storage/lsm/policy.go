@@ -12,8 +12,7 @@ import (
 // The functions of this file decide what to merge, and have no effects. journal/merge-policy.md has
 // the measurements behind the constants.
 const (
-	// The debt may reach these shares of the base under load and without writes.
-	busyDebtShare = 1.0 / 6
+	// idleDebtShare replaces limits.getDebtShare while there are no writes.
 	idleDebtShare = 1.0 / 32
 	// cheapDebtShare is the share from which a merge writes at most two bytes for each byte of debt.
 	cheapDebtShare = 1.0
@@ -146,23 +145,26 @@ func measureRegion(t tree, span storage.Span, liveBytes map[*file]int64, getSize
 type basePlan struct {
 	// regions is in descending order of their share of debt.
 	regions []region
-	// debtBytes is that of the whole tree, and allowedBytes is its limit.
+	// debtBytes is that of the whole tree, and allowedBytes is its limit under load.
 	debtBytes, allowedBytes int64
 }
 
 // planBaseMerges selects the regions with the highest share of debt until the debt of the others is
-// within debtShare of the base, and all that are cheap to merge. Merging when the total exceeds a
+// within its limit, and all that are cheap to merge. Merging when the total exceeds a
 // limit, and not when a region does, keeps the work even: under uniform writes all regions would
 // reach their limits together.
-func planBaseMerges(regions []region, fileBytes int64, debtShare float64) (plan basePlan) {
+func planBaseMerges(regions []region, fileBytes int64, l limits, isIdle bool) (plan basePlan) {
 	regions = slices.DeleteFunc(slices.Clone(regions), func(r region) bool { return r.isDamaged })
 	var baseBytes int64
 	for _, r := range regions {
 		plan.debtBytes, baseBytes = plan.debtBytes+r.debtBytes, baseBytes+r.baseBytes
 	}
-	plan.allowedBytes = int64(debtShare*float64(baseBytes)) + fileBytes/8
+	plan.allowedBytes = int64(l.getDebtShare(baseBytes)*float64(baseBytes)) + fileBytes/8
 	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(b.getDebtShare(), a.getDebtShare()) })
 	excessBytes := plan.debtBytes - plan.allowedBytes
+	if isIdle {
+		excessBytes = plan.debtBytes - int64(idleDebtShare*float64(baseBytes)) - fileBytes/8
+	}
 	for _, r := range regions {
 		if excessBytes > 0 && r.debtBytes > 0 || r.getDebtShare() >= cheapDebtShare && r.debtBytes >= fileBytes/8 {
 			plan.regions, excessBytes = append(plan.regions, r), excessBytes-r.debtBytes

@@ -1,0 +1,173 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"flag"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+var (
+	keyCountFlag      = flag.Int("key-count", 2_000_000, "keys that the benchmark loads")
+	writeCountFlag    = flag.Int("write-count", 3_000_000, "writes of the main job after the load")
+	memoryBytesFlag   = flag.Int64("memory-bytes", 1<<30, "the engine's memory")
+	memTableBytesFlag = flag.Int64("memtable-bytes", 16<<20, "size of a memtable")
+	debtShareFlag     = flag.Float64("debt-share", 0, "replaces limits.getDebtShare")
+	runCountFlag      = flag.Int("run-count", 0, "replaces limits.runCount")
+)
+
+const (
+	writesPerBatch = 64
+	// readsPerRound point reads and a twentieth as many listings follow each writesPerRound writes.
+	writesPerRound, readsPerRound = 1600 * writesPerBatch, 16 * 400
+)
+
+// harness runs all work of an engine of production size on the calling goroutine, so that the written
+// bytes do not depend on the machine.
+type harness struct {
+	*workload
+	b       *testing.B
+	engine  *Engine
+	options storage.Options
+	limits  limits
+}
+
+func newHarness(b *testing.B) *harness {
+	h := &harness{workload: newWorkload(*keyCountFlag), b: b}
+	h.options = storage.Options{Directory: b.TempDir(), MemoryBytes: *memoryBytesFlag, MemTableBytes: *memTableBytesFlag}
+	h.limits, h.options.IsDeterministic = computeLimits(h.options), true
+	if *debtShareFlag > 0 {
+		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
+	}
+	if *runCountFlag > 0 {
+		h.limits.runCount = *runCountFlag
+	}
+	h.open()
+	b.Cleanup(func() { require.NoError(b, h.engine.Close()) })
+	return h
+}
+
+func (h *harness) open() {
+	var err error
+	h.engine, err = openEngine(h.options, h.limits)
+	require.NoError(h.b, err)
+}
+
+// measureCPU returns the microseconds of CPU that the calling thread spends in work.
+func measureCPU(work func()) float64 {
+	var start, end unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start) // fails only for an unknown clock
+	work()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end)
+	return float64(end.Nano()-start.Nano()) / 1e3
+}
+
+// commitWrites returns the CPU of the commits, and that of flushes and merges.
+func (h *harness) commitWrites(count int, drawWrite func() (key, value []byte)) (commitCPU, backgroundCPU float64) {
+	for range count / writesPerBatch {
+		var batch storage.Batch
+		for range writesPerBatch {
+			key, value := drawWrite()
+			batch.Writes = append(batch.Writes, storage.Write{Key: key, Value: value, IsDelete: value == nil})
+		}
+		batch.Set(binary.BigEndian.AppendUint64([]byte("\x00a"), h.Uint64N(150)), make([]byte, 16))
+		commitCPU += measureCPU(func() { require.NoError(h.b, h.engine.Commit(batch)) })
+		backgroundCPU += measureCPU(h.engine.flusher.flushFrozen)
+	}
+	return commitCPU, backgroundCPU
+}
+
+func (h *harness) readKeys(count int) (cpu float64) {
+	var buffer []byte
+	for range count / 16 {
+		var lookups [16]storage.Lookup
+		for index := range lookups {
+			_, lookups[index].Key = h.drawKey(func(t *tenant) float64 { return t.readShare })
+		}
+		var err error
+		cpu += measureCPU(func() { buffer, err = h.engine.Get(lookups[:], buffer[:0]) })
+		require.NoError(h.b, err)
+	}
+	return cpu
+}
+
+func (h *harness) listKeys(count int) (cpu float64) {
+	for range count {
+		t, start := h.drawKey(func(t *tenant) float64 { return t.listShare })
+		span := storage.Span{Start: start, End: append([]byte(t.name), 0xff)}
+		cpu += measureCPU(func() {
+			v := h.engine.openView(span)
+			defer v.Close()
+			iterator := v.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: t.listedKeyCount})
+			key, _ := iterator.Seek(start)
+			for keyCount := 1; key != nil && keyCount < t.listedKeyCount; keyCount++ {
+				key, _ = iterator.Next()
+			}
+			require.NoError(h.b, iterator.Close())
+		})
+	}
+	return cpu
+}
+
+// reportAmplification reports the written bytes per flushed byte, and resets the counters.
+func (h *harness) reportAmplification(phase string) {
+	c := &h.engine.counters
+	flushedBytes := float64(c.flushedBytes.Swap(0))
+	h.b.ReportMetric(float64(c.runMergedBytes.Swap(0))/flushedBytes, phase+"-delta-amplification")
+	h.b.ReportMetric(float64(c.baseMergedBytes.Swap(0))/flushedBytes, phase+"-base-amplification")
+}
+
+func (h *harness) getBytesPerKey() float64 {
+	return float64(sumFileBytes(h.engine.treeWriter.getTree())) / float64(h.countKeys())
+}
+
+// BenchmarkMainJob loads keys in random order, and then writes, reads and lists like workloads/main.json.
+// It takes its size from flags, so run it with -benchtime 1x. journal/merge-policy.md has results.
+func BenchmarkMainJob(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	h := newHarness(b)
+	_, loadCPU := h.commitWrites(*keyCountFlag, func() (key, value []byte) {
+		return h.drawPut(h.drawAccount(func(t *tenant) float64 { return t.keyShare }))
+	})
+	b.ReportMetric(loadCPU/float64(*keyCountFlag), "load-us/key")
+	h.reportAmplification("load")
+
+	h.commitWrites(*writeCountFlag/3, h.drawWrite)
+	h.reportAmplification("warmup")
+	sums, roundCount := map[string]float64{}, *writeCountFlag/writesPerRound
+	for range roundCount {
+		commitCPU, backgroundCPU := h.commitWrites(writesPerRound, h.drawWrite)
+		sums["commit-us/write"] += commitCPU / writesPerRound
+		sums["background-us/write"] += backgroundCPU / writesPerRound
+		readCount := h.engine.files.GetStatistics().ReadCount
+		sums["us/get"] += h.readKeys(readsPerRound) / readsPerRound
+		sums["reads/get"] += float64(h.engine.files.GetStatistics().ReadCount-readCount) / readsPerRound
+		sums["us/list"] += h.listKeys(readsPerRound/20) / (readsPerRound / 20)
+		sums["runs"] += float64(len(h.engine.treeWriter.getTree().getDelta()))
+		sums["disk-bytes/key"] += h.getBytesPerKey()
+		sums["index-bytes/key"] += float64(h.engine.files.GetStatistics().IndexBytes) / float64(h.countKeys())
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum/float64(roundCount), unit)
+	}
+	h.reportAmplification("main")
+
+	require.NoError(b, h.engine.Flush(storage.Urgent))
+	for hasWorked := true; hasWorked; {
+		hasWorked, _ = h.engine.merger.tryStep(true)
+	}
+	b.ReportMetric(h.getBytesPerKey(), "idle-disk-bytes/key")
+	require.NoError(b, h.engine.Compact(storage.AllKeys))
+	b.ReportMetric(h.getBytesPerKey(), "compacted-disk-bytes/key")
+	require.NoError(b, h.engine.Close())
+	start := time.Now()
+	h.open()
+	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+}

@@ -1,0 +1,86 @@
+package lsm
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+func newSpan(start, end string) storage.Span {
+	return storage.Span{Start: []byte(start), End: []byte(end)}
+}
+
+// newTestFile returns a file that cannot be read.
+func newTestFile(number uint64, start, end string) *file {
+	return &file{File: &table.File{Metadata: table.Metadata{ID: table.ID{Number: number}}}, span: newSpan(start, end)}
+}
+
+func formatTree(t tree) (lines []string) {
+	for id, e := range t.selectExtents(storage.AllKeys) {
+		lines = append(lines, fmt.Sprintf("run %d: file %d [%s, %s)", id, e.file.Number, e.Start, e.End))
+	}
+	return lines
+}
+
+func TestMergeResultOmitsSpansReplacedDuringTheStep(t *testing.T) {
+	before := tree{}.addExtents(baseID, newWholeExtent(newTestFile(1, "a", "z"))).addExtents(1, newWholeExtent(newTestFile(2, "b", "y")))
+	installed := before.cutSpan(newSpan("f", "k"), allRuns).
+		addExtents(baseID, newWholeExtent(newTestFile(3, "g", "h"))).addExtents(2, newWholeExtent(newTestFile(4, "c", "d")))
+
+	merged := replaceMerged(installed, newSpan("a", "p"), runRange{baseID, 1}, []*file{newTestFile(5, "a", "o")}, []storage.Span{newSpan("f", "k")})
+	require.Equal(t, []string{
+		"run 2: file 4 [c, d)",
+		"run 1: file 2 [p, y)",
+		"run 0: file 5 [a, f)", "run 0: file 3 [g, h)", "run 0: file 5 [k, o)", "run 0: file 1 [p, z)",
+	}, formatTree(merged))
+}
+
+func TestBaseMergesTakeTheHighestSharesUntilTheDebtIsWithinItsLimit(t *testing.T) {
+	plan := func(debtShare float64, regions ...region) (debts []int64) {
+		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, false).regions {
+			debts = append(debts, r.debtBytes)
+		}
+		return debts
+	}
+	regions := []region{{baseBytes: 1000, debtBytes: 200}, {baseBytes: 100, debtBytes: 50}, {baseBytes: 1000, debtBytes: 100}, {baseBytes: 1000}}
+	require.Empty(t, plan(0.2, regions...))
+	require.Equal(t, []int64{50}, plan(0.1, regions...))
+	require.Equal(t, []int64{50, 200}, plan(0.05, regions...))
+	require.Equal(t, []int64{30}, plan(0.2, append(regions, region{baseBytes: 20, debtBytes: 30})...), "a cheap merge is always due")
+	require.Empty(t, plan(0.2, append(regions, region{debtBytes: 5000, isDamaged: true})...))
+}
+
+// A store of 6 TB collects about 4,000 flushes in its delta.
+func TestMergesWithinALargeDeltaHaveBoundedAmplification(t *testing.T) {
+	const flushCount, flushBytes = 4000, 1000
+	var runBytes []int64
+	var writtenBytes int64
+	for range flushCount {
+		if runBytes = slices.Insert(runBytes, 0, flushBytes); len(runBytes) <= computeLimits(storage.Options{}).runCount {
+			continue
+		}
+		first, last := chooseAdjacentRuns(runBytes, flushBytes/4)
+		var mergedBytes int64
+		for _, size := range runBytes[first:last] {
+			mergedBytes += size
+		}
+		runBytes, writtenBytes = slices.Replace(runBytes, first, last, mergedBytes), writtenBytes+mergedBytes
+	}
+	require.Less(t, float64(writtenBytes)/(flushCount*flushBytes), 8.0)
+}
+
+func TestZonesTileTheKeys(t *testing.T) {
+	zoneCount := 0
+	for key := storage.AllKeys.Start; storage.AllKeys.Contains(key); zoneCount++ {
+		zone := getZone(key)
+		require.Equal(t, key, zone.Start)
+		require.Equal(t, zone, getZone(slices.Concat(key, []byte("suffix"))[:max(len(key), 1+min(zoneCount, 1))]))
+		key = zone.End
+	}
+	require.Equal(t, 1+256+2, zoneCount)
+}
