@@ -4,9 +4,12 @@ import (
 	"container/list"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 )
 
 // Disk reads any number of files through a bounded number of descriptors. It is safe for concurrent use.
@@ -22,8 +25,15 @@ type Disk struct {
 	openFiles list.List
 }
 
-// NewDisk returns a disk that keeps at most maxOpenFiles open, or those that reads in progress use.
-func NewDisk(fs vfs.FS, maxOpenFiles int) *Disk { return &Disk{fs: fs, maxOpenFiles: maxOpenFiles} }
+// NewDisk returns a disk that keeps at most maxOpenFiles open, apart from those of reads in progress.
+// It leaves half of the process's descriptors to connections and other files.
+func NewDisk(fs vfs.FS, maxOpenFiles int) *Disk {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil {
+		maxOpenFiles = int(min(uint64(maxOpenFiles), limit.Cur/2))
+	}
+	return &Disk{fs: fs, maxOpenFiles: maxOpenFiles}
+}
 
 // DiskStatistics describes the use of a Disk.
 type DiskStatistics struct {
@@ -59,9 +69,11 @@ func (d *Disk) acquireFile(file *File) error {
 		handle, err := d.fs.Open(file.Path)
 		d.mutex.Lock()
 		switch {
-		case err != nil:
-			// Idle descriptors may be what the process lacks.
+		case diskerror.IsExhaustion(err):
+			// That lets a repetition succeed.
 			d.closeIdleFiles(d.openFiles.Len() / 2)
+			return err
+		case err != nil:
 			return err
 		case file.handle != nil:
 			_ = handle.Close() // nothing was written

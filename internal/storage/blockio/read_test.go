@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,4 +68,30 @@ func TestReadBatchReportsEachResult(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDiskYieldsDescriptorsToTheProcess(t *testing.T) {
+	const descriptorLimit = 64
+	files := writeFiles(t, vfs.Default, t.TempDir(), descriptorLimit)
+	var original syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	defer func() { require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) }()
+	disk := NewDisk(vfs.Default, 1000)
+	defer disk.Close()
+	readFile := func(file *File) error {
+		reads := []Read{{File: file, Data: allocateAligned(BlockBytes)}}
+		disk.ReadBatch(reads)
+		return reads[0].Err
+	}
+	for _, file := range files {
+		require.NoError(t, readFile(file))
+	}
+	require.Equal(t, descriptorLimit/2, disk.GetStatistics().OpenFileCount)
+
+	for other, err := os.Open(os.DevNull); err == nil; other, err = os.Open(os.DevNull) {
+		defer other.Close()
+	}
+	require.ErrorIs(t, readFile(files[0]), syscall.EMFILE)
+	require.NoError(t, readFile(files[0]))
 }

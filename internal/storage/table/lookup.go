@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"unsafe"
@@ -26,7 +25,7 @@ const (
 type Lookup struct {
 	Key []byte
 	// Files loses its first element whenever that turns out to have no record of Key. So Files[0] is
-	// the file of the record or of the error.
+	// the file of the record or of the error. A file whose bounds exclude Key costs as much as any.
 	Files []*File
 	// Value is valid once IsDone is set. It is nil if the record is a deletion or there is none.
 	Value  []byte
@@ -271,11 +270,7 @@ func (c *cursor) skipFile() {
 	c.startFile()
 }
 
-// startFile begins with the first file whose bounds contain the key.
 func (c *cursor) startFile() {
-	for len(c.Files) > 0 && (bytes.Compare(c.Key, c.Files[0].FirstKey) < 0 || bytes.Compare(c.Key, c.Files[0].LastKey) > 0) {
-		c.Files = c.Files[1:]
-	}
 	if len(c.Files) == 0 {
 		c.finish(nil)
 		return

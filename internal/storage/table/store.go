@@ -27,7 +27,8 @@ type Options struct {
 	CacheBytes int64
 	// MaxCacheBytes is the highest argument of SetCacheLimit. The default is CacheBytes.
 	MaxCacheBytes int64
-	// MaxOpenFiles limits the descriptors for reads. The default is 4,096.
+	// MaxOpenFiles limits the descriptors for reads. The default is 4,096. They never exceed half of
+	// the process's limit.
 	MaxOpenFiles int
 }
 
