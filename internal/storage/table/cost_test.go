@@ -79,9 +79,10 @@ func TestScanReadsAheadOnlyWhatItNeeds(t *testing.T) {
 			var pages PageIterator
 			pages.Open(file, records[end].key, ScanOptions{ExpectedKeyCount: expectedKeyCount})
 			defer pages.Close()
-			encoded, err := pages.Seek(records[start].key)
-			for remaining := min(end-start, expectedKeyCount) - recordsPerPage; remaining > 0 && err == nil; remaining -= len(decodePage(t, encoded)) {
-				encoded, err = pages.Next()
+			_, err := pages.Seek(records[start].key)
+			for range min(end-start, expectedKeyCount) / recordsPerPage {
+				require.NoError(t, err)
+				_, err = pages.Next()
 			}
 			require.NoError(t, err)
 		})

@@ -82,11 +82,12 @@ func (b *indexBuilder) finish(buffer []byte) []byte {
 	b.groups = b.group.appendList(b.groups)
 	groupsOffset := uint32(4*(firstGroupField+len(b.groupStarts)) + b.restarts.getSize())
 	// The starts are implied if each entry has one block.
-	startsOffset, starts := uint32(0), []uint32(nil)
-	if int(b.blockCount) != len(b.blockStarts) {
-		startsOffset, starts = groupsOffset+uint32(len(b.groups)), append(b.blockStarts, b.blockCount)
+	entryCount, startsOffset, starts := uint32(len(b.blockStarts)), uint32(0), []uint32(nil)
+	if b.blockCount != entryCount {
+		b.blockStarts = append(b.blockStarts, b.blockCount)
+		startsOffset, starts = groupsOffset+uint32(len(b.groups)), b.blockStarts
 	}
-	buffer = appendFields(buffer, []uint32{uint32(len(b.blockStarts)), startsOffset}, 0)
+	buffer = appendFields(buffer, []uint32{entryCount, startsOffset}, 0)
 	buffer = appendFields(buffer, b.groupStarts, groupsOffset)
 	buffer = appendFields(append(b.restarts.appendList(buffer), b.groups...), starts, 0)
 	b.blockCount, b.blockStarts, b.groups, b.groupStarts = 0, b.blockStarts[:0], b.groups[:0], b.groupStarts[:0]
