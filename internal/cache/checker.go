@@ -80,9 +80,12 @@ func (c *checker) enqueueCheck(r *read, witnessIndex int) {
 	if batch == nil {
 		batch = c.openBatch(witness)
 	}
-	request := &batch.request
-	request.RangeIds = append(request.RangeIds, r.target.tag.RangeID)
-	request.WitnessEpochs = append(request.WitnessEpochs, r.target.tag.WitnessEpoch)
+	request, tag := &batch.request, r.target.tag
+	if r.inheritance.isActive() {
+		request.EndedIndexes, tag = append(request.EndedIndexes, uint32(len(request.KeyHashes))), r.inheritance.from
+	}
+	request.RangeIds = append(request.RangeIds, tag.RangeID)
+	request.WitnessEpochs = append(request.WitnessEpochs, tag.WitnessEpoch)
 	request.KeyHashes = append(request.KeyHashes, r.keyHash)
 	batch.waiters = append(batch.waiters, checkWaiter{r.getHandle(), witnessIndex})
 }
@@ -145,6 +148,6 @@ func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 	c.loop.RecycleMessage(reply)
 	request := &batch.request
 	request.RangeIds, request.WitnessEpochs, request.KeyHashes = request.RangeIds[:0], request.WitnessEpochs[:0], request.KeyHashes[:0]
-	batch.waiters = resetSlice(batch.waiters)
+	request.EndedIndexes, batch.waiters = request.EndedIndexes[:0], resetSlice(batch.waiters)
 	c.pool.put(batch)
 }

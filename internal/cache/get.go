@@ -5,6 +5,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -37,7 +38,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	}
 	g := w.getPool.take()
 	g.initialize(w, g, r, account, getCost)
-	g.reader, g.hasAskedStore = g, false
+	g.reader, g.hasAskedStore, g.lastInheritedTag = g, false, routing.Tag{}
 	g.key = keys.Append(g.storage[:0], body.Bucket, body.Key)
 	g.accountName = append(getSpareCapacity(g.key), body.Account...)
 	g.valueBuffer = pickLastBuffer(g.accountName, g.valueBuffer)
@@ -52,10 +53,11 @@ func (g *get) startAttempt() {
 		return
 	}
 	g.advanceTo = g.target.knownPosition
-	if outcome := g.loadEntry(); !g.hasAskedStore {
+	entry, outcome := g.loadEntry()
+	if !g.hasAskedStore {
 		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
 	}
-	if !g.reserveValue(len(g.valueBuffer)) {
+	if !g.reserveValue(len(g.valueBuffer)) || outcome == missOtherTag && g.startInheritance(entry) {
 		return
 	}
 	handle := g.getHandle()
@@ -67,18 +69,18 @@ func (g *get) startAttempt() {
 }
 
 // loadEntry makes the key's entry the candidate, if it has the target's tag.
-func (g *get) loadEntry() lookupOutcome {
+func (g *get) loadEntry() (entrytable.Entry, lookupOutcome) {
 	entry, isFound := g.worker.entries.lookUp(g.keyHash, g.key, g.valueBuffer[:0])
 	// The old candidate may have used valueBuffer.
 	g.valueBuffer, g.candidate = entry.Value, candidate{}
 	switch {
 	case !isFound:
-		return missAbsent
+		return entry, missAbsent
 	case entry.Tag != g.target.tag:
-		return missOtherTag
+		return entry, missOtherTag
 	default:
 		g.candidate = candidate{position: entry.Position, value: entry.Value}
-		return missBelowBarrier
+		return entry, missBelowBarrier
 	}
 }
 

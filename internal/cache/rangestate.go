@@ -13,9 +13,11 @@ import (
 // rangeState is what one loop knows about a range under one tag. The tag fixes the range's bounds
 // and witnesses; its replicas and leader may change.
 type rangeState struct {
-	tag   routing.Tag
-	route *wire.Route
-	cell  uint32 // of route
+	tag routing.Tag
+	// lineage ends with tag. Entries under its other tags may be inherited.
+	lineage []routing.Tag
+	route   *wire.Route
+	cell    uint32 // of route
 	// witnesses is sorted by ID, so that ranges with the same set ask the same two. It is empty
 	// for a range that is read through ReadIndex.
 	witnesses []*witnessClient
@@ -39,6 +41,7 @@ type rangeState struct {
 
 func (s *rangeState) setRoute(route *wire.Route, r *router) {
 	s.route, s.cell, s.replicas, s.witnesses, s.leaderIndex = route, route.Range.Cell, nil, nil, 0
+	s.lineage = routing.GetLineage(route.Range)
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {
 			continue

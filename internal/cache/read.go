@@ -52,6 +52,8 @@ type read struct {
 	scan    *wire.Scan // nil for a key
 	// valueBuffer holds the value of the candidate, whose source may be overwritten meanwhile.
 	valueBuffer []byte
+	// lastInheritedTag keeps a read from repeating an inheritance that has failed.
+	lastInheritedTag routing.Tag
 	readAttempt
 }
 
@@ -62,7 +64,8 @@ type readAttempt struct {
 	// fetch is the fetch that the read waits for, or nil.
 	fetch *fetch
 	// isFallback means that fetch uses ReadIndex, and that the check is abandoned.
-	isFallback bool
+	isFallback  bool
+	inheritance inheritance
 }
 
 // readHandle refers to one attempt of a read.
@@ -153,6 +156,10 @@ func (r *read) handleFetchFailure(failed *fetch, failure *wire.Error) {
 }
 
 func (r *read) evaluate() {
+	if r.inheritance.isActive() {
+		r.evaluateInheritance()
+		return
+	}
 	barrier := r.check.getBarrier()
 	if barrier == 0 {
 		r.seekQuorum()
@@ -235,7 +242,7 @@ func (r *read) pollAttempt(now time.Duration) {
 	if r.fetch != nil {
 		r.worker.fetcher.hedgeIfSlow(r.fetch, now)
 	}
-	if r.check.getBarrier() == 0 {
+	if r.check.getBarrier() == 0 && !r.inheritance.isActive() {
 		if r.check.countStatus(witnessUninitialized) > 0 && r.worker.router.findRange(r.key) != r.target {
 			r.retryNow("the range's tag has changed")
 			return

@@ -69,6 +69,7 @@ func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Co
 	announcement := &wire.Announcement{
 		RangeId: rangeID, WitnessEpoch: command.WitnessEpoch, Position: uint64(position),
 		KeyHashes: make([]uint64, len(command.Writes)), RaisesFloor: raisesFloor,
+		IsSplit: len(command.GetChange().GetChildren()) > 0,
 	}
 	for index, write := range command.Writes {
 		announcement.KeyHashes[index] = keys.Hash(write.Key)

@@ -92,6 +92,9 @@ func (l *leadership) newSplit(splitKeys [][]byte) *wire.Change {
 		change.Children = append(change.Children, right)
 		left = right
 	}
+	for _, part := range append([]*wire.Descriptor{change.Range}, change.Children...) {
+		routing.SetLineage(part, l.replica.descriptor())
+	}
 	return change
 }
 

@@ -32,13 +32,14 @@ type Announcer struct {
 	loop   event.Loop
 	config AnnouncerConfig
 	// streams is sorted by witness ID. A cell has few witnesses.
-	streams  []*stream
-	isClosed bool
+	streams   []*stream
+	histories historyTable
+	isClosed  bool
 }
 
 // NewAnnouncer returns an announcer without connections.
 func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
-	a := &Announcer{loop: loop, config: config}
+	a := &Announcer{loop: loop, config: config, histories: historyTable{loop: loop}}
 	event.Every(loop, keepaliveInterval, a.maintainStreams)
 	return a
 }
@@ -47,6 +48,7 @@ func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
 // acknowledged it or the gate is closed. The caller must not modify announcement afterwards.
 // gate.Witnessed() rises at once, without OnAdvance, if the entry needs no acknowledgement.
 func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
+	a.histories.record(rangeID, gate, index, announcement)
 	entry := gate.appendEntry(index, announcement, witnesses)
 	if entry == nil || a.isClosed {
 		return
@@ -104,7 +106,7 @@ func (a *Announcer) getStream(witness *wire.Member) *stream {
 		return cmp.Compare(s.witnessID, id)
 	})
 	if !exists {
-		a.streams = slices.Insert(a.streams, index, newStream(a.loop, &a.config, witness))
+		a.streams = slices.Insert(a.streams, index, newStream(a.loop, &a.config, &a.histories, witness))
 	}
 	return a.streams[index]
 }

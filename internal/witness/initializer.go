@@ -71,7 +71,11 @@ func (i *initializer) handleResponse(response *wire.InitResponse) {
 	for _, answer := range response.Tags {
 		state := i.tags.find(routing.Tag{RangeID: answer.RangeId, WitnessEpoch: answer.WitnessEpoch})
 		if state != nil && !state.isInitialized && state.nonce == answer.Nonce && answer.Position != 0 {
-			state.raiseFloor(routing.Position(answer.Position))
+			state.raiseFloor(routing.InitialPosition)
+			i.tags.record(&wire.Announcement{
+				RangeId: answer.RangeId, WitnessEpoch: answer.WitnessEpoch, Position: answer.Position,
+				KeyHashes: answer.KeyHashes, RaisesFloor: !answer.HasHistory,
+			})
 			state.isInitialized = true
 			i.metrics.initializations.Inc()
 		}

@@ -148,7 +148,7 @@ func (s *server) prefetchAnnounced(announcements []*wire.Announcement) {
 	for _, announcement := range announcements {
 		state := s.tags.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
 		for _, keyHash := range announcement.KeyHashes {
-			keys = append(keys, tableKey{state, keyHash})
+			keys = append(keys, tableKey{state: state, keyHash: keyHash})
 		}
 	}
 	prefetchBuckets(keys)
@@ -173,6 +173,7 @@ func (s *server) enqueueCheck(conn event.Conn, message *wire.Message) (refusal *
 	check.request.RangeIds = append(check.request.RangeIds[:0], request.RangeIds...)
 	check.request.WitnessEpochs = append(check.request.WitnessEpochs[:0], request.WitnessEpochs...)
 	check.request.KeyHashes = append(check.request.KeyHashes[:0], request.KeyHashes...)
+	check.request.EndedIndexes = append(check.request.EndedIndexes[:0], request.EndedIndexes...)
 	s.checks = append(s.checks, check)
 	s.queuedKeyCount += keyCount
 	s.checker.Schedule()
@@ -238,20 +239,27 @@ func (s *server) answerChecks() {
 
 // readBounds returns one bound per key of request. It reuses the capacity of buffer.
 func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint64 {
-	keys := s.keys[:0]
+	keys, endedIndexes := s.keys[:0], request.EndedIndexes
 	for i, rangeID := range request.RangeIds {
-		state := s.findInitialized(routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]})
-		keys = append(keys, tableKey{state, request.KeyHashes[i]})
+		tag, key := routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}, tableKey{keyHash: request.KeyHashes[i]}
+		if key.isTagEnded = len(endedIndexes) > 0 && int(endedIndexes[0]) == i; key.isTagEnded {
+			key.state, endedIndexes = s.findEnded(tag), endedIndexes[1:]
+		} else {
+			key.state = s.findInitialized(tag)
+		}
+		keys = append(keys, key)
 	}
 	prefetchBuckets(keys)
 	bounds, uninitializedCount := buffer[:0], 0
 	for _, key := range keys {
-		// A later key of the request can have displaced the tag.
-		if key.state == nil || key.state.isForgotten {
+		switch {
+		case key.state == nil || key.state.isForgotten: // A later key of the request can have displaced the tag.
 			bounds = append(bounds, 0)
 			uninitializedCount++
-		} else {
+		case key.isTagEnded:
 			bounds = append(bounds, uint64(key.state.getBound(key.keyHash)))
+		default:
+			bounds = append(bounds, uint64(key.state.getBarrierBound(key.keyHash)))
 		}
 	}
 	clear(keys)
@@ -272,5 +280,16 @@ func (s *server) findInitialized(tag routing.Tag) *tagState {
 		s.initializer.request(state)
 		return nil
 	}
+	return state
+}
+
+// findEnded returns the state of a tag that a split has ended, or nil. An initialization would be
+// useless, because its floor would be above every entry of the tag.
+func (s *server) findEnded(tag routing.Tag) *tagState {
+	state := s.tags.find(tag)
+	if state == nil || !state.isInitialized {
+		return nil
+	}
+	state.lastCheckedAt = s.loop.Now()
 	return state
 }

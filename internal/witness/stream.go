@@ -32,8 +32,11 @@ type stream struct {
 	// sender and retransmitter both run flush, at the end of the iteration and after a delay.
 	sender, retransmitter *event.Trigger
 
-	queue          []delivery
-	initReplies    []*wire.TagInit
+	queue       []delivery
+	initReplies []*wire.TagInit
+	// historyBytes counts the key hashes of initReplies, which share one message.
+	historyBytes   int
+	histories      *historyTable
 	needsKeepalive bool
 	callCount      int
 	referenceCount int
@@ -51,9 +54,9 @@ type delivery struct {
 	witnessBit uint8
 }
 
-func newStream(loop event.Loop, config *AnnouncerConfig, witness *wire.Member) *stream {
+func newStream(loop event.Loop, config *AnnouncerConfig, histories *historyTable, witness *wire.Member) *stream {
 	s := &stream{
-		config:    config,
+		config: config, histories: histories,
 		witnessID: witness.Id,
 		peer:      rpc.NewPeer(loop, strings.Clone(witness.Address)),
 		isRevoked: config.IsRevoked(witness.Id),
@@ -102,7 +105,7 @@ func (s *stream) flush() {
 	}
 	queue := slices.DeleteFunc(s.queue, func(d delivery) bool { return !d.entry.isPending() })
 	initReplies := s.initReplies
-	s.queue, s.initReplies = nil, nil
+	s.queue, s.initReplies, s.historyBytes = nil, nil, 0
 	switch {
 	case s.isRevoked:
 		for _, d := range queue {
@@ -171,9 +174,13 @@ func (s *stream) advanceGates(batch []delivery) {
 func (s *stream) handleInitRequest(message *wire.Message) {
 	for _, tag := range message.GetInitRequest().GetTags() {
 		s.config.OnInit(tag, func(position routing.Position) {
-			s.initReplies = append(s.initReplies, &wire.TagInit{
-				RangeId: tag.RangeId, WitnessEpoch: tag.WitnessEpoch, Nonce: tag.Nonce, Position: uint64(position),
-			})
+			reply := &wire.TagInit{RangeId: tag.RangeId, WitnessEpoch: tag.WitnessEpoch, Nonce: tag.Nonce, Position: uint64(position)}
+			history := s.histories.find(routing.Tag{RangeID: tag.RangeId, WitnessEpoch: tag.WitnessEpoch})
+			if history != nil && s.historyBytes < maxBatchBytes {
+				reply.HasHistory, reply.KeyHashes = true, history.keyHashes
+				s.historyBytes += 8 * len(reply.KeyHashes)
+			}
+			s.initReplies = append(s.initReplies, reply)
 			s.sender.Schedule()
 		})
 	}

@@ -123,6 +123,8 @@ func getHighestBit(value uint32) uint32 { return 1 << (bits.Len32(value) - 1) }
 type tableKey struct {
 	state   *tagState
 	keyHash uint64
+	// isTagEnded asks for a bound that ignores the split that ended the tag.
+	isTagEnded bool
 }
 
 // prefetchBuckets overlaps the two dependent cache misses of each key with those of the others.

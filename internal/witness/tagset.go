@@ -30,6 +30,8 @@ type tagState struct {
 	nonce uint64
 	// isInitialized is set once the table also covers everything before the period.
 	isInitialized bool
+	// splitPosition is that of the newest split that was announced, or 0. It is a floor for ordinary checks only.
+	splitPosition routing.Position
 	// isInitRequested is set while the initializer holds the tag.
 	isInitRequested bool
 	initRetryDelay  time.Duration // of the last request
@@ -41,6 +43,11 @@ type tagState struct {
 	listIndex int
 }
 
+// getBarrierBound returns the bound of a key in an ordinary check.
+func (s *tagState) getBarrierBound(keyHash uint64) routing.Position {
+	return max(s.splitPosition, s.getBound(keyHash))
+}
+
 // tagSet holds the state of all tags and divides the memory budget among their tables.
 //
 // A table takes another page whenever it evicts a key. Once no page is free, it takes pages from
@@ -49,9 +56,11 @@ type tagSet struct {
 	// byRange holds only the newest epoch of each range. A cache that checks an older one is told
 	// "uninitialized", and learns the new descriptor from its fallback read.
 	byRange intmap.Map[*tagState]
-	list    []*tagState
-	random  *rand.Rand
-	arena   *arena
+	// ended holds the older epochs that a split has ended, from which caches move their entries.
+	ended  map[routing.Tag]*tagState
+	list   []*tagState
+	random *rand.Rand
+	arena  *arena
 	// untagged holds the positions that no element of list has.
 	untagged positionTable
 
@@ -71,6 +80,7 @@ func newTagSet(memoryBytes int64, maxSlotsPerRange int, random *rand.Rand) *tagS
 	tagBudget := memoryBytes / tagBudgetDivisor
 	maxTagCount := max(minTagLimit, int(tagBudget/tagBytes))
 	return &tagSet{
+		ended:          map[routing.Tag]*tagState{},
 		random:         random,
 		arena:          newArena(max(1, int(memoryBytes-tagBudget)/pageBytes)),
 		untagged:       positionTable{generationSize: maxTagCount},
@@ -84,7 +94,7 @@ func (s *tagSet) find(tag routing.Tag) *tagState {
 	if state := s.byRange.Get(tag.RangeID); state != nil && state.tag == tag {
 		return state
 	}
-	return nil
+	return s.ended[tag]
 }
 
 // findOrCreate starts recording for a tag that has no state. It returns nil for a superseded tag.
@@ -92,15 +102,19 @@ func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
 	existing := s.byRange.Get(tag.RangeID)
 	switch {
 	case existing == nil:
-		if len(s.list) >= s.maxTagCount {
-			s.forget(s.pickStaleTag())
-		}
 	case existing.tag == tag:
 		return existing
 	case existing.tag.WitnessEpoch > tag.WitnessEpoch:
 		return nil
+	case existing.splitPosition != 0:
+		s.untagged.raise(tag.RangeID, existing.getBarrierBound(0))
+		s.byRange.Set(tag.RangeID, nil)
+		s.ended[existing.tag] = existing
 	default:
 		s.forget(existing)
+	}
+	if len(s.list) >= s.maxTagCount {
+		s.forget(s.pickStaleTag())
 	}
 	state := &tagState{
 		table: table{arena: s.arena, wayCount: s.wayCount},
@@ -115,7 +129,7 @@ func (s *tagSet) findOrCreate(tag routing.Tag) *tagState {
 func (s *tagSet) getMaxPosition(rangeID uint64) routing.Position {
 	position := s.untagged.get(rangeID)
 	if state := s.byRange.Get(rangeID); state != nil {
-		position = max(position, state.maxPosition)
+		position = max(position, state.getBarrierBound(0))
 	}
 	return position
 }
@@ -128,7 +142,9 @@ func (s *tagSet) record(announcement *wire.Announcement) {
 		s.untagged.raise(announcement.RangeId, position)
 		return
 	}
-	if announcement.RaisesFloor {
+	if announcement.IsSplit {
+		state.splitPosition = max(state.splitPosition, position)
+	} else if announcement.RaisesFloor {
 		state.raiseFloor(position)
 	}
 	state.recentWrites += float64(len(announcement.KeyHashes))
@@ -183,10 +199,12 @@ func (s *tagSet) forgetAll() {
 }
 
 func (s *tagSet) forget(state *tagState) {
-	s.untagged.raise(state.tag.RangeID, state.maxPosition)
+	s.untagged.raise(state.tag.RangeID, state.getBarrierBound(0))
 	state.releasePages()
 	state.isForgotten = true
-	s.byRange.Set(state.tag.RangeID, nil)
+	if delete(s.ended, state.tag); s.byRange.Get(state.tag.RangeID) == state {
+		s.byRange.Set(state.tag.RangeID, nil)
+	}
 	last := len(s.list) - 1
 	s.list[last].listIndex = state.listIndex
 	s.list[state.listIndex], s.list[last] = s.list[last], nil

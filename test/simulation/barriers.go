@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -48,6 +49,10 @@ type keyView struct {
 	stalePosition routing.Position
 	// missedWrites holds, per witness, the highest stalePosition that its bound has failed to exceed.
 	missedWrites []missedWrite
+	// ended is the view for the checks of an ended tag. Only versions shown under the tag itself
+	// supersede one there, of which endedVersion is the latest.
+	ended        *keyView
+	endedVersion uint64
 }
 
 type missedWrite struct {
@@ -125,6 +130,9 @@ func (m *barrierMonitor) recordWrites(request *wire.WriteRequest, response *wire
 		if result.IsFinal {
 			tag := routing.Tag{RangeID: request.RangeId, WitnessEpoch: response.WitnessEpoch}
 			m.recordVersion(request.Writes[i].Key, tag, result.Version, routing.Position(response.Position))
+			if view := m.keyStates[keys.Hash(request.Writes[i].Key)].findView(tag); view != nil {
+				m.markStale(view, routing.InitialPosition) // the position of an inherited entry
+			}
 		}
 	}
 }
@@ -148,13 +156,25 @@ func (m *barrierMonitor) recordVersion(key []byte, tag routing.Tag, version uint
 	}
 	view := state.findView(tag)
 	if view == nil {
-		view = &keyView{key: key, tag: tag}
+		view = &keyView{key: key, tag: tag, ended: &keyView{key: key, tag: tag}}
 		state.views = append(state.views, view)
 	}
+	view.recordEndedVersion(version, position)
 	if version == state.latestVersion {
 		view.position = max(view.position, position)
 	} else {
 		m.markStale(view, position)
+	}
+}
+
+func (v *keyView) recordEndedVersion(version uint64, position routing.Position) {
+	switch ended := v.ended; {
+	case version > v.endedVersion:
+		v.endedVersion, ended.stalePosition, ended.position = version, max(ended.stalePosition, ended.position), position
+	case version == v.endedVersion:
+		ended.position = max(ended.position, position)
+	default:
+		ended.stalePosition = max(ended.stalePosition, position)
 	}
 }
 
@@ -185,6 +205,9 @@ func (m *barrierMonitor) expectBounds(request *wire.CheckRequest, isLate bool) f
 	for i, keyHash := range request.KeyHashes {
 		views[i] = m.keyStates[keyHash].findView(routing.Tag{RangeID: request.RangeIds[i], WitnessEpoch: request.WitnessEpochs[i]})
 		if views[i] != nil {
+			if slices.Contains(request.EndedIndexes, uint32(i)) {
+				views[i] = views[i].ended
+			}
 			stalePositions[i] = views[i].stalePosition
 		}
 	}

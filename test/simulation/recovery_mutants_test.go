@@ -34,7 +34,7 @@ var recoveryMutants = []mutant{
 	{"empty-directory-is-not-a-loss", scenariosPackage, replace(collectorFile, "case s.isLost:", "case false:")},
 	{"skip-ignores-witness-positions", scenariosPackage, replace(inquiryFile, "position > reachable", "position > reachable && false")},
 	{"position-needs-checked-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(announcement.RangeId, position)", "")},
-	{"position-ends-with-its-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(state.tag.RangeID, state.maxPosition)", "")},
+	{"position-ends-with-its-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(state.tag.RangeID, state.getBarrierBound(0))", "")},
 	{"witness-restart-ends-veto", scenariosPackage, replace(inquiryFile, "max(i.witnessPositions[address], ", "max(0, ")},
 	{"skip-without-witness-quorum", scenariosPackage, replace(inquiryFile, "answerCount < min(len(addresses), routing.WitnessQuorum)", "answerCount < 0")},
 	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.hasAskedWitnesses", "")},

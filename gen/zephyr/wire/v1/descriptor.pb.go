@@ -277,7 +277,10 @@ type Descriptor struct {
 	// boundary, and a later split at the same key creates one with another ID.
 	NextRangeId uint64 `protobuf:"fixed64,10,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
 	// Set while the range is frozen for a merge into its left neighbour.
-	FrozenFor     *MergeIntent `protobuf:"bytes,11,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	FrozenFor *MergeIntent `protobuf:"bytes,11,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	// The tags that the range's keys have had, oldest first, each ended by a split. The list is void
+	// unless its last element is the descriptor's own tag, so any other change of epoch voids it.
+	Lineage       []*Tag `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +392,66 @@ func (x *Descriptor) GetFrozenFor() *MergeIntent {
 	return nil
 }
 
+func (x *Descriptor) GetLineage() []*Tag {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Tag scopes witness state and cache entries.
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	WitnessEpoch  uint32                 `protobuf:"varint,2,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Tag) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *Tag) GetWitnessEpoch() uint32 {
+	if x != nil {
+		return x.WitnessEpoch
+	}
+	return 0
+}
+
 // MergeIntent names the only state of the left range in which a merge can apply.
 type MergeIntent struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -400,7 +463,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +475,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +488,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MergeIntent) GetLeftRangeId() uint64 {
@@ -456,7 +519,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +531,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +544,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetRange() *Descriptor {
@@ -519,7 +582,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +594,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +607,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Span) GetStartKey() []byte {
@@ -592,7 +655,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +667,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +680,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cell) GetId() uint32 {
@@ -670,7 +733,7 @@ type RoutingUpdate struct {
 
 func (x *RoutingUpdate) Reset() {
 	*x = RoutingUpdate{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +745,7 @@ func (x *RoutingUpdate) String() string {
 func (*RoutingUpdate) ProtoMessage() {}
 
 func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +758,7 @@ func (x *RoutingUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingUpdate.ProtoReflect.Descriptor instead.
 func (*RoutingUpdate) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoutingUpdate) GetRoutes() []*Route {
@@ -742,7 +805,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +817,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_descriptor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +830,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_descriptor_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Roster) GetCell() uint32 {
@@ -810,7 +873,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xa9\x03\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xd8\x03\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -827,7 +890,11 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\rnext_range_id\x18\n" +
 	" \x01(\x06R\vnextRangeId\x12:\n" +
 	"\n" +
-	"frozen_for\x18\v \x01(\v2\x1b.zephyr.wire.v1.MergeIntentR\tfrozenFor\"Z\n" +
+	"frozen_for\x18\v \x01(\v2\x1b.zephyr.wire.v1.MergeIntentR\tfrozenFor\x12-\n" +
+	"\alineage\x18\f \x03(\v2\x13.zephyr.wire.v1.TagR\alineage\"E\n" +
+	"\x03Tag\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
+	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +
 	"\vMergeIntent\x12\"\n" +
 	"\rleft_range_id\x18\x01 \x01(\x06R\vleftRangeId\x12'\n" +
 	"\x0fleft_generation\x18\x02 \x01(\x04R\x0eleftGeneration\"u\n" +
@@ -884,36 +951,38 @@ func file_zephyr_wire_v1_descriptor_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_descriptor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_zephyr_wire_v1_descriptor_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_zephyr_wire_v1_descriptor_proto_goTypes = []any{
 	(ReplicaRole)(0),      // 0: zephyr.wire.v1.ReplicaRole
 	(CellState)(0),        // 1: zephyr.wire.v1.CellState
 	(*Member)(nil),        // 2: zephyr.wire.v1.Member
 	(*Replica)(nil),       // 3: zephyr.wire.v1.Replica
 	(*Descriptor)(nil),    // 4: zephyr.wire.v1.Descriptor
-	(*MergeIntent)(nil),   // 5: zephyr.wire.v1.MergeIntent
-	(*Route)(nil),         // 6: zephyr.wire.v1.Route
-	(*Span)(nil),          // 7: zephyr.wire.v1.Span
-	(*Cell)(nil),          // 8: zephyr.wire.v1.Cell
-	(*RoutingUpdate)(nil), // 9: zephyr.wire.v1.RoutingUpdate
-	(*Roster)(nil),        // 10: zephyr.wire.v1.Roster
+	(*Tag)(nil),           // 5: zephyr.wire.v1.Tag
+	(*MergeIntent)(nil),   // 6: zephyr.wire.v1.MergeIntent
+	(*Route)(nil),         // 7: zephyr.wire.v1.Route
+	(*Span)(nil),          // 8: zephyr.wire.v1.Span
+	(*Cell)(nil),          // 9: zephyr.wire.v1.Cell
+	(*RoutingUpdate)(nil), // 10: zephyr.wire.v1.RoutingUpdate
+	(*Roster)(nil),        // 11: zephyr.wire.v1.Roster
 }
 var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Replica.store:type_name -> zephyr.wire.v1.Member
 	0,  // 1: zephyr.wire.v1.Replica.role:type_name -> zephyr.wire.v1.ReplicaRole
 	3,  // 2: zephyr.wire.v1.Descriptor.replicas:type_name -> zephyr.wire.v1.Replica
 	2,  // 3: zephyr.wire.v1.Descriptor.witnesses:type_name -> zephyr.wire.v1.Member
-	5,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
-	4,  // 5: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
-	1,  // 6: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
-	6,  // 7: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
-	7,  // 8: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
-	8,  // 9: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
+	5,  // 5: zephyr.wire.v1.Descriptor.lineage:type_name -> zephyr.wire.v1.Tag
+	4,  // 6: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
+	1,  // 7: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
+	7,  // 8: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
+	8,  // 9: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
+	9,  // 10: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }
@@ -927,7 +996,7 @@ func file_zephyr_wire_v1_descriptor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_descriptor_proto_rawDesc), len(file_zephyr_wire_v1_descriptor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,7 +81,9 @@ type Announcement struct {
 	Position     uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	KeyHashes    []uint64               `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// The entry changes the descriptor: raise the bound of every key.
-	RaisesFloor   bool `protobuf:"varint,5,opt,name=raises_floor,json=raisesFloor,proto3" json:"raises_floor,omitempty"`
+	RaisesFloor bool `protobuf:"varint,5,opt,name=raises_floor,json=raisesFloor,proto3" json:"raises_floor,omitempty"`
+	// The change is a split, which leaves every key as it is.
+	IsSplit       bool `protobuf:"varint,6,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Announcement) GetRaisesFloor() bool {
 	return false
 }
 
+func (x *Announcement) GetIsSplit() bool {
+	if x != nil {
+		return x.IsSplit
+	}
+	return false
+}
+
 // CheckRequest asks for bounds. The three lists have equal lengths.
 type CheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -161,8 +170,10 @@ type CheckRequest struct {
 	KeyHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	// The cache's registration in the witness's cell. 0 if the sender is not a cache.
 	RegistrationId uint64 `protobuf:"varint,5,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Ascending indexes of the keys whose tag a split has ended. Their bounds cover only the writes.
+	EndedIndexes  []uint32 `protobuf:"varint,6,rep,packed,name=ended_indexes,json=endedIndexes,proto3" json:"ended_indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckRequest) Reset() {
@@ -228,6 +239,13 @@ func (x *CheckRequest) GetRegistrationId() uint64 {
 		return x.RegistrationId
 	}
 	return 0
+}
+
+func (x *CheckRequest) GetEndedIndexes() []uint32 {
+	if x != nil {
+		return x.EndedIndexes
+	}
+	return nil
 }
 
 type CheckResponse struct {
@@ -370,7 +388,10 @@ type TagInit struct {
 	WitnessEpoch uint32                 `protobuf:"varint,2,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
 	Nonce        uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Set in the response.
-	Position      uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// Set in the response if key_hashes has every key that the log writes under the tag.
+	HasHistory    bool     `protobuf:"varint,5,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	KeyHashes     []uint64 `protobuf:"fixed64,6,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +454,20 @@ func (x *TagInit) GetPosition() uint64 {
 	return 0
 }
 
+func (x *TagInit) GetHasHistory() bool {
+	if x != nil {
+		return x.HasHistory
+	}
+	return false
+}
+
+func (x *TagInit) GetKeyHashes() []uint64 {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
 var File_zephyr_wire_v1_witness_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
@@ -441,14 +476,15 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12B\n" +
-	"\rannouncements\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.AnnouncementR\rannouncements\"\xac\x01\n" +
+	"\rannouncements\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.AnnouncementR\rannouncements\"\xc7\x01\n" +
 	"\fAnnouncement\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x12!\n" +
-	"\fraises_floor\x18\x05 \x01(\bR\vraisesFloor\"\xb9\x01\n" +
+	"\fraises_floor\x18\x05 \x01(\bR\vraisesFloor\x12\x19\n" +
+	"\bis_split\x18\x06 \x01(\bR\aisSplit\"\xde\x01\n" +
 	"\fCheckRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12\x1b\n" +
@@ -456,18 +492,23 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\x0ewitness_epochs\x18\x03 \x03(\rR\rwitnessEpochs\x12\x1d\n" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x12'\n" +
-	"\x0fregistration_id\x18\x05 \x01(\x04R\x0eregistrationId\"'\n" +
+	"\x0fregistration_id\x18\x05 \x01(\x04R\x0eregistrationId\x12#\n" +
+	"\rended_indexes\x18\x06 \x03(\rR\fendedIndexes\"'\n" +
 	"\rCheckResponse\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x06R\x06bounds\":\n" +
 	"\vInitRequest\x12+\n" +
 	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\";\n" +
 	"\fInitResponse\x12+\n" +
-	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\"{\n" +
+	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\"\xbb\x01\n" +
 	"\aTagInit\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\x04R\bpositionB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vhas_history\x18\x05 \x01(\bR\n" +
+	"hasHistory\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x06 \x03(\x06R\tkeyHashesB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_witness_proto_rawDescOnce sync.Once
