@@ -145,6 +145,16 @@ type Iterator interface {
 	Close() error
 }
 
+// PageIterator is an Iterator that can pass on stored pages, in the encoding of package page.
+type PageIterator interface {
+	Iterator
+	// GetPage returns a page whose records are exactly the current one and its next successors, all
+	// within the span, or nil. The page is valid until the next move.
+	GetPage() []byte
+	// SkipPage is like Next, from the last record of the page that GetPage has returned.
+	SkipPage() (key, value []byte)
+}
+
 // Ingestion replaces the content of a span by files that are written without the memtables. It
 // belongs to one goroutine at a time. After an error, only Abort may follow, unless Install says otherwise.
 type Ingestion interface {

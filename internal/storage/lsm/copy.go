@@ -34,7 +34,7 @@ func copyRecords(c *cursor, sink recordSink, pacer *pacer) (resumeKey []byte, er
 				err = pacer.reportWork(len(encoded) / 8)
 			}
 			hasOpenPage = false
-			key, value = c.skipPage()
+			key, value = c.SkipPage()
 			continue
 		}
 		if err = sink.addRecord(key, value); err == nil {
@@ -69,8 +69,11 @@ func (c *cursor) findUntouchedPage(hasOpenPage bool) []byte {
 	return s.run.encoded
 }
 
-// skipPage is like Next, after the page that findUntouchedPage has returned.
-func (c *cursor) skipPage() (key, value []byte) {
+// GetPage implements storage.PageIterator.
+func (c *cursor) GetPage() []byte { return c.findUntouchedPage(false) }
+
+// SkipPage implements storage.PageIterator.
+func (c *cursor) SkipPage() (key, value []byte) {
 	s := c.ordered[0]
 	s.key = s.run.nextPage()
 	c.restoreOrder(0)

@@ -10,6 +10,10 @@ var zeroWord [wordBytes]byte
 type Builder struct {
 	targetBytes int
 	isFull      bool
+	// isRejectedKeyForeign means that Add has rejected a key without the common prefix of the page's
+	// keys. A listing of that prefix may copy the page, so it must show no trace of that record.
+	isRejectedKeyForeign bool
+	decodedBytes         int
 	// arena holds the keys and values, and then zeroWord.
 	arena  []byte
 	keys   keyEncoder
@@ -20,6 +24,7 @@ type Builder struct {
 // Reset starts an empty page that Add fills up to targetBytes.
 func (b *Builder) Reset(targetBytes int) {
 	b.targetBytes, b.isFull, b.arena = targetBytes, false, append(b.arena[:0], zeroWord[:]...)
+	b.isRejectedKeyForeign, b.decodedBytes = false, 0
 	b.keys.reset()
 	b.values.reset()
 }
@@ -39,6 +44,7 @@ func (b *Builder) Add(key, value []byte, isDelete bool) bool {
 	b.arena = append(append(append(b.arena[:start], key...), value...), zeroWord[:]...)
 	b.keys.add(b.arena, newTextCell(start, len(key)))
 	b.values.add(b.arena, newTextCell(start+len(key), len(value)), isDelete)
+	b.decodedBytes += len(key) + len(value)
 	// While the plain encoding fits, the statistics wait, because they are cheaper in one batch.
 	if b.Len() == 1 || b.addFraming(b.keys.getPlainBytes()+b.values.getPlainBytes()) <= b.targetBytes ||
 		b.update() <= b.targetBytes {
@@ -46,7 +52,9 @@ func (b *Builder) Add(key, value []byte, isDelete bool) bool {
 	}
 	b.keys.removeLast()
 	b.values.removeLast()
-	b.isFull = true
+	b.isFull, b.decodedBytes = true, b.decodedBytes-len(key)-len(value)
+	first, last := b.keys.keys[0].getText(b.arena), b.keys.keys[b.Len()-1].getText(b.arena)
+	b.isRejectedKeyForeign = countSharedPrefix(first, key) < countSharedPrefix(first, last)
 	return false
 }
 
@@ -59,8 +67,9 @@ func (b *Builder) Finish(buffer []byte) []byte {
 	o.header, o.data = o.header[:0], o.data[:0]
 	o.addParameter(b.Len())
 	if b.Len() > 0 {
+		o.header = binary.AppendUvarint(o.header, uint64(b.decodedBytes))
 		// The statistics still cover a rejected record. That is correct, but may widen the columns.
-		if b.update() > b.targetBytes && b.isFull {
+		if b.isRejectedKeyForeign || b.update() > b.targetBytes && b.isFull {
 			b.rebuildStatistics()
 		}
 		b.keys.write(o, b.arena)
@@ -78,7 +87,7 @@ func (b *Builder) update() int {
 // addFraming returns the size of a page whose keys and values take byteCount bytes. It counts the
 // header's length as if the header were the whole page.
 func (b *Builder) addFraming(byteCount int) int {
-	byteCount += getUvarintBytes(uint64(b.Len()))
+	byteCount += getUvarintBytes(uint64(b.Len())) + getUvarintBytes(uint64(b.decodedBytes))
 	return getUvarintBytes(uint64(byteCount)) + byteCount + wordBytes
 }
 

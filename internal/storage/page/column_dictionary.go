@@ -26,7 +26,10 @@ func (e *dictionaryEncoder) reset() {
 }
 
 func (e *dictionaryEncoder) update(arena []byte, cells []cell) {
-	e.indexes = e.indexes[:min(len(e.indexes), len(cells))]
+	if len(cells) < len(e.indexes) { // The text of a removed row must not stay in the page.
+		entryCount := slices.Max(e.indexes[:len(cells)]) + 1
+		e.indexes, e.entries, e.ends = e.indexes[:len(cells)], e.entries[:entryCount], e.ends[:entryCount]
+	}
 	for len(e.indexes) < len(cells) && !e.isAbandoned {
 		c := cells[len(e.indexes)]
 		index := slices.IndexFunc(e.entries, func(entry cell) bool { return bytes.Equal(entry.getText(arena), c.getText(arena)) })

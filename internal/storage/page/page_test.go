@@ -16,7 +16,9 @@ import (
 func requireRecords(t require.TestingT, reader *page.Reader, encoded []byte, expected []record) {
 	require.NoError(t, reader.Reset(encoded))
 	require.Equal(t, len(expected), reader.Len())
+	decodedBytes := 0
 	for index, r := range expected {
+		decodedBytes += len(r.key) + len(r.value)
 		require.True(t, reader.Next())
 		require.Equal(t, index, reader.Index())
 		require.Equal(t, string(r.key), string(reader.Key()))
@@ -24,6 +26,7 @@ func requireRecords(t require.TestingT, reader *page.Reader, encoded []byte, exp
 		require.Equal(t, "prefix"+string(r.value), string(reader.AppendValue([]byte("prefix"))))
 	}
 	require.False(t, reader.Next())
+	require.Equal(t, decodedBytes, reader.GetDecodedBytes())
 	require.NoError(t, reader.Err())
 
 	for _, r := range expected {

@@ -3,6 +3,7 @@ package page
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
@@ -30,10 +31,11 @@ const (
 // keeps its buffers and allocates nothing once they have grown, so reuse it. It never modifies the
 // page, and never panics, whatever the page holds.
 type Reader struct {
-	input       input
-	recordCount int
-	keys        keyDecoder
-	values      valueDecoder
+	input        input
+	recordCount  int
+	decodedBytes int
+	keys         keyDecoder
+	values       valueDecoder
 	// index is that of the current record: -1 before the first one, and recordCount after the last.
 	index int
 	key   []byte
@@ -50,7 +52,7 @@ func (r *Reader) Reset(page []byte) error {
 
 // parseKeys parses page up to its values, and reports whether it has records.
 func (r *Reader) parseKeys(page []byte) bool {
-	r.input, r.recordCount, r.index = input{page: page}, 0, -1
+	r.input, r.recordCount, r.decodedBytes, r.index = input{page: page}, 0, 0, -1
 	in, dataEnd := &r.input, len(page)-wordBytes
 	headerBytes, start := binary.Uvarint(page)
 	if start <= 0 || start > dataEnd || headerBytes > uint64(dataEnd-start) {
@@ -62,12 +64,16 @@ func (r *Reader) parseKeys(page []byte) bool {
 	if r.recordCount = in.readParameter(MaxRecords); r.recordCount == 0 {
 		return false
 	}
+	r.decodedBytes = in.readParameter(math.MaxInt32)
 	r.keys.parse(in, r.recordCount)
 	return true
 }
 
 // Len returns the number of records in the page.
 func (r *Reader) Len() int { return r.recordCount }
+
+// GetDecodedBytes returns the total length of the keys and values, as the page's header states it.
+func (r *Reader) GetDecodedBytes() int { return r.decodedBytes }
 
 // Find looks up key in page. If the result is Present, it appends the value to buffer, like
 // AppendValue. Afterwards the reader has no records until Reset.

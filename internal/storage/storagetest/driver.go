@@ -12,6 +12,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
 // driver applies the same random changes to an engine and an oracle, and compares their reads.
@@ -200,6 +201,13 @@ func (d *driver) checkIterator(view expectedView) {
 		}
 		requireRecords(d.t, view.records[index:index+1], []record{{string(key), string(value)}}, "iterator")
 		require.NotNil(d.t, value)
+		if pages, hasPages := iterator.(storage.PageIterator); hasPages && pages.GetPage() != nil && d.IntN(2) == 0 {
+			records := d.decodePage(pages.GetPage())
+			requireRecords(d.t, view.records[index:min(index+len(records), len(view.records))], records, "page")
+			key, value = pages.SkipPage()
+			index += len(records)
+			continue
+		}
 		if d.IntN(100) >= seekPercent {
 			key, value = iterator.Next()
 			index++
@@ -233,4 +241,15 @@ func (d *driver) continueAfterCrash(engine *testEngine) {
 	d.engine, d.oracle = engine, previous.replay(recovered)
 	previous.close()
 	d.durable.Store(&recovered)
+}
+
+func (d *driver) decodePage(encoded []byte) (records []record) {
+	var reader page.Reader
+	require.NoError(d.t, reader.Reset(encoded))
+	for reader.Next() {
+		require.False(d.t, reader.IsDelete())
+		records = append(records, record{string(reader.Key()), string(reader.AppendValue(nil))})
+	}
+	require.NoError(d.t, reader.Err())
+	return records
 }

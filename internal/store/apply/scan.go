@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/listing"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 const (
 	scanBaseCost          = 4
 	encodedObjectsPerCost = 8
+	copiedObjectsPerCost  = 32
 	skippedKeysPerCost    = 32
 )
 
@@ -35,6 +37,7 @@ type scanner struct {
 	// nextKey is the lowest key that the items do not cover.
 	nextKey []byte
 	summary []byte
+	records page.Reader
 }
 
 type scanProgress struct {
@@ -42,8 +45,8 @@ type scanProgress struct {
 	// keyOffset is the length of the bucket and its terminator in a storage key.
 	keyOffset int
 
-	itemCount, decodedBytes                          int
-	prefixCount, encodedObjectCount, skippedKeyCount int
+	itemCount, decodedBytes                                             int
+	prefixCount, encodedObjectCount, copiedObjectCount, skippedKeyCount int
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -86,10 +89,13 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.Sca
 func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byte) error {
 	maxItems := getMaxItems(s.scan)
 	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
+	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
 	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.prefixCount < maxPagePrefixes {
 		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
 			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
+		} else if pages != nil && !s.scan.SummaryOnly && s.tryCopyPage(pages.GetPage(), maxItems) {
+			key, value = pages.SkipPage()
 		} else {
 			s.addObject(key, value)
 			key, value = iterator.Next()
@@ -125,6 +131,26 @@ func (s *scanner) addObject(storageKey, value []byte) {
 	s.nextKey = append(append(s.nextKey[:0], storageKey...), 0)
 }
 
+// tryCopyPage adds a stored page, which may be nil, if addObject would add each of its records.
+func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
+	records := &s.records
+	if encodedPage == nil || records.Reset(encodedPage) != nil ||
+		s.itemCount+records.Len() > maxItems || s.decodedBytes+records.GetDecodedBytes() > maxPageBytes {
+		return false
+	}
+	for range records.Len() {
+		if !records.Next() || findCommonPrefix(records.Key(), s.scan) != nil {
+			return false
+		}
+	}
+	s.writer.AddPage(encodedPage)
+	s.itemCount += records.Len()
+	s.copiedObjectCount += records.Len()
+	s.decodedBytes += records.GetDecodedBytes()
+	s.nextKey = append(append(s.nextKey[:0], records.Key()...), 0)
+	return true
+}
+
 // addCommonPrefix returns the lowest key above all those with storagePrefix.
 func (s *scanner) addCommonPrefix(storagePrefix []byte) []byte {
 	s.writer.AddCommonPrefix(storagePrefix[s.keyOffset:])
@@ -142,7 +168,8 @@ func (s *scanner) skipTo(key []byte) {
 }
 
 func (p *scanProgress) getCost() int {
-	return scanBaseCost + p.prefixCount + p.encodedObjectCount/encodedObjectsPerCost + p.skippedKeyCount/skippedKeysPerCost
+	return scanBaseCost + p.prefixCount + p.encodedObjectCount/encodedObjectsPerCost +
+		p.copiedObjectCount/copiedObjectsPerCost + p.skippedKeyCount/skippedKeysPerCost
 }
 
 // findCommonPrefix returns key up to and including the first delimiter after the prefix, or nil.
