@@ -19,7 +19,7 @@ var (
 	memoryBytesFlag   = flag.Int64("memory-bytes", 1<<30, "the engine's memory")
 	memTableBytesFlag = flag.Int64("memtable-bytes", 16<<20, "size of a memtable")
 	debtShareFlag     = flag.Float64("debt-share", 0, "replaces limits.getDebtShare")
-	runCountFlag      = flag.Int("run-count", 0, "replaces limits.runCount")
+	runCountFlag      = flag.Int("run-count", 0, "replaces limits.minRunCount")
 )
 
 const (
@@ -46,7 +46,7 @@ func newHarness(b *testing.B) *harness {
 		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
 	}
 	if *runCountFlag > 0 {
-		h.limits.runCount = *runCountFlag
+		h.limits.minRunCount = *runCountFlag
 	}
 	h.open()
 	b.Cleanup(func() { require.NoError(b, h.engine.Close()) })

@@ -166,7 +166,7 @@ func TestBulkLoadHasBoundedAmplification(t *testing.T) {
 		e.putKeys(test.indexes)
 		e.mustFlush()
 		require.Less(t, float64(e.counters.getMergedBytes())/float64(e.counters.flushedBytes.Load()), test.maxAmplification, test.name)
-		require.LessOrEqual(t, len(e.treeWriter.getTree().getDelta()), e.limits.runCount, test.name)
+		require.LessOrEqual(t, len(e.treeWriter.getTree().getDelta()), e.merger.scheduler.getRunCount(), test.name)
 		e.requireKeyCount(keyCount, userKeys)
 	}
 }

@@ -9,10 +9,11 @@ import (
 
 // fileSeries writes ascending records to files of a bounded size, each within one zone.
 type fileSeries struct {
-	engine       *Engine
-	options      table.WriterOptions
-	fileBytes    int64
-	writtenBytes *atomic.Int64
+	engine  *Engine
+	options table.WriterOptions
+	// fileBytes grows in a series that is larger than the tree, whose size so far is totalBytes.
+	fileBytes, totalBytes int64
+	writtenBytes          *atomic.Int64
 	// files are finished. writer, unless it is nil, is the next one.
 	files  []*file
 	writer *table.Writer
@@ -68,6 +69,8 @@ func (s *fileSeries) finishFile() error {
 	}
 	s.files, s.writer = append(s.files, newFile(f)), nil
 	s.writtenBytes.Add(f.GetSize())
+	s.totalBytes += f.GetSize()
+	s.fileBytes = max(s.fileBytes, chooseFileBytes(s.totalBytes, 0))
 	return nil
 }
 

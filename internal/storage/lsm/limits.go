@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"cmp"
+	"math/bits"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
@@ -24,8 +25,8 @@ type limits struct {
 	sharedBytes   int64
 	memTableBytes int64
 	minFileBytes  int64
-	// runCount is the number of delta runs above which some are merged with each other.
-	runCount int
+	// minRunCount is the result of getRunCount for a small delta.
+	minRunCount int
 	// Under load, the debt may reach a share of the base between these two.
 	minDebtShare, maxDebtShare float64
 	manifestSlackBytes         int64
@@ -36,11 +37,11 @@ func computeLimits(options storage.Options) limits {
 	l := limits{
 		sharedBytes:   memoryBytes - min(memoryBytes/16, maxBufferBytes),
 		memTableBytes: min(cmp.Or(options.MemTableBytes, defaultMemTableBytes), memoryBytes/6),
-		runCount:      6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
+		minRunCount:   6, minDebtShare: 1.0 / 8, maxDebtShare: 1.0 / 3, manifestSlackBytes: 1 << 20,
 	}
 	if options.IsDeterministic || options.IsReadOnly {
 		// A short simulation reaches every kind of merge.
-		l.memTableBytes, l.runCount, l.manifestSlackBytes = min(l.memTableBytes, 64<<10), 3, 4<<10
+		l.memTableBytes, l.minRunCount, l.manifestSlackBytes = min(l.memTableBytes, 64<<10), 3, 4<<10
 	}
 	l.minFileBytes = min(max(l.memTableBytes/4, 4*pageBytes), 8<<20)
 	return l
@@ -57,5 +58,11 @@ func (l limits) getDebtShare(baseBytes int64) float64 {
 	return min(max(float64(debtBytesPerMemoryByte*l.sharedBytes)/float64(baseBytes+1), l.minDebtShare), l.maxDebtShare)
 }
 
+// getRunCount returns the number of delta runs above which some are merged with each other. A delta of
+// thousands of flushes would be rewritten too often with the few runs that suit a small one.
+func (l limits) getRunCount(deltaBytes int64) int {
+	return min(max(bits.Len64(uint64(deltaBytes/l.memTableBytes)), l.minRunCount), l.minRunCount*5/3)
+}
+
 // getStallRunCount returns the number of delta runs at which flushes wait for merges.
-func (l limits) getStallRunCount() int { return 4 * l.runCount }
+func (l limits) getStallRunCount() int { return 4 * l.minRunCount }

@@ -20,9 +20,11 @@ type memTable struct {
 // keeps one unused table, because new memory costs page faults.
 type memTablePool struct {
 	capacity int
-	// runInBackground unmaps tables, which takes too long for the event loop that reads one last.
+	// runInBackground empties and unmaps tables, which takes milliseconds. That is too long for the
+	// event loop that reads a table last, and for the commit that takes it next.
 	runInBackground func(func())
-	unused          chan *memtable.Table
+	// unused has functions that return a table once it is empty.
+	unused chan func() *memtable.Table
 	// usedCount counts the tables that have references.
 	usedCount atomic.Int32
 
@@ -45,9 +47,8 @@ func (p *memTablePool) take(minCapacity int) (*memTable, error) {
 func (p *memTablePool) reuseOrAllocate(capacity int) (*memtable.Table, error) {
 	if capacity == p.capacity {
 		select {
-		case memory := <-p.unused:
-			memory.Reset()
-			return memory, nil
+		case getTable := <-p.unused:
+			return getTable(), nil
 		default:
 		}
 	}
@@ -67,7 +68,7 @@ func (p *memTablePool) allocate(capacity int) (*memtable.Table, error) {
 func (p *memTablePool) addUnused() error {
 	memory, err := p.allocate(p.capacity)
 	if err == nil {
-		p.unused <- memory
+		p.unused <- func() *memtable.Table { return memory }
 	}
 	return err
 }
@@ -79,8 +80,13 @@ func (p *memTablePool) release(t *memTable) {
 	}
 	p.usedCount.Add(-1)
 	if t.GetCapacity() == p.capacity {
+		getTable := sync.OnceValue(func() *memtable.Table {
+			t.Reset()
+			return t.Table
+		})
 		select {
-		case p.unused <- t.Table:
+		case p.unused <- getTable:
+			p.runInBackground(func() { getTable() })
 			return
 		default:
 		}
@@ -107,6 +113,6 @@ func (p *memTablePool) getAllocatedBytes() int64 {
 // close frees the unused table.
 func (p *memTablePool) close() {
 	for len(p.unused) > 0 {
-		(<-p.unused).Close()
+		(<-p.unused)().Close()
 	}
 }

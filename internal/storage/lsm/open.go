@@ -131,7 +131,7 @@ func (e *Engine) load(names []string, content *manifestContent) (err error) {
 
 func (e *Engine) startMemTables() (first *memTable, err error) {
 	p := &e.memTables
-	p.capacity, p.unused = int(e.limits.memTableBytes), make(chan *memtable.Table, 1)
+	p.capacity, p.unused = int(e.limits.memTableBytes), make(chan func() *memtable.Table, 1)
 	p.onResize = func(allocatedBytes int64) { e.files.SetCacheLimit(e.limits.getCacheBytes(allocatedBytes)) }
 	if p.runInBackground = func(work func()) { work() }; e.hasGoroutines() {
 		p.runInBackground = e.goroutines.Go

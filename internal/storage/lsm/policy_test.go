@@ -58,10 +58,11 @@ func TestBaseMergesTakeTheHighestSharesUntilTheDebtIsWithinItsLimit(t *testing.T
 // A store of 6 TB collects about 4,000 flushes in its delta.
 func TestMergesWithinALargeDeltaHaveBoundedAmplification(t *testing.T) {
 	const flushCount, flushBytes = 4000, 1000
+	runCount := limits{memTableBytes: 2 * flushBytes, minRunCount: 6}.getRunCount(flushCount * flushBytes)
 	var runBytes []int64
 	var writtenBytes int64
 	for range flushCount {
-		if runBytes = slices.Insert(runBytes, 0, flushBytes); len(runBytes) <= computeLimits(storage.Options{}).runCount {
+		if runBytes = slices.Insert(runBytes, 0, flushBytes); len(runBytes) <= runCount {
 			continue
 		}
 		first, last := chooseAdjacentRuns(runBytes, flushBytes/4)
@@ -71,7 +72,7 @@ func TestMergesWithinALargeDeltaHaveBoundedAmplification(t *testing.T) {
 		}
 		runBytes, writtenBytes = slices.Replace(runBytes, first, last, mergedBytes), writtenBytes+mergedBytes
 	}
-	require.Less(t, float64(writtenBytes)/(flushCount*flushBytes), 8.0)
+	require.Less(t, float64(writtenBytes)/(flushCount*flushBytes), 5.0)
 }
 
 func TestZonesTileTheKeys(t *testing.T) {

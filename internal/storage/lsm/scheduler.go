@@ -28,7 +28,7 @@ func (s *scheduler) chooseJob(t tree, isIdle bool) *mergeJob {
 	s.updateRunMerges(t)
 	hasBaseMerge := len(s.plan.regions) > 0
 	// A cheap merge into the base also removes runs, but only when it has passed all their keys.
-	prefersBase := hasBaseMerge && s.plan.regions[0].getDebtShare() >= cheapDebtShare && len(t.getDelta()) < 2*s.limits.runCount
+	prefersBase := hasBaseMerge && s.plan.regions[0].getDebtShare() >= cheapDebtShare && len(t.getDelta()) < 2*s.getRunCount()
 	switch {
 	case len(s.runMerges) > 0 && !prefersBase:
 		return &s.runMerges[len(s.runMerges)-1]
@@ -39,13 +39,15 @@ func (s *scheduler) chooseJob(t tree, isIdle bool) *mergeJob {
 	}
 }
 
+func (s *scheduler) getRunCount() int { return s.limits.getRunCount(s.plan.debtBytes) }
+
 // reset forgets all jobs.
 func (s *scheduler) reset() { s.runMerges, s.plan.regions = nil, nil }
 
 // getBacklog returns how far the merges are behind, where 1 is as far as they should ever be.
 func (s *scheduler) getBacklog(t tree) float64 {
-	excessRunCount := len(t.getDelta()) - s.limits.runCount - 1
-	return max(float64(excessRunCount)/float64(s.limits.runCount/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
+	excessRunCount := len(t.getDelta()) - s.getRunCount() - 1
+	return max(float64(excessRunCount)/float64(s.getRunCount()/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
 }
 
 func (s *scheduler) updateBaseMerge(t tree, isIdle bool) {
@@ -74,7 +76,7 @@ func (s *scheduler) updateRunMerges(t tree) {
 		futureRunCount -= max(len(t.selectRuns(job.runs))-1, 0)
 		candidates, minCount = t.selectRuns(runRange{job.runs.newest + 1, allRuns.newest}), minRunsPerMerge
 	}
-	if futureRunCount <= s.limits.runCount {
+	if futureRunCount <= s.getRunCount() {
 		return
 	}
 	if index := slices.IndexFunc(candidates, isRunDamaged); index >= 0 {
