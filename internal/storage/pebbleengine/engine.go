@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/storage/tableindex"
 )
 
 // incomingDirectory holds the SSTs of ingestions.
@@ -30,12 +29,9 @@ type Engine struct {
 	db            *pebble.DB
 	health        *healthMonitor
 	memTables     *memTableQueue
-	index         *tableindex.Index
 	// lastIncomingFile numbers the files in incomingDirectory.
 	lastIncomingFile atomic.Uint64
-	// installCount counts the calls of Install that have begun.
-	installCount atomic.Uint64
-	pacer        *pacer
+	pacer            *pacer
 
 	// lifetime is cancelled when Close starts, or when a memtable cannot be flushed.
 	lifetime       context.Context
@@ -60,24 +56,13 @@ func newEngine(options storage.Options) *Engine {
 func Open(options storage.Options) (storage.Engine, error) {
 	options = applyDefaults(options)
 	e := newEngine(options)
-	e.index = tableindex.New(newIndexOptions(options, e.pacer))
-	e.pebbleOptions.EventListener.CompactionEnd = func(pebble.CompactionInfo) { e.index.ScheduleRefresh() }
-	// That refresh can precede the new list of files, and the index would then keep the old ones open.
-	e.pebbleOptions.EventListener.TableDeleted = func(pebble.TableDeleteInfo) { e.index.ScheduleRefresh() }
 	if err := e.openStorage(); err != nil {
-		e.index.Close()
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, convertError(err))
 	}
 	if options.IsReadOnly {
 		return e, nil
 	}
 	e.background.Go(e.runFlusher)
-	if options.IsDeterministic {
-		e.index.Refresh(e.db)
-	} else {
-		e.index.ScheduleRefresh()
-		e.background.Go(func() { e.index.Run(e.db, e.lifetime.Done()) })
-	}
 	return e, nil
 }
 
@@ -160,7 +145,6 @@ func (e *Engine) Close() error {
 		e.options.Metrics.Unregister(collector{e})
 	}
 	e.background.Wait()
-	e.index.Close()
 	e.memTables.close()
 	e.closeMutex.Lock()
 	defer e.closeMutex.Unlock()

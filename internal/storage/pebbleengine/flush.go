@@ -91,7 +91,6 @@ func (e *Engine) flushTable(table *memTable) error {
 		return context.Cause(e.lifetime)
 	}
 	e.pacer.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels)
-	e.index.Refresh(e.db)
 	e.memTables.removeOldest(table)
 	return nil
 }

@@ -115,13 +115,11 @@ func (w *ingestion) Install(cleared storage.Span, writes []storage.Write) error 
 
 func (w *ingestion) ingestTables(cleared storage.Span) (err error) {
 	e, span := w.engine, pebble.KeyRange{Start: cleared.Start, End: cleared.End}
-	e.installCount.Add(1)
 	if len(w.paths) == 0 {
 		err = e.db.Excise(e.lifetime, span)
 	} else {
 		_, err = e.db.IngestAndExcise(e.lifetime, w.paths, nil, nil, span)
 	}
-	e.index.Refresh(e.db)
 	e.memTables.emptySpans.forgetAll()
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)

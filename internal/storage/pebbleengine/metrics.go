@@ -30,12 +30,6 @@ var metricDefinitions = []metricDefinition{
 		func(m *pebble.Metrics) float64 { return float64(m.BlockCache.Misses) }),
 }
 
-var (
-	indexBytesDescription  = prometheus.NewDesc("zephyr_store_table_index_bytes", "Memory of the indexes of the SSTs.", nil, nil)
-	mappedBytesDescription = prometheus.NewDesc("zephyr_store_mapped_bytes",
-		"Page cache that is read through mappings. It counts as resident memory, but the kernel can reclaim it.", nil, nil)
-)
-
 // collector exports the metrics of an engine, with one call of DB.Metrics per scrape.
 type collector struct{ engine *Engine }
 
@@ -43,8 +37,6 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 	for _, definition := range metricDefinitions {
 		descriptions <- definition.description
 	}
-	descriptions <- indexBytesDescription
-	descriptions <- mappedBytesDescription
 }
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
@@ -53,8 +45,6 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if c.engine.lifetime.Err() != nil {
 		return
 	}
-	metrics <- prometheus.MustNewConstMetric(indexBytesDescription, prometheus.GaugeValue, float64(c.engine.index.GetMemoryBytes()))
-	metrics <- prometheus.MustNewConstMetric(mappedBytesDescription, prometheus.GaugeValue, float64(c.engine.index.GetMappedBytes()))
 	values := c.engine.db.Metrics()
 	for _, definition := range metricDefinitions {
 		metrics <- prometheus.MustNewConstMetric(definition.description, definition.valueType, definition.getValue(values))

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/storage/tableindex"
 )
 
 const (
@@ -49,31 +47,17 @@ func applyDefaults(o storage.Options) storage.Options {
 	return o
 }
 
-func newIndexOptions(options storage.Options, pacer *pacer) tableindex.Options {
-	o := tableindex.Options{
-		FS: options.FS, Directory: options.Directory, MaxMemoryBytes: options.MemoryBytes / 8 * 7, MaxFileCount: maxOpenFileCount,
-		MaxMappedBytes: 2 * options.MemoryBytes, Logger: options.Logger,
-		// Indexing a block is about a third of the work of writing it.
-		YieldCPU: func() { pacer.reportWork(blockBytes / 3) },
-	}
-	if !options.IsDeterministic {
-		o.HashSeed = rand.Uint64()
-	}
-	return o
-}
-
 // newPebbleOptions returns the engine's tuning. journal/pebble-tuning.md has the measurements.
 func newPebbleOptions(options storage.Options, health *healthMonitor, pacer *pacer) *pebble.Options {
 	o := &pebble.Options{
-		FS:            &tableFS{FS: options.FS, health: health, pacer: pacer},
-		Logger:        pebbleLogger{options.Logger},
-		EventListener: health.newEventListener(),
-		// The newest version with row blocks, which are cheaper to write than columnar ones.
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		FS:                 &tableFS{FS: options.FS, health: health, pacer: pacer},
+		Logger:             pebbleLogger{options.Logger},
+		EventListener:      health.newEventListener(),
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		// The Raft log is the write-ahead log.
 		DisableWAL:   true,
 		ReadOnly:     options.IsReadOnly,
-		CacheSize:    options.MemoryBytes / 8,
+		CacheSize:    options.MemoryBytes / 4 * 3,
 		MemTableSize: pebbleMemTableBytes,
 		// Pebble has only one of the engine's memtables at a time.
 		MemTableStopWritesThreshold: math.MaxInt32,
@@ -90,13 +74,13 @@ func newPebbleOptions(options storage.Options, health *healthMonitor, pacer *pac
 	}
 	o.TargetFileSizes[0] = 8 << 20
 	o.Levels[0] = pebble.LevelOptions{
-		BlockSize: blockBytes,
-		// A lookup reads and verifies the entries between two restart points.
-		BlockRestartInterval: 8,
-		IndexBlockSize:       256 << 10,
-		FilterPolicy:         bloom.FilterPolicy(10),
-		Compression:          func() *sstable.CompressionProfile { return sstable.NoCompression },
+		BlockSize:      blockBytes,
+		IndexBlockSize: 32 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return sstable.ZstdCompression },
 	}
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	o.Experimental.EnableColumnarBlocks = func() bool { return true }
 	o.Experimental.ReadSamplingMultiplier = -1
 	// The estimated debt of a settled tree is about the size of its upper levels. That must not start
 	// further compactions at once, which would take CPUs from requests.

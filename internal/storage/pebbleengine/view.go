@@ -10,17 +10,15 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
-	"github.com/zephyrline/zephyr/internal/storage/tableindex"
 )
 
 // view implements storage.View, and storage.Iterator for its one open iterator. It holds a Pebble
 // iterator, which unlike a Pebble snapshot is unaffected by a later excision.
 type view struct {
 	cursor
-	engine       *Engine
-	pinned       []*memTable
-	pebble       pebbleSource
-	installCount uint64
+	engine *Engine
+	pinned []*memTable
+	pebble pebbleSource
 	// spanWatch covers the view's span, if it has only one.
 	spanWatch *spanWatch
 
@@ -28,10 +26,6 @@ type view struct {
 	span      storage.Span
 	options   storage.IteratorOptions
 	isStarted bool
-	// indexed is the flushed source, or nil if pebble is.
-	indexed *tableindex.Iterator
-	// resumeKey is where pebble takes over if indexed fails.
-	resumeKey []byte
 }
 
 // NewView implements storage.Engine.
@@ -48,7 +42,7 @@ func (e *Engine) openView(spans []storage.Span) (*view, error) {
 	// and everything older.
 	e.memTables.mutex.RLock()
 	defer e.memTables.mutex.RUnlock()
-	v := &view{engine: e, pinned: e.memTables.getTables(), installCount: e.installCount.Load()}
+	v := &view{engine: e, pinned: e.memTables.getTables()}
 	if err := v.pebble.open(e.db); err != nil {
 		return nil, fmt.Errorf("open storage iterator: %w", convertError(err))
 	}
@@ -76,40 +70,12 @@ func (v *view) Close() {
 func (v *view) NewIterator(span storage.Span, options storage.IteratorOptions) storage.Iterator {
 	v.span, v.options, v.isStarted = span, options, false
 	v.usePebble()
-	if options.ExpectedKeyCount > 0 && string(span.Start) >= keys.UserStart {
-		v.useIndex()
-	}
 	return (*iterator)(v)
 }
 
 func (v *view) usePebble() {
 	v.flushed, v.watch, v.remainingSkips = &v.pebble, nil, cmp.Or(v.options.MaxSkipCount, -1)
 	v.pebble.limitSteps(v.options.MaxSkipCount)
-}
-
-// useIndex has no effect if the index can answer nothing, or may be newer than the view.
-func (v *view) useIndex() {
-	e := v.engine
-	e.memTables.mutex.RLock()
-	defer e.memTables.mutex.RUnlock()
-	if v.indexed = e.index.NewIterator(); v.indexed == nil {
-		return
-	}
-	if e.memTables.getTables()[0] != v.pinned[0] || e.installCount.Load() != v.installCount {
-		v.closeIndex()
-		return
-	}
-	v.indexed.SetExpectedKeyCount(v.options.ExpectedKeyCount)
-	if v.flushed = v.indexed; v.spanWatch != nil && bytes.Equal(v.span.End, v.spanWatch.end) {
-		v.watch = v.spanWatch
-	}
-}
-
-func (v *view) closeIndex() {
-	if v.indexed != nil {
-		v.indexed.Close()
-		v.indexed = nil
-	}
 }
 
 func (v *view) Export(span storage.Span, targetBytes int) (chunk, resumeKey []byte, err error) {
@@ -130,35 +96,23 @@ func (i *iterator) Seek(target []byte) (key, value []byte) {
 	if bytes.Compare(target, i.span.End) >= 0 {
 		return nil, nil
 	}
-	if i.resumeKey = append(i.resumeKey[:0], target...); i.isStarted {
+	if i.isStarted {
 		i.seekForward(target)
 	} else {
 		i.isStarted = true
 		i.startSpan(target, i.span.End)
 	}
-	return i.getRecord()
+	return i.key, i.value
 }
 
 func (i *iterator) Next() (key, value []byte) {
-	if i.indexed != nil {
-		i.resumeKey = append(append(i.resumeKey[:0], i.key...), 0)
-	}
 	i.moveToNext()
-	return i.getRecord()
-}
-
-func (i *iterator) getRecord() (key, value []byte) {
-	if i.key == nil && i.indexed != nil && i.indexed.Error() != nil {
-		(*view)(i).closeIndex()
-		(*view)(i).usePebble()
-		i.startSpan(i.resumeKey, i.span.End)
-	}
 	return i.key, i.value
 }
 
 func (i *iterator) Close() error {
 	err := i.flushed.Error()
-	if (*view)(i).closeIndex(); err != nil && i.isStarted {
+	if err != nil && i.isStarted {
 		return fmt.Errorf("scan from key %s: %w", keys.Format(i.span.Start), convertError(err))
 	}
 	return nil
