@@ -87,7 +87,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 		newInitCommand(), newCertsCommand())
 	addGroup("Read and write:", newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand())
 	addGroup("Operate:", newStatusCommand(), newRangesCommand(), newSplitCommand(), newScatterCommand(), newImportCommand(), newDrainCommand(),
-		newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newBenchCommand())
+		newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newDumpCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
 	return root
 }

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -163,7 +166,7 @@ func (a *applier) startJobs() {
 			continue
 		}
 		a.jobCount++
-		a.store.mustRunOnWorker("apply committed entries", func() error { return job.run(a.store.machine) }, func() { a.finishJob(job) })
+		a.store.mustRunOnWorker("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() { a.finishJob(job) })
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
 }
@@ -220,6 +223,10 @@ func (a *applier) finishJob(job *applyJob) {
 	a.jobCount--
 	a.stallTicks = 0
 	for task, entries := range job.listTasks {
+		if job.damage != nil {
+			a.returnTask(task.replica, entries, job.damage)
+			continue
+		}
 		task.finish(entries)
 		a.schedule(task.replica)
 	}
@@ -228,5 +235,23 @@ func (a *applier) finishJob(job *applyJob) {
 	a.unblock()
 	if len(a.queue) > 0 {
 		a.trigger.Schedule()
+	}
+}
+
+// returnTask queues the entries of a job that has met damage again. They wait for the repair of
+// their replica, if the damage may be in its range.
+func (a *applier) returnTask(r *replica, entries []jobEntry, damage *storage.SpanError) {
+	r.apply.isRunning = false
+	for _, entry := range entries {
+		r.apply.byteCount += countEntryBytes([]raft.Entry{entry.Entry})
+	}
+	switch s := a.store; {
+	case s.isHalted || r.isStopped:
+	case !damage.Span.Overlaps(apply.GetSpan(r.descriptor())):
+		a.schedule(r)
+	case s.repairer.stopped != nil:
+		s.loop.After(tickInterval, func() { a.schedule(r) })
+	case s.repairer.needsRebuild() || !s.repairer.tryRepair(r):
+		s.retire(fmt.Sprintf("the data is damaged: apply committed entries: %v", damage))
 	}
 }

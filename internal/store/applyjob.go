@@ -1,7 +1,11 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/storage"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -10,7 +14,9 @@ import (
 
 // applyJob is one atomic batch of the state machine, with the entries of several replicas.
 type applyJob struct {
-	tasks []applyTask
+	// damage is set if the job has had no effect because of damage that a repair can remove.
+	damage *storage.SpanError
+	tasks  []applyTask
 	// entries holds those of all tasks, in their order.
 	entries []jobEntry
 	// decoded is memory for a command that only the worker needs.
@@ -49,6 +55,7 @@ func (j *applyJob) listTasks(yield func(*applyTask, []jobEntry) bool) {
 }
 
 func (j *applyJob) reset() {
+	j.damage = nil
 	clear(j.tasks)
 	clear(j.entries)
 	j.tasks, j.entries = j.tasks[:0], j.entries[:0]
@@ -129,4 +136,15 @@ func (t *applyTask) answerWrites(entries []jobEntry) {
 		}
 		t.leader.finishWrites(entry.Position, entry.outcome.Results)
 	}
+}
+
+// recordDamage returns err, the result of run, unless it goes to j.damage. A merge cannot be
+// repeated, because it has stopped the right replica.
+func (j *applyJob) recordDamage(err error) error {
+	damage, isDamage := errors.AsType[*storage.SpanError](err)
+	if !isDamage || hasLocalRecords(damage.Span) || slices.ContainsFunc(j.tasks, func(task applyTask) bool { return task.absorbed != nil }) {
+		return err
+	}
+	j.damage = damage
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,9 +62,7 @@ func TestAccessFailureIsNoDamage(t *testing.T) {
 				var operationCount atomic.Int64
 				image := original.CrashClone(vfs.CrashCloneCfg{})
 				_, err := bootOnce(errorfs.Wrap(image, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					// Pebble panics if it cannot write its manifest. TestOpenDiskWaitsForSpace covers exhaustion there.
-					writesState := strings.Contains(op.Path, "/state") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite
-					if !writesState && operationCount.Add(1) == failingNumber {
+					if operationCount.Add(1) == failingNumber {
 						return &fs.PathError{Op: "access", Path: op.Path, Err: errno}
 					}
 					return nil

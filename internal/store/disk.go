@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/store/upgrade"
+
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -65,12 +67,15 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 		return nil, err
 	}
 	stateOptions := storage.Options{
-		FS: config.FS, Directory: config.FS.PathJoin(directory, "state"),
+		FS: config.FS, Directory: config.FS.PathJoin(directory, upgrade.StateDirectoryName),
 		MemoryBytes: config.EngineBytes, MemTableBytes: config.getMemTableBytes(),
 		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
 	}
+	if err := upgrade.Convert(lsm.Open, stateOptions); err != nil {
+		return nil, err
+	}
 	d, storeID := &disk{}, config.Identity.Get().NodeId
-	if d.Summary, err = apply.ReadSummary(pebbleengine.Open, stateOptions); err != nil {
+	if d.Summary, err = apply.ReadSummary(lsm.Open, stateOptions); err != nil {
 		return nil, err
 	}
 	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes}
@@ -83,7 +88,10 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	if err := d.checkConsistency(storeID); err != nil {
 		return nil, errors.Join(fmt.Errorf("%w in %s: %w", errInconsistentFiles, directory, err), d.log.Close())
 	}
-	if d.engine, err = pebbleengine.Open(stateOptions); err != nil {
+	if err = upgrade.RemoveOriginal(config.FS, stateOptions.Directory); err == nil {
+		d.engine, err = lsm.Open(stateOptions)
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
 	if d.machine, err = apply.New(d.engine, getMaxRecordBytes(config.MemoryBytes)); err == nil {

@@ -25,7 +25,8 @@ func TestOpenDiskWaitsForSpace(t *testing.T) {
 
 func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
 	t.Parallel()
-	for _, pathInfix := range []string{"/log/", "MANIFEST", "marker", "dbtmp"} {
+	// Only the first boot writes to the state.
+	for pathInfix, bootCount := range map[string]int{"/log/": 2, "TREE-": 1, ".table": 1} {
 		t.Run(strings.Trim(pathInfix, "/"), func(t *testing.T) {
 			t.Parallel()
 			var isFull atomic.Bool
@@ -42,7 +43,7 @@ func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
 			incarnation := identity.Get().Incarnation
 			config := Config{Node: node, Identity: identity, FS: fs, Directory: "/data", MemoryBytes: 4 << 20}.applyDefaults()
 
-			for range 2 { // a new directory, and then an existing one
+			for range bootCount {
 				isFull.Store(true)
 				d, err := openDisk(config, time.UnixMilli(1))
 				require.NoError(t, err)

@@ -31,6 +31,8 @@ type repairer struct {
 	store *Store
 	// stopped is the replica under repair, or nil.
 	stopped *replica
+	// clearing is a damaged span without a replica that is being deleted, or nil.
+	clearing *wire.Descriptor
 	// waitTicks counts down to the end of the current attempt, or else to the next.
 	waitTicks    int
 	failureCount int
@@ -51,7 +53,7 @@ func (p *repairer) tick() {
 	p.waitTicks = max(0, p.waitTicks-1)
 	if p.stopped != nil {
 		p.watchAttempt()
-	} else if p.waitTicks == 0 {
+	} else if p.waitTicks == 0 && p.clearing == nil {
 		p.startAttempt()
 	}
 }
@@ -62,16 +64,34 @@ func (p *repairer) startAttempt() {
 	if len(spans) == 0 || slices.ContainsFunc(spans, hasLocalRecords) {
 		return
 	}
-	for _, r := range s.replicas.list() {
-		if sources := p.listSources(r); len(sources) > 0 && slices.ContainsFunc(spans, apply.GetSpan(r.descriptor()).Overlaps) && r.canStopForRepair() {
-			source := sources[p.failureCount%len(sources)]
-			s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
-			r.stop()
-			s.peers.sendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
-			p.stopped, p.waitTicks = r, repairOfferTicks
+	for _, span := range spans {
+		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.receiver.isInstalling(d) {
+			// A file can cover the gap between two replicas.
+			p.clearing = d
+			s.mustRunOnWorker("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { p.clearing = nil })
 			return
 		}
 	}
+	for _, r := range s.replicas.list() {
+		// A leader first hands its range off, because its store is degraded.
+		if r.leader == nil && slices.ContainsFunc(spans, apply.GetSpan(r.descriptor()).Overlaps) && p.tryRepair(r) {
+			return
+		}
+	}
+}
+
+// tryRepair starts an attempt, if r can stop. No other attempt may be running.
+func (p *repairer) tryRepair(r *replica) bool {
+	s, sources := p.store, p.listSources(r)
+	if len(sources) == 0 || !r.canStopForRepair() {
+		return false
+	}
+	source := sources[p.failureCount%len(sources)]
+	s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
+	r.stop()
+	s.peers.sendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
+	p.stopped, p.waitTicks = r, repairOfferTicks
+	return true
 }
 
 // listSources returns the other voters of r's range, or none unless all of them are live.
@@ -88,10 +108,9 @@ func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
 	return sources
 }
 
-// canStopForRepair leaves splits and merges to a running replica. A leader first hands its range
-// off, because its store is degraded.
+// canStopForRepair leaves splits and merges to a running replica.
 func (r *replica) canStopForRepair() bool {
-	return r.isActive() && r.leader == nil && !r.apply.isRunning && r.descriptor().FrozenFor == nil &&
+	return r.isActive() && !r.apply.isRunning && r.descriptor().FrozenFor == nil &&
 		!slices.ContainsFunc(r.log.GetEntriesAfter(r.getApplied().Index()), isAdminEntry)
 }
 

@@ -77,7 +77,7 @@ func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*r
 			err = errReplicaBusy
 		}
 	}
-	if s.isInstalling(d) {
+	if clearing := store.repairer.clearing; s.isInstalling(d) || clearing != nil && routing.IsOverlapping(clearing, d) {
 		err = errReplicaBusy
 	}
 	return replaced, err

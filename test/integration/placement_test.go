@@ -72,7 +72,7 @@ func TestDeletedBucketMergesAndFreesDiskSpace(t *testing.T) {
 		}
 		return nil
 	})
-	fullBytes := cluster.sumFileSizes("*.sst")
+	fullBytes := cluster.sumFileSizes("*.table")
 	t.Logf("full: %d ranges, %d MB of SSTs, %d MB in all", len(cluster.listRanges()), fullBytes/1e6, cluster.sumFileSizes("*")/1e6)
 
 	runConcurrently(t, keyCount, func(ctx context.Context, index int) error {
@@ -89,12 +89,12 @@ func TestDeletedBucketMergesAndFreesDiskSpace(t *testing.T) {
 	t.Logf("merged after %v", time.Since(deletedAt))
 	// The rest is deduplication records, which expire later.
 	waitUntil(t, "the disk space is free", func() error {
-		if byteCount := cluster.sumFileSizes("*.sst"); byteCount > fullBytes/5 {
+		if byteCount := cluster.sumFileSizes("*.table"); byteCount > fullBytes/5 {
 			return fmt.Errorf("the SSTs hold %d of %d bytes", byteCount, fullBytes)
 		}
 		return nil
 	})
-	t.Logf("after %v: %d MB of SSTs, %d MB in all", time.Since(deletedAt), cluster.sumFileSizes("*.sst")/1e6, cluster.sumFileSizes("*")/1e6)
+	t.Logf("after %v: %d MB of SSTs, %d MB in all", time.Since(deletedAt), cluster.sumFileSizes("*.table")/1e6, cluster.sumFileSizes("*")/1e6)
 	for item, err := range c.ListAll(newContext(t), client.ListRequest{Bucket: "large"}) {
 		require.Fail(t, "the bucket is not empty", "item %v, error %v", item, err)
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // filePatterns gives each kind of file in a store's directory the same chance of damage.
-var filePatterns = []string{"IDENTITY", "data-*[0-9a-f]/log/*", "data-*[0-9a-f]/state/*.sst", "data-*[0-9a-f]/state/*"}
+var filePatterns = []string{"IDENTITY", "data-*[0-9a-f]/log/*", "data-*[0-9a-f]/state/*.table", "data-*[0-9a-f]/state/*"}
 
 // damageFile removes, truncates, corrupts or rolls back one file of a stopped store whose disk was saved.
 func (i *injector) damageFile(name string) error {

@@ -53,7 +53,7 @@ func (s *scenario) requireQuarantine(store *node, paths []string) {
 	require.Zero(s.t, store.GetID())
 	image := store.SaveDisk()
 	for _, filePath := range paths {
-		if strings.HasSuffix(filePath, ".sst") {
+		if strings.HasSuffix(filePath, ".table") {
 			_, err := image.Stat(strings.Replace(filePath, "/state/", ".quarantined/state/", 1))
 			require.NoError(s.t, err)
 		}
@@ -95,12 +95,11 @@ func TestDamageToEveryFileOfAStore(t *testing.T) {
 	}
 }
 
-// Pebble takes damage anywhere in its manifest for the end of the file.
 func TestDamageAtEveryOffsetOfManifest(t *testing.T) {
 	const offsetCount = 100
 	s := newDamageScenario(t)
 	s.damaged.CutPower()
-	image, manifest := s.damaged.SaveDisk(), s.findFile(s.damaged, "MANIFEST-*")
+	image, manifest := s.damaged.SaveDisk(), s.findFile(s.damaged, "TREE-*")
 	for index := range offsetCount {
 		fraction := float64(index) / offsetCount
 		for _, damage := range []simulation.FileDamage{simulation.TruncateFile(fraction), simulation.FlipBit(fraction)} {
@@ -124,7 +123,7 @@ func (s *scenario) findFile(store *node, pattern string) string {
 }
 
 func TestLossOfFileIsFoundAtBoot(t *testing.T) {
-	for _, pattern := range []string{"IDENTITY", "data-*", "state", "log", "MANIFEST-*", "marker.manifest.*", "marker.format*", "*.sst"} {
+	for _, pattern := range []string{"IDENTITY", "data-*", "state", "log", "TREE-*"} {
 		t.Run(pattern, func(t *testing.T) {
 			s := newDamageScenario(t)
 			d := s.getRoute(leftKey).Range

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -16,11 +15,9 @@ import (
 )
 
 func TestStoreWaitsForFileDescriptors(t *testing.T) {
-	// checkpointDelay is the age of a write at which a checkpoint flushes it at the latest.
-	const checkpointDelay = 2*time.Minute + settleDelay
 	for name, isFailing := range map[string]func(op errorfs.Op) bool{
-		"new log segment":    func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/log/") },
-		"SST of a condition": func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".sst") },
+		"new log segment":      func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/log/") },
+		"table of a condition": func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".table") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, simulation.Options{})
@@ -33,12 +30,14 @@ func TestStoreWaitsForFileDescriptors(t *testing.T) {
 				failureCount.Add(1)
 				return fmt.Errorf("open %s: %w", op.Path, syscall.EMFILE)
 			})}
+			s.putValue(rightKey) // Only a file that the restarted store has not opened has this key.
+			s.RunFor(checkpointDelay)
 			stop := s.restartWithInjector(follower, injector)
 			injector.On()
 			s.putValue(leftKey)
 			s.RunFor(checkpointDelay)
 			failureCount.Store(0)
-			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey(leftKey), IfAbsent: true}})
+			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey(rightKey), IfAbsent: true}})
 			latest := s.putValue(leftKey)
 			s.RunFor(settleDelay)
 			require.NoError(t, s.Err())

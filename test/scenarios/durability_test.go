@@ -19,6 +19,9 @@ import (
 )
 
 // frequentCheckpoints starts a checkpoint at the first tick after each write.
+// checkpointDelay is the age of a write at which a checkpoint flushes it at the latest.
+const checkpointDelay = 2*time.Minute + settleDelay
+
 var frequentCheckpoints = simulation.Options{Store: store.Config{CheckpointBytes: 1}}
 
 // isBetweenHeaderAndFlush reports whether the newest log segment alone would leave a gap after the
@@ -40,7 +43,7 @@ func (s *scenario) isBetweenHeaderAndFlush(store *node, key string) bool {
 }
 
 func TestPowerLossAtEverySyncOfApplyAndCheckpoint(t *testing.T) {
-	const maxSyncCount = 14 // more than one write and its checkpoint take
+	const maxSyncCount = 40 // more than one write and its checkpoint take
 	s := newScenario(t, frequentCheckpoints)
 	_, follower, _ := s.getReplicas(leftKey)
 	id, interruptedCount := follower.GetID(), 0
@@ -195,7 +198,7 @@ func TestOldDiskIsDetectedAfterRepeatedRestarts(t *testing.T) {
 }
 
 func TestConditionOnCorruptBlockChangesNothing(t *testing.T) {
-	s := newScenario(t, frequentCheckpoints)
+	s := newScenario(t, simulation.Options{})
 	_, damaged, _ := s.getReplicas(leftKey)
 	d, latest := s.getRoute(leftKey).Range, s.putValue(leftKey)
 	body, err := (&zephyrv1.Object{Location: make([]byte, 1000)}).MarshalVT()
@@ -205,31 +208,24 @@ func TestConditionOnCorruptBlockChangesNothing(t *testing.T) {
 		creations = append(creations, &wire.Write{Key: encodeKey(fmt.Sprint("key", index)), Body: body, IfAbsent: true})
 	}
 	s.applyWrites(leftKey, creations)
-	s.putValue(rightKey)
-	s.RunFor(settleDelay)
+	s.RunFor(checkpointDelay)
 
-	image := damaged.SaveDisk()
-	for _, path := range s.listFiles(image, s.getDirectory(image, "state"), ".sst") {
-		if info, err := image.Stat(path); err == nil && info.Size() > 50<<10 {
-			file, err := image.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			_, err = file.WriteAt([]byte("damage"), info.Size()/2)
-			require.NoError(t, err)
-			require.NoError(t, file.Sync())
-			require.NoError(t, file.Close())
-		}
-	}
 	id := damaged.GetID()
-	damaged.RestoreDisk(image)
+	damaged.Kill()
+	s.damageKey(damaged, "key50", simulation.FlipBit(0.01))
+	offers := s.observeSnapshotOffers(damaged)
 	damaged.Start()
 	s.RunFor(settleDelay)
-	require.Equal(t, id, damaged.GetID(), "the damage was found before the conditional writes")
+	require.False(t, offers.hasMatched(), "the damage was found before the conditional writes")
 
 	// The replica can neither apply this entry nor skip it, and a restart would meet it again.
 	for _, result := range s.applyWrites(leftKey, creations) {
 		require.Equal(t, wire.Code_CODE_FAILED_PRECONDITION, result.Code)
 	}
-	s.requireRebuilt(damaged, d, latest)
+	s.waitUntil("the replica is repaired", offers.hasMatched)
+	require.NoError(t, s.WaitUntilConsistent())
+	require.Equal(t, id, damaged.GetID())
+	s.requireValue(s.startRead(damaged, d, leftKey, 0), latest)
 }
 
 // The apply job and the fsync of the commit index start together, so the follower's jobs get

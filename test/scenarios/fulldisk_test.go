@@ -1,6 +1,8 @@
 package scenarios
 
 import (
+	"bytes"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -89,17 +91,19 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 }
 
 func TestSnapshotInstallWaitsForDiskSpace(t *testing.T) {
-	// The first table holds the range's keys. The others, its records, are written by the install.
 	for name, isFailing := range map[string]func(op errorfs.Op) bool{
-		"record table": func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate && !strings.HasSuffix(op.Path, "/1.sst") },
-		"ingestion":    func(op errorfs.Op) bool { return op.Kind == errorfs.OpOpen },
+		"record table": func(op errorfs.Op) bool { return op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".table") },
+		"manifest": func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, "/TREE-")
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, simulation.Options{StoreCount: 4})
 			latest, full := s.putValue(leftKey), s.getSpareStores(leftKey)[0]
 			failureCount := 0
 			injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if !strings.Contains(op.Path, "/incoming/") || !isFailing(op) {
+				// A flush waits for space by itself, which would stop the simulation.
+				if !isFailing(op) || !bytes.Contains(debug.Stack(), []byte("ingestion).Install(")) {
 					return nil
 				}
 				failureCount++

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -59,7 +59,7 @@ func (s *scenario) readGroup(store *node, key string) *raftlog.Recovered {
 
 // readState returns the flushed state of a range, or nil.
 func (s *scenario) readState(image vfs.FS, rangeID uint64) *wire.RangeState {
-	summary, err := apply.ReadSummary(pebbleengine.Open, storage.Options{
+	summary, err := apply.ReadSummary(lsm.Open, storage.Options{
 		FS: image, Directory: s.getDirectory(image, "state"), MemoryBytes: 1 << 20, IsDeterministic: true,
 	})
 	require.NoError(s.t, err)

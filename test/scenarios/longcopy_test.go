@@ -15,7 +15,7 @@ import (
 // newLongCopy returns a scenario in which a snapshot to spare has many chunks and takes seconds.
 func newLongCopy(t *testing.T) (s *scenario, spare *node) {
 	s = newScenario(t, withSmallLogMemory(simulation.Options{StoreCount: 4, Store: store.Config{SnapshotChunkBytes: 1}}))
-	for index := range 200 {
+	for index := range 400 {
 		s.putValue(fmt.Sprint(leftKey, index))
 	}
 	spare = s.getSpareStores(leftKey)[0]

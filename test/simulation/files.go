@@ -3,14 +3,9 @@ package simulation
 import (
 	"errors"
 	"io"
-	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -79,41 +74,16 @@ func (n *Node) hasDamagedFile() bool { return n.damagedID != 0 && n.damagedID ==
 
 // ListFiles returns the sorted paths of the files and directories in the node's data directory.
 //
-// It omits quarantined data, and the obsolete files that Pebble deletes on a goroutine of its own.
+// It omits quarantined data, and the files that only some kinds of crash would keep.
 func (n *Node) ListFiles() []string {
-	image := n.SaveDisk()
-	paths, err := listTree(image, dataDirectory)
-	newestByKind := map[string]string{}
-	for _, filePath := range paths {
-		newestByKind[getFileKind(filePath)] = filePath
-		if path.Base(filePath) != "state" {
-			continue
-		}
-		// Opening deletes the obsolete SSTs from image. It may fail for a damaged state.
-		if engine, openErr := pebbleengine.Open(storage.Options{FS: image, Directory: filePath, MemoryBytes: 1 << 20, IsDeterministic: true}); openErr == nil {
-			err = errors.Join(err, engine.Close())
-		}
-	}
+	paths, err := listTree(n.SaveDisk(), dataDirectory)
 	if err != nil {
 		n.cluster.Failf("list the files of %s: %w", n.Name, err)
 	}
 	return slices.DeleteFunc(paths, func(filePath string) bool {
-		if strings.Contains(filePath, ".quarantined") {
-			return true
-		}
-		if path.Ext(filePath) == ".sst" {
-			_, err := image.Stat(filePath)
-			return errors.Is(err, os.ErrNotExist)
-		}
-		return path.Base(path.Dir(filePath)) == "state" && filePath != newestByKind[getFileKind(filePath)]
+		_, err := n.disk.memory.Stat(filePath)
+		return err != nil || strings.Contains(filePath, ".quarantined")
 	})
-}
-
-var numberPattern = regexp.MustCompile(`\d+`)
-
-// getFileKind returns filePath without the numbers in its last element.
-func getFileKind(filePath string) string {
-	return path.Join(path.Dir(filePath), numberPattern.ReplaceAllString(path.Base(filePath), ""))
 }
 
 func listTree(fs vfs.FS, root string) (paths []string, err error) {

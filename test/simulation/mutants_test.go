@@ -210,9 +210,6 @@ var mutants = []mutant{
 	{"batched-advance-ignores-barrier", "internal/cache/entrytable", replace("cache/entrytable/batch.go", "max(1, barrier)", "1")},
 	{"batched-insertion-misses-split", "internal/storage/memtable", replace("storage/memtable/tree.go", "d.node.next != d.next || ", "")},
 	{"boot-trims-unapplied-entries", "internal/store/raftlog", replace("store/raftlog/retention.go", "> t.AppliedIndexes[id] {", "> t.AppliedIndexes[id]+1 {")},
-	{"lookup-skips-checksum", "internal/storage/tableindex", replace("storage/tableindex/table.go", " || computeChecksum(data) != r.checksum", "")},
-	{"scan-skips-checksum", "internal/storage/tableindex", replace("storage/tableindex/table_iterator.go", "computeChecksum(i.remaining) != r.checksum", "false")},
-	{"table-is-unmapped-while-in-use", "internal/storage/tableindex", replace("storage/tableindex/index.go", "old.mutex.Lock()", "_ = old")},
 }
 
 func TestMutantsApply(t *testing.T) {

@@ -59,7 +59,7 @@ func replaceDirectory(destination, source string) error {
 			return err
 		case entry.IsDir():
 			return os.MkdirAll(to, 0o700)
-		case filepath.Ext(path) == ".sst":
+		case filepath.Ext(path) == ".table":
 			// Tables are immutable and hold most of the bytes, so a link keeps the pause short.
 			return os.Link(from, to)
 		default:

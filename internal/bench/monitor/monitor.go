@@ -70,7 +70,7 @@ func (m *Monitor) Observe(ctx context.Context, load *workload.Workload, origin t
 		}
 	}
 	for index, node := range m.nodes {
-		server.ResidentBytesByRole[node.Role] += m.latest[index].values[metricResidentBytes] - m.latest[index].values[metricMappedBytes]
+		server.ResidentBytesByRole[node.Role] += m.latest[index].values[metricResidentBytes]
 		if len(m.ranges) > 0 {
 			server.ReplicaBytes += m.latest[index].values[metricDataBytes] / float64(max(1, len(m.ranges[0].Voters)))
 		}

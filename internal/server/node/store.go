@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zephyrline/zephyr/internal/store/upgrade"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -26,6 +28,9 @@ type storeService struct {
 }
 
 func openStoreService(env *environment) (service, error) {
+	if err := upgrade.CheckSpace(vfs.Default, env.config.DataDirectory); err != nil {
+		return nil, err
+	}
 	identity, err := env.openIdentity()
 	if err != nil {
 		return nil, err

@@ -2,11 +2,12 @@ package apply
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -34,7 +35,7 @@ type testStore struct {
 }
 
 func openStore(t require.TestingT, options storage.Options) *testStore {
-	engine, err := pebbleengine.Open(options)
+	engine, err := lsm.Open(options)
 	require.NoError(t, err)
 	machine, err := New(engine, 0)
 	require.NoError(t, err)
@@ -119,11 +120,13 @@ func (s *testStore) Close() error { return s.engine.Close() }
 
 // writeSequence puts or deletes the keys that formatKey returns for [0, count).
 func (s *testStore) writeSequence(count int, isDelete bool) {
-	body, err := (&zephyrv1.Object{Location: make([]byte, 100)}).MarshalVT()
-	require.NoError(s.t, err)
+	random, location := rand.NewChaCha8([32]byte{}), make([]byte, 100)
 	for start := 0; start < count; start += 1000 {
 		var writes []*wire.Write
 		for index := start; index < min(start+1000, count); index++ {
+			_, _ = random.Read(location)
+			body, err := (&zephyrv1.Object{Location: location}).MarshalVT()
+			require.NoError(s.t, err)
 			writes = append(writes, &wire.Write{Key: formatKey(index), IsDelete: isDelete, Body: body})
 		}
 		s.applyWrites(1, writes...)

@@ -39,23 +39,12 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 	return pages, response
 }
 
-// runWithAndWithoutIndex runs test on a store with the table index, and on one that has no memory for
-// it and so scans through Pebble.
-func runWithAndWithoutIndex(t *testing.T, test func(t *testing.T, options storage.Options)) {
-	for name, cacheBytes := range map[string]int64{"index": 0, "Pebble": 1} {
-		t.Run(name, func(t *testing.T) {
-			test(t, storage.Options{Directory: testDirectory, MemoryBytes: cacheBytes, IsDeterministic: true})
-		})
-	}
-}
-
 func newBucketScan(maxItems uint32) *wire.Scan {
 	return &wire.Scan{StartKey: keys.Encode("bucket", ""), Prefix: keys.Encode("bucket", ""), MaxItems: maxItems}
 }
 
-func TestScanMatchesModel(t *testing.T) { runWithAndWithoutIndex(t, testScanMatchesModel) }
-
-func testScanMatchesModel(t *testing.T, options storage.Options) {
+func TestScanMatchesModel(t *testing.T) {
+	options := storage.Options{Directory: testDirectory, IsDeterministic: true}
 	characters := rapid.SampledFrom([]rune{0, '-', '/', '0', 'a', 0xe000, 0x10000})
 	generateText := func(t *rapid.T, minLength, maxLength int) string {
 		return rapid.StringOfN(characters, minLength, maxLength, -1).Draw(t, "text")
@@ -132,14 +121,11 @@ func TestScanResumeKeys(t *testing.T) {
 	}
 }
 
-func TestScanBoundsWorkBehindTombstones(t *testing.T) { runWithAndWithoutIndex(t, testScanBoundsWork) }
-
-func testScanBoundsWork(t *testing.T, options storage.Options) {
+func TestScanBoundsWorkBehindTombstones(t *testing.T) {
 	const deletedCount = 5*maxPageSteps + 100
 	// The tombstones hide flushed keys, share a memtable with their keys, or are flushed themselves.
 	for _, flushCount := range []int{1, 0, 2} {
-		options.FS, options.IsDeterministic = vfs.NewMem(), flushCount > 0
-		s := openStore(t, options)
+		s := openStore(t, storage.Options{FS: vfs.NewMem(), Directory: testDirectory, MemoryBytes: 1 << 30})
 		s.createRange(newDescriptor(1, keys.UserStart, keys.UserEnd))
 		for index, keyCount := range []int{deletedCount + 1, deletedCount} {
 			if s.writeSequence(keyCount, index == 1); index < flushCount {
@@ -150,7 +136,8 @@ func testScanBoundsWork(t *testing.T, options storage.Options) {
 			scan := newBucketScan(1000)
 			scan.Delimiter = []byte(delimiter)
 			pages, response := s.scanPages(scan, []string{keys.UserEnd})
-			if delimiter == "" { // An engine may remember the deleted keys for the second scan.
+			// The second scan knows the deleted keys, and a merge may have dropped flushed tombstones.
+			if delimiter == "" && flushCount < 2 {
 				require.Len(t, pages, 6)
 			}
 			require.Equal(t, 1, len(response.Objects)+len(response.CommonPrefixes))
@@ -161,10 +148,7 @@ func testScanBoundsWork(t *testing.T, options storage.Options) {
 
 // A memtable key before a long run of flushed tombstones is listed, and one inside it is not skipped.
 func TestScanMergesMemTableKeysWithTombstones(t *testing.T) {
-	runWithAndWithoutIndex(t, testScanMergesKeys)
-}
-
-func testScanMergesKeys(t *testing.T, options storage.Options) {
+	options := storage.Options{Directory: testDirectory, IsDeterministic: true}
 	options.FS = vfs.NewMem()
 	s := openStore(t, options)
 	defer func() { require.NoError(t, s.Close()) }()

@@ -1,12 +1,13 @@
 package apply
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/pebbleengine"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func TestExpiryDeletesBlobsAndPersistsHistory(t *testing.T) {
 
 func TestUnknownFormatIsRefused(t *testing.T) {
 	for expectedError, key := range map[string][]byte{`version "2"`: encodeLocalKey(kindFormat), `version ""`: []byte("foreign")} {
-		engine, err := pebbleengine.Open(storage.Options{FS: vfs.NewMem(), Directory: testDirectory})
+		engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: testDirectory})
 		require.NoError(t, err)
 		require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: []byte("2")}}}))
 		_, err = New(engine, 0)
@@ -91,7 +92,7 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	names, err := fs.List(testDirectory)
 	require.NoError(t, err)
 	for _, name := range names {
-		if info, err := fs.Stat(testDirectory + "/" + name); err == nil && strings.HasSuffix(name, ".sst") && info.Size() > 8000 {
+		if info, err := fs.Stat(testDirectory + "/" + name); err == nil && strings.HasSuffix(name, ".table") && info.Size() > 8000 {
 			file, err := fs.OpenReadWrite(testDirectory+"/"+name, vfs.WriteCategoryUnspecified)
 			require.NoError(t, err)
 			_, err = file.WriteAt([]byte("damage"), info.Size()/3)
@@ -136,15 +137,25 @@ func TestReadSummaryKeepsTablesThatManifestHasLost(t *testing.T) {
 	older := s.fs.CrashClone(vfs.CrashCloneCfg{})
 	s.writeSequence(3, false)
 	require.NoError(t, s.FlushGeneration())
-	fs, manifest := s.fs.CrashClone(vfs.CrashCloneCfg{}), testDirectory+"/MANIFEST-000001"
-	require.NoError(t, vfs.CopyAcrossFS(older, manifest, fs, manifest))
+	fs := s.fs.CrashClone(vfs.CrashCloneCfg{})
+	findManifest := func(fs vfs.FS) string {
+		names, err := fs.List(testDirectory)
+		require.NoError(t, err)
+		return testDirectory + "/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "TREE-") })]
+	}
+	require.NoError(t, fs.Remove(findManifest(fs)))
+	names, err := older.List(testDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		require.NoError(t, vfs.CopyAcrossFS(older, testDirectory+"/"+name, fs, testDirectory+"/"+name))
+	}
 	expectedNames, err := fs.List(testDirectory)
 	require.NoError(t, err)
 
-	summary, err := ReadSummary(pebbleengine.Open, storage.Options{FS: fs, Directory: testDirectory, IsDeterministic: true})
+	summary, err := ReadSummary(lsm.Open, storage.Options{FS: fs, Directory: testDirectory, IsDeterministic: true})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, summary.Generation)
-	names, err := fs.List(testDirectory)
+	names, err = fs.List(testDirectory)
 	require.NoError(t, err)
 	require.ElementsMatch(t, expectedNames, names)
 }

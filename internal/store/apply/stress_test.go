@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,30 +43,11 @@ type stressTest struct {
 	changeCount, readCount, indexedReadCount, installCount atomic.Int64
 }
 
-// crashableFS keeps a crash out of MemFS.Link, which takes a read lock twice and would deadlock.
-type crashableFS struct {
-	*vfs.MemFS
-	linkMutex sync.Mutex
-}
-
-func (fs *crashableFS) Link(oldName, newName string) error {
-	fs.linkMutex.Lock()
-	defer fs.linkMutex.Unlock()
-	return fs.MemFS.Link(oldName, newName)
-}
-
-// cloneAfterCrash keeps none, half or all of the unsynced data.
-func (fs *crashableFS) cloneAfterCrash() *crashableFS {
-	fs.linkMutex.Lock()
-	defer fs.linkMutex.Unlock()
-	return &crashableFS{MemFS: fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})}
-}
-
 // TestConcurrentUseMatchesModel runs rounds of writes, reads, snapshots and removals, and ends each
 // with a crash. The schedule of the threads is not reproducible, so it takes no seed.
 func TestConcurrentUseMatchesModel(t *testing.T) {
 	t.Run("power loss in memory", func(t *testing.T) {
-		runStressTest(t, storage.Options{FS: &crashableFS{MemFS: vfs.NewCrashableMem()}, Directory: testDirectory})
+		runStressTest(t, storage.Options{FS: vfs.NewCrashableMem(), Directory: testDirectory})
 	})
 	t.Run("process crash on disk", func(t *testing.T) { runStressTest(t, storage.Options{Directory: t.TempDir()}) })
 }
@@ -79,9 +59,8 @@ func runStressTest(t *testing.T, options storage.Options) {
 	}
 	roundCount := 0
 	for start := time.Now(); time.Since(start) < *stressDuration; roundCount++ {
-		// The smaller memtable passes through Pebble's own, and the smaller cache indexes only some files.
 		options.MemTableBytes = []int64{48 << 10, 384 << 10}[rand.IntN(2)]
-		options.MemoryBytes = []int64{0, 0, 8 << 10}[rand.IntN(3)]
+		options.MemoryBytes = []int64{0, 0, 1 << 20}[rand.IntN(3)]
 		s.testStore = openStore(t, options)
 		for _, m := range s.ranges {
 			require.NoError(t, s.checkRecovery(m))
@@ -120,8 +99,8 @@ func (s *stressTest) runUntilCrash(fs vfs.FS) (vfs.FS, error) {
 		_, index := m.getIndexes()
 		durableIndexes = append(durableIndexes, index)
 	}
-	if memory, isInMemory := fs.(*crashableFS); isInMemory {
-		fs = memory.cloneAfterCrash()
+	if memory, isInMemory := fs.(*vfs.MemFS); isInMemory {
+		fs = memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 	}
 	cancel()
 	err := group.Wait()
@@ -225,13 +204,15 @@ func (s *stressTest) installState(m *rangeModel, replaced ...*wire.Descriptor) e
 	next := &modelState{
 		replica: &wire.RangeState{Range: m.descriptor, AppliedPosition: m.lastPosition, LastVersion: m.lastPosition << 8}, isInstalled: true,
 	}
-	chunk, keptPercent := &wire.SnapshotChunk{IsLast: true}, 40*rand.IntN(3)
+	keptPercent := 40 * rand.IntN(3)
+	var records storage.Batch
 	for index, key := range m.keys {
 		if rand.IntN(100) < keptPercent {
 			next.values[index] = encodeValue(next.replica.LastVersion, string(drawBody(m.lastPosition)))
-			chunk.Data = appendPair(chunk.Data, key, next.values[index])
+			records.Set(key, next.values[index])
 		}
 	}
+	chunk := &wire.SnapshotChunk{Data: exportChunk(s.t, records.Writes...), IsLast: true}
 	writer, err := s.NewSnapshotWriter(next.replica)
 	if err != nil {
 		return err

@@ -1,9 +1,0 @@
-package pebbleengine
-
-import (
-	"testing"
-
-	"github.com/zephyrline/zephyr/internal/storage/storagetest"
-)
-
-func TestConformance(t *testing.T) { storagetest.Run(t, Open) }

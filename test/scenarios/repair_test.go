@@ -1,0 +1,112 @@
+package scenarios
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/storage/table"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// damageKey damages the newest table file of store that has a record of key.
+func (s *scenario) damageKey(store *node, key string, damage simulation.FileDamage) {
+	image := store.SaveDisk()
+	for _, filePath := range slices.Backward(store.ListFiles()) {
+		if _, isTable := table.ParseName(path.Base(filePath)); !isTable {
+			continue
+		}
+		hasKey := false
+		require.NoError(s.t, table.Dump(io.Discard, image, filePath, func(storedKey, _ []byte, _ bool) error {
+			hasKey = hasKey || bytes.Equal(storedKey, encodeKey(key))
+			return nil
+		}))
+		if hasKey {
+			store.DamageFile(filePath, damage)
+			return
+		}
+	}
+	require.Fail(s.t, "no table file has the key", key)
+}
+
+// repairScenario has two ranges, and a stopped follower that has lost a file with leftKey.
+type repairScenario struct {
+	*scenario
+	leader, damaged, other *node
+	id                     uint32
+	latest                 simulation.Value
+}
+
+func newRepairScenario(t *testing.T) *repairScenario {
+	s := &repairScenario{scenario: newScenario(t, frequentCheckpoints)}
+	s.splitRange(splitKey)
+	s.leader, s.damaged, s.other = s.getReplicas(leftKey)
+	s.id, s.latest = s.damaged.GetID(), s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	s.putValue(rightKey) // The next checkpoint flushes the first write.
+	s.RunFor(settleDelay)
+	s.damaged.CutPower()
+	s.damageKey(s.damaged, leftKey, simulation.LoseFile)
+	return s
+}
+
+func TestDamagedFileRebuildsOnlyItsRange(t *testing.T) {
+	s := newRepairScenario(t)
+	d, offers := s.getRoute(leftKey).Range, s.observeSnapshotOffers(s.damaged)
+	s.damaged.Start()
+	for index := range 50 {
+		s.putValue(fmt.Sprint(leftKey, index))
+		s.RunFor(20 * time.Millisecond)
+	}
+	s.RunFor(settleDelay)
+	require.Equal(t, s.id, s.damaged.GetID())
+	require.Equal(t, d.Generation, s.getRoute(leftKey).Range.Generation)
+	require.Len(t, offers.packets, 1)
+	require.Equal(t, d.RangeId, offers.packets[0].Message.GetStoreRequest().GetOfferSnapshot().State.Range.RangeId)
+	s.requireValue(s.startRead(s.damaged, d, leftKey, 0), s.latest)
+}
+
+// The leader and the damaged replica have a write that the source of the first snapshot lacks.
+func TestRepairNeverMovesTheStateBack(t *testing.T) {
+	for _, isLeaderAsked := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLeaderAsked=", isLeaderAsked), func(t *testing.T) {
+			s := newRepairScenario(t)
+			appends := s.holdAppends(leftKey, s.other)
+			requests := s.holdRaftMessages(func(m raftMessage) bool { return m.IsMissing && (m.isTo(s.leader) != isLeaderAsked) })
+			blocked := s.holdRaftMessages(func(m raftMessage) bool { return m.IsMissing })
+			s.damaged.Start()
+			s.latest = s.putValue(leftKey + "2")
+			s.RunFor(500 * time.Millisecond)
+			applied := s.getRoute(leftKey).Range
+			blocked.stop()
+			installs := s.observeMessages(func(p *simloop.Packet) bool {
+				return p.To == s.damaged.Address && p.Message.GetStoreRequest().GetSnapshotChunk() != nil
+			})
+			s.RunFor(12 * time.Second)
+			require.Equal(t, isLeaderAsked, installs.hasMatched())
+			appends.stop()
+			requests.stop()
+			s.RunFor(12 * time.Second)
+			require.Equal(t, s.id, s.damaged.GetID())
+			s.requireValue(s.startRead(s.damaged, applied, leftKey+"2", 0), s.latest)
+		})
+	}
+}
+
+func TestDamagedReplicaVotesWhileAnotherVoterIsDown(t *testing.T) {
+	s := newRepairScenario(t)
+	chunks := s.holdSnapshotChunks(s.damaged)
+	s.damaged.Start()
+	s.waitUntil("the repair has started", chunks.hasMatched)
+	s.other.Kill()
+	s.putValue(leftKey + "2")
+	require.Equal(t, s.id, s.damaged.GetID())
+}
