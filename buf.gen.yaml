@@ -16,6 +16,9 @@ plugins:
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.ReadResponse
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.WriteResponse
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.Command
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.ReadRequest
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.WriteRequest
+      - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.Write
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.StoreBatch
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.RaftMessage
       - pool=github.com/zephyrline/zephyr/gen/zephyr/wire/v1.RaftEntry

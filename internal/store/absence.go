@@ -23,7 +23,7 @@ import (
 
 // isIgnored reports whether the votes and acknowledgements of a replica must not reach Raft's count.
 func (r *replica) isIgnored(replicaID uint32) bool {
-	if !r.members.hasAbsentVoter && len(r.log.changes) == 0 {
+	if !r.index.hasAbsentVoter && len(r.log.changes) == 0 {
 		return false
 	}
 	isAbsent := false
@@ -46,7 +46,7 @@ func (r *replica) hasLostVoter() bool {
 func (l *leadership) updateAbsences() {
 	r, peers := l.replica, l.replica.store.peers
 	d := r.descriptor()
-	if r.members.hasAbsentVoter {
+	if r.index.hasAbsentVoter {
 		r.raft.AdvanceCommit() // It counts if another voter has been lost since.
 		r.handleRaftChanges()
 	}

@@ -154,6 +154,7 @@ func (a *applier) startJobs() {
 	for takenCount < len(a.queue) && a.jobCount < min(a.store.config.WorkerCount, maxApplyJobs) {
 		job := a.takeJob()
 		for byteCount := 0; takenCount < len(a.queue) && byteCount < maxSharedJobBytes; takenCount++ {
+			prefetchReplicas(a.queue, takenCount, getListedReplica)
 			r := a.queue[takenCount]
 			if len(job.tasks) > 0 && r.apply.byteCount > maxSharedJobBytes {
 				break
@@ -193,6 +194,7 @@ func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
 			return 0
 		}
 		command := mustDecodeCommand(entries[0])
+		task.isAdmin = true
 		var isReady bool
 		if task.absorbed, isReady = r.claimAbsorbed(command.Change); !isReady {
 			a.blocked = append(a.blocked, r)
@@ -222,7 +224,9 @@ func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
 func (a *applier) finishJob(job *applyJob) {
 	a.jobCount--
 	a.stallTicks = 0
-	for task, entries := range job.listTasks {
+	for index, entries := range job.listTasks {
+		prefetchReplicas(job.tasks, index, func(task *applyTask) *replica { return task.replica })
+		task := &job.tasks[index]
 		if job.damage != nil {
 			a.returnTask(task.replica, entries, job.damage)
 			continue

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/zephyrline/zephyr/internal/storage"
+	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
@@ -27,6 +28,7 @@ type applyJob struct {
 type applyTask struct {
 	replica    *replica
 	entryCount int
+	isAdmin    bool
 	// leader is the leadership that proposed some of the entries, if it still exists.
 	leader   *leadership
 	initial  *wire.RangeState
@@ -42,15 +44,38 @@ type jobEntry struct {
 	outcome apply.Outcome
 }
 
-// listTasks yields each task with its entries.
-func (j *applyJob) listTasks(yield func(*applyTask, []jobEntry) bool) {
+// listTasks yields the index of each task with its entries.
+func (j *applyJob) listTasks(yield func(int, []jobEntry) bool) {
 	entries := j.entries
 	for index := range j.tasks {
-		task := &j.tasks[index]
-		if !yield(task, entries[:task.entryCount]) {
+		entryCount := j.tasks[index].entryCount
+		if !yield(index, entries[:entryCount]) {
 			return
 		}
-		entries = entries[task.entryCount:]
+		entries = entries[entryCount:]
+	}
+}
+
+// prefetchInputs overlaps the worker's CPU cache misses, in one pass for each level of pointers.
+func (j *applyJob) prefetchInputs() {
+	const maxBytesPerEntry = 384
+	for index := range j.entries {
+		if entry := &j.entries[index]; entry.command == nil {
+			prefetch.BytesForRead(unsafe.SliceData(entry.Data), min(len(entry.Data), maxBytesPerEntry))
+		} else {
+			prefetch.ForRead(entry.command)
+		}
+	}
+	for index := range j.tasks {
+		prefetch.ForRead(j.tasks[index].initial)
+	}
+	for index := range j.tasks {
+		prefetch.ForRead(j.tasks[index].initial.Range)
+	}
+	for index := range j.tasks {
+		d := j.tasks[index].initial.Range
+		prefetch.ForRead(unsafe.SliceData(d.StartKey))
+		prefetch.ForRead(unsafe.SliceData(d.EndKey))
 	}
 }
 
@@ -65,7 +90,9 @@ func (j *applyJob) reset() {
 func (j *applyJob) run(machine *apply.StateMachine) error {
 	batch := machine.NewBatch()
 	defer batch.Abort()
-	for task, entries := range j.listTasks {
+	j.prefetchInputs()
+	for index, entries := range j.listTasks {
+		task := &j.tasks[index]
 		if err := task.run(batch, entries, &j.decoded); err != nil {
 			return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
 		}
@@ -105,10 +132,11 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 
 func (t *applyTask) finish(entries []jobEntry) {
 	r := t.replica
-	r.state, r.apply.isRunning = entries[len(entries)-1].outcome.State, false
+	r.setState(entries[len(entries)-1].outcome.State, t.isAdmin)
+	r.apply.isRunning = false
 	r.store.proposer.rounds.recordApplied(t.writeCount)
 	r.store.compactor.countDeletes(r, t.deleteCount)
-	if first := &entries[0]; isAdminEntry(first.Entry) {
+	if first := &entries[0]; t.isAdmin {
 		r.finishAdminEntry(first.Entry, first.command, t.initial.Range, first.outcome, t.absorbed)
 	} else {
 		t.answerWrites(entries)
@@ -117,10 +145,13 @@ func (t *applyTask) finish(entries []jobEntry) {
 	r.acceptTransfer()
 	r.store.reader.retryWaitingReads(r)
 	if l := r.leader; l != nil {
-		if !l.isEstablished && r.getApplied().Term() == l.term {
+		wasEstablished := l.isEstablished
+		if !wasEstablished && r.getApplied().Term() == l.term {
 			l.establish()
 		}
-		l.advanceReconfiguration()
+		if t.isAdmin || l.reconfiguration != nil || !wasEstablished {
+			l.advanceReconfiguration()
+		}
 		r.store.proposer.schedule(l)
 	}
 }

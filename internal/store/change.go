@@ -59,7 +59,6 @@ func (r *replica) finishAdminEntry(
 
 func (r *replica) adoptDescriptor(previous *wire.Descriptor, children []*wire.RangeState, absorbed *replica) {
 	s, d := r.store, r.descriptor()
-	r.members.update(d)
 	s.retainMembers(d)
 	s.releaseMembers(previous)
 	s.reporter.markChanged(d.RangeId)

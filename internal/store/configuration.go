@@ -47,30 +47,3 @@ func (r *replica) hasUnappliedConfiguration() bool {
 	}
 	return false
 }
-
-// memberIndex holds what each Raft message needs from the applied descriptor. Following the
-// descriptor's pointers would cost several CPU cache misses.
-type memberIndex struct {
-	addresses      []memberAddress
-	hasAbsentVoter bool
-	storage        [minReplicaCount]memberAddress
-}
-
-type memberAddress struct{ replicaID, storeID uint32 }
-
-func (m *memberIndex) update(d *wire.Descriptor) {
-	m.addresses, m.hasAbsentVoter = m.storage[:0], slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent)
-	for _, member := range d.Replicas {
-		m.addresses = append(m.addresses, memberAddress{member.Id, member.Store.Id})
-	}
-}
-
-// findStoreID returns 0 if the descriptor has no replica with replicaID.
-func (m *memberIndex) findStoreID(replicaID uint32) uint32 {
-	for _, address := range m.addresses {
-		if address.replicaID == replicaID {
-			return address.storeID
-		}
-	}
-	return 0
-}

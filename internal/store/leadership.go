@@ -57,6 +57,7 @@ func (r *replica) startLeadership() {
 		replica: r, term: r.log.Term, gate: witness.NewGate(r.log.Commit), announcedIndex: r.log.Commit,
 		seenCommit: r.log.Commit, blockedTickLimit: blockedGateTicks,
 	}
+	r.leader.writes.releaseMemory()
 	r.store.metrics.leaders.Inc()
 	if !r.election.isPlanned {
 		r.store.metrics.elections.Inc()
@@ -95,8 +96,13 @@ func (l *leadership) canPropose() bool {
 
 // newCommand returns a command with the stamp of the applied descriptor.
 func (l *leadership) newCommand() *wire.Command {
-	r := l.replica
-	return &wire.Command{WitnessEpoch: r.descriptor().WitnessEpoch, UnixNanoseconds: r.store.loop.WallTime().UnixNano()}
+	command := &wire.Command{}
+	l.stampCommand(command)
+	return command
+}
+
+func (l *leadership) stampCommand(command *wire.Command) {
+	command.WitnessEpoch, command.UnixNanoseconds = l.replica.getSummary().WitnessEpoch, l.replica.store.loop.WallTime().UnixNano()
 }
 
 // propose sends an entry to the log, the peers and the witnesses. It requires canPropose.
@@ -121,7 +127,10 @@ func (l *leadership) announceNewEntries() {
 			command = mustDecodeCommand(entry)
 		}
 		announcement := newAnnouncement(r.getRangeID(), entry.Position, command)
-		witnesses := r.log.findWitnesses(r.descriptor(), command.GetWitnessEpoch())
+		witnesses := r.getSummary().Witnesses
+		if epoch := command.GetWitnessEpoch(); epoch != r.getSummary().WitnessEpoch {
+			witnesses = r.log.findWitnesses(r.descriptor(), epoch)
+		}
 		r.store.announcer.Announce(r.getRangeID(), l.gate, l.announcedIndex, announcement, witnesses)
 	}
 	r.raft.RaiseCommitLimit(l.gate.Witnessed())
@@ -173,15 +182,15 @@ func (l *leadership) isIdle() bool {
 		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.store.peers.isLive(member.storeID)
 	}
 	return l.canPropose() && l.reconfiguration == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
-		r.descriptor().FrozenFor == nil && len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.GetLastIndex() &&
-		!slices.ContainsFunc(r.members.addresses, isLagging) && r.hasLiveQuorum()
+		r.getSummary().FrozenFor == nil && len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.GetLastIndex() &&
+		!slices.ContainsFunc(r.index.addresses, isLagging) && r.hasLiveQuorum()
 }
 
 // quiesce stops ticks and heartbeats. A follower that misses this last heartbeat times out, and
 // its pre-vote wakes the leader.
 func (l *leadership) quiesce() {
 	l.replica.isAwake = false
-	l.writes = writeQueue{isScheduled: l.writes.isScheduled} // an idle range keeps no buffers
+	l.writes.releaseMemory()
 	l.replica.raft.Quiesce()
 }
 

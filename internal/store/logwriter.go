@@ -191,6 +191,7 @@ func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
 		w.bytesSinceCheckpoint = 0
 	}
 	for index := range batch.messages {
+		prefetchReplicas(batch.messages, index, func(waiting *waitingMessage) *replica { return waiting.replica })
 		waiting := &batch.messages[index]
 		waiting.replica.deliver(&waiting.message)
 	}

@@ -291,7 +291,8 @@ func (s *peerSet) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	if !p.isLive || !store.isHealthy() {
 		return
 	}
-	for _, message := range batch.Messages {
+	for index, message := range batch.Messages {
+		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *replica { return store.replicas.get((*message).RangeId) })
 		store.handleRaftMessage(p.member.Id, message)
 	}
 }

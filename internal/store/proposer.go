@@ -3,10 +3,13 @@ package store
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -14,15 +17,21 @@ import (
 // part lasts 260 ms at 200,000 writes per second, which covers a garbage collection.
 const writeCapacity = 64 << 10
 
+// entryCost is what an entry costs apart from its writes, on its leader's loop. With many ranges
+// most writes have an entry to themselves.
+const entryCost = 3
+
+// maxRangesPerIteration lets reads and heartbeats pass between the parts of a large round.
+const maxRangesPerIteration = 512
+
 // delayCapacity bounds the cost of the writes that wait for their account's share of the throttle.
 // One account can use 1,024 of it, so that as many sequential callers slow down without errors.
 const delayCapacity = 1280
 
 // delayedRequest is a request of which every write was throttled.
 type delayedRequest struct {
-	call    call
+	*writeBatch
 	rangeID uint64
-	writes  []*wire.Write
 	// cost is held in the proposer's delayLimiter, by the account of the first write.
 	cost int
 }
@@ -34,7 +43,15 @@ type proposer struct {
 	throttle *writeThrottle
 	rounds   roundTimer
 	trigger  *event.Trigger
-	queue    []*leadership
+	// queue has the leaders for the next round, and round those that the current one has yet to visit.
+	queue, round []*leadership
+	// inFlight holds the request hashes of all proposals. With the table of applied requests it covers
+	// every attempt that can still take effect: a leader has applied all earlier terms.
+	inFlight intmap.Map[bool]
+
+	// prefetched and response are memory for prefetchWrites and reply.
+	prefetched []*wire.Write
+	response   wire.Message
 
 	// delayed is in arrival order.
 	delayed      []delayedRequest
@@ -43,6 +60,7 @@ type proposer struct {
 
 func newProposer(s *Store) *proposer {
 	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity), throttle: newWriteThrottle(s.config.MemoryBytes)}
+	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
 	p.delayLimiter = admission.NewFairLimiter(delayCapacity)
 	p.trigger = event.NewTrigger(s.loop, p.runRound)
 	return p
@@ -59,11 +77,12 @@ func getWriteCost(write *wire.Write) int {
 }
 
 // handleRequest delays a request that has only throttled writes. In any other they are refused,
-// because all writes of a request share its reply.
+// because all writes of a request share its reply. It retains no part of request.
 func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
+	batch := newWriteBatch(c, request.Writes)
 	isAdmissible := func(write *wire.Write) bool { return !p.throttle.isThrottled(write) }
 	if len(request.Writes) > 0 && !slices.ContainsFunc(request.Writes, isAdmissible) {
-		delayed := delayedRequest{call: c, rangeID: request.RangeId, writes: request.Writes}
+		delayed := delayedRequest{writeBatch: batch, rangeID: request.RangeId}
 		for _, write := range request.Writes {
 			delayed.cost += getWriteCost(write)
 		}
@@ -72,29 +91,30 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 			return
 		}
 	}
-	p.admitWrites(c, request.RangeId, request.Writes)
+	p.admitWrites(batch, request.RangeId)
 }
 
 // resumeRequest admits request if its first account has a share again, or refuses it at its deadline.
 // It reports whether it did either.
 func (p *proposer) resumeRequest(request delayedRequest) bool {
+	account := request.writes[0].Account
 	switch {
 	case request.call.deadline <= p.store.loop.Now():
 		request.call.shed("the account has used up its share of the deduplication records")
 	case p.throttle.isThrottled(request.writes[0]):
 		return false
 	default:
-		p.admitWrites(request.call, request.rangeID, request.writes)
+		p.admitWrites(request.writeBatch, request.rangeID)
 	}
-	p.delayLimiter.Release(request.writes[0].Account, request.cost)
+	p.delayLimiter.Release(account, request.cost)
 	return true
 }
 
-func (p *proposer) admitWrites(c call, rangeID uint64, writes []*wire.Write) {
-	s := p.store
-	r := s.replicas.get(rangeID)
+func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
+	s, c, writes := p.store, batch.call, batch.writes
+	r := s.replicas.getAndPrefetch(rangeID)
 	switch {
-	case r == nil || routing.IsSystem(r.descriptor()):
+	case r == nil || routing.IsSystem(r.getSummary()):
 		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, rangeID, getWriteKeys(writes)...)
 		return
 	case r.leader == nil:
@@ -104,12 +124,14 @@ func (p *proposer) admitWrites(c call, rangeID uint64, writes []*wire.Write) {
 		c.fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", s.self.Address)
 		return
 	}
-	batch := &writeBatch{call: c, writes: writes, results: make([]*wire.WriteResult, len(writes))}
+	if len(r.leader.writes.pending) == 0 {
+		batch.entryCost = entryCost
+	}
 	// admitted shares the request's list up to the first refusal.
 	for index, write := range writes {
 		hasSpace := write.IsDelete || !s.disk.isFull
 		switch {
-		case !hasSpace || p.throttle.isThrottled(write) || !p.limiter.TryAcquire(write.Account, getWriteCost(write)):
+		case !hasSpace || p.throttle.isThrottled(write) || !p.limiter.TryAcquire(write.Account, batch.getCost(write, len(batch.admitted))):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
@@ -119,7 +141,8 @@ func (p *proposer) admitWrites(c call, rangeID uint64, writes []*wire.Write) {
 	}
 	s.metrics.countShed(len(writes) - len(batch.admitted))
 	if len(batch.admitted) == 0 {
-		batch.reply(0, 0)
+		p.reply(batch, 0, 0)
+		batch.recycle()
 		return
 	}
 	for _, write := range batch.admitted {
@@ -129,10 +152,26 @@ func (p *proposer) admitWrites(c call, rangeID uint64, writes []*wire.Write) {
 	r.leader.enqueueWrites(batch)
 }
 
+// getCost returns the capacity that write holds as element index of admitted.
+func (b *writeBatch) getCost(write *wire.Write, index int) int {
+	if index == 0 {
+		return b.entryCost + getWriteCost(write)
+	}
+	return getWriteCost(write)
+}
+
+// reply answers batch with its results, and releases it.
+func (p *proposer) reply(batch *writeBatch, witnessEpoch uint32, position routing.Position) {
+	response := p.response.GetWriteResponse()
+	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
+	batch.call.reply(&p.response)
+	p.release(batch)
+}
+
 // release returns the capacity of a batch that has been answered.
 func (p *proposer) release(batch *writeBatch) {
-	for _, write := range batch.admitted {
-		p.limiter.Release(write.Account, getWriteCost(write))
+	for index, write := range batch.admitted {
+		p.limiter.Release(write.Account, batch.getCost(write, index))
 	}
 }
 
@@ -155,12 +194,57 @@ func (p *proposer) runRound() {
 		return
 	}
 	p.rounds.startRound(p.store.loop.Now(), p.store.loop.WallTime())
-	queue := p.queue
-	p.queue = nil
-	for _, l := range queue {
-		l.writes.isScheduled = false
-		l.proposeWrites()
+	isRunning := len(p.round) > 0
+	p.round = append(p.round, p.queue...)
+	clear(p.queue)
+	if p.queue = p.queue[:0]; !isRunning {
+		p.continueRound()
 	}
+}
+
+func (p *proposer) continueRound() {
+	if p.store.isHalted {
+		return
+	}
+	count := min(len(p.round), maxRangesPerIteration)
+	for group := range slices.Chunk(p.round[:count], prefetchGroupSize) {
+		p.prefetchWrites(group)
+		for _, l := range group {
+			l.writes.isScheduled = false
+			l.proposeWrites()
+		}
+	}
+	if p.round = slices.Delete(p.round, 0, count); len(p.round) > 0 {
+		p.store.loop.Post(p.continueRound)
+	}
+}
+
+// prefetchWrites overlaps the cache misses of leaders and of their first writes, which have left the
+// CPU's cache while they waited for the round.
+func (p *proposer) prefetchWrites(leaders []*leadership) {
+	const maxWriteCount = 256
+	for _, l := range leaders {
+		prefetch.ForWrite(l)
+	}
+	for _, l := range leaders {
+		l.replica.prefetch()
+		prefetch.ForWrite(l.gate)
+		for _, batch := range l.writes.pending[:min(len(l.writes.pending), maxWriteCount/len(leaders))] {
+			prefetch.ForWrite(batch)
+		}
+	}
+	writes := p.prefetched[:0]
+	for _, l := range leaders {
+		l.replica.log.Prefetch()
+		for _, batch := range l.writes.pending {
+			if len(writes) < maxWriteCount {
+				writes = append(writes, batch.writes...)
+				prefetch.BytesForRead(unsafe.SliceData(batch.data), min(len(batch.data), maxPooledBytes))
+			}
+		}
+	}
+	p.store.machine.PrefetchRequests(writes)
+	p.prefetched = writes
 }
 
 func getWriteKeys(writes []*wire.Write) [][]byte {

@@ -79,7 +79,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 
 // recordUnlistedSender notes the store of a sender that is newer than the applied descriptor.
 func (r *replica) recordUnlistedSender(storeID, replicaID uint32) {
-	if r.members.findStoreID(replicaID) != 0 || replicaID < r.descriptor().NextReplicaId {
+	if r.index.findStoreID(replicaID) != 0 || replicaID < r.descriptor().NextReplicaId {
 		return
 	}
 	if r.unlistedSenders == nil {
@@ -117,7 +117,7 @@ func (r *replica) receive(fromStoreID uint32, message *wire.RaftMessage) {
 		if routing.FindReplica(r.descriptor(), message.From).GetRole() == roleOutgoing {
 			r.receiveFromMember(message)
 		}
-	case r.members.findStoreID(message.From) == 0 && message.From < r.descriptor().NextReplicaId:
+	case r.index.findStoreID(message.From) == 0 && message.From < r.descriptor().NextReplicaId:
 		r.store.sendRemovalNotice(fromStoreID, message.From, r.descriptor())
 	case message.AwaitedIndex != 0:
 		if r.leader != nil {

@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -32,6 +33,11 @@ func getScanCost(scan *wire.Scan) int { return 4 + int(scan.MaxItems)/32 }
 
 // read is one ReadRequest on its way through the store.
 type read struct {
+	readState
+	memory readMemory
+}
+
+type readState struct {
 	call    call
 	request *wire.ReadRequest
 	replica *replica
@@ -62,6 +68,9 @@ type reader struct {
 	// loopReads has the point reads of this iteration, and loopLookups their keys.
 	loopReads   []*read
 	loopLookups []storage.Lookup
+	// response and responseBody are memory for reply.
+	response     wire.Message
+	responseBody wire.Message_ReadResponse
 }
 
 func newReader(s *Store) *reader {
@@ -75,7 +84,7 @@ func newReader(s *Store) *reader {
 }
 
 func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
-	item := &read{call: c, request: request, replica: r.store.replicas.get(request.RangeId)}
+	item := newRead(c, request, r.store.replicas.getAndPrefetch(request.RangeId))
 	switch {
 	case len(request.Accounts) != len(item.getKeys()) || request.Scan != nil && len(request.Keys) > 0:
 		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
@@ -156,7 +165,7 @@ func (r *reader) retryWaitingReads(replica *replica) {
 // tryStart queues or refuses the read. It returns false if the replica has yet to catch up.
 func (r *reader) tryStart(item *read) bool {
 	replica, request := item.replica, item.request
-	d, applied := replica.descriptor(), replica.getApplied()
+	d, applied := replica.getSummary(), replica.getApplied()
 	switch {
 	case replica.isStopped || d.WitnessEpoch > request.WitnessEpoch:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
@@ -168,7 +177,11 @@ func (r *reader) tryStart(item *read) bool {
 		slices.ContainsFunc(item.getKeys(), func(key []byte) bool { return !routing.ContainsKey(d, key) }):
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
-		item.response.Position, item.rangeEnd = uint64(applied), d.EndKey
+		if item.response.Position = uint64(applied); request.Scan != nil {
+			item.rangeEnd = replica.descriptor().EndKey
+		} else if replica.leader != nil {
+			prefetch.ForWrite(&replica.leader.load)
+		}
 		if r.store.config.DisableLoopReads || request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
 		} else {
@@ -193,7 +206,7 @@ func (r *reader) runLoopReads() {
 		if r.store.isHalted {
 			break
 		}
-		values := make([][]byte, 0, len(item.request.Keys))
+		values := item.memory.values
 		for _, lookup := range r.loopLookups[keyIndex:][:len(item.request.Keys)] {
 			if !lookup.IsDone {
 				break
@@ -209,6 +222,7 @@ func (r *reader) runLoopReads() {
 			r.store.load.recordRead(item.replica.leader, key, 1)
 		}
 		r.finish(item, nil)
+		item.recycle()
 	}
 	clear(r.loopReads)
 	clear(r.loopLookups)
@@ -349,7 +363,7 @@ func readPendingKeys(engine storage.Engine, items []*read) {
 
 func (r *reader) finish(item *read, jobErr error) {
 	switch err := errors.Join(item.err, jobErr); {
-	case item.replica.isStopped || item.replica.descriptor().WitnessEpoch != item.request.WitnessEpoch:
+	case item.replica.isStopped || item.replica.getSummary().WitnessEpoch != item.request.WitnessEpoch:
 		// Keys leave a store only after their replica has stopped or split, so if neither has
 		// happened by now, they were all there during the read.
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
@@ -365,7 +379,8 @@ func (r *reader) finish(item *read, jobErr error) {
 
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
-	item.call.reply(&wire.Message{Body: &wire.Message_ReadResponse{ReadResponse: &item.response}})
+	r.responseBody.ReadResponse, r.response.Body = &item.response, &r.responseBody
+	item.call.reply(&r.response)
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)
 		// The leader serves only its share of the scans, so each stands for one per replica.

@@ -16,9 +16,9 @@ type replica struct {
 	id    uint32
 	// state is the applied state. It is replaced and never modified, so workers may hold it.
 	state *wire.RangeState
-	// rangeID and members repeat parts of state.
-	rangeID uint64
-	members memberIndex
+	// applied and index repeat parts of state.
+	applied routing.Position
+	index   descriptorIndex
 	// raft is not started if id is 0. Every call that can change its role or log is followed by handleRaftChanges.
 	raft raft.Node
 	log  memoryLog
@@ -59,8 +59,8 @@ func (s *Store) addReplica(rangeState *wire.RangeState, previous *raftlog.Recove
 	if previous == nil {
 		previous = s.replicas.claimRecoveredLog(groupID)
 	}
-	r := &replica{store: s, id: groupID.ReplicaID, rangeID: groupID.RangeID, state: rangeState, fence: fence, createdAt: s.loop.Now()}
-	r.members.update(rangeState.Range)
+	r := &replica{store: s, id: groupID.ReplicaID, fence: fence, createdAt: s.loop.Now()}
+	r.setState(rangeState, true)
 	s.replicas.add(r)
 	s.retainMembers(rangeState.Range)
 	if r.id == 0 {
@@ -111,8 +111,18 @@ func (s *Store) releaseMembers(d *wire.Descriptor) {
 }
 
 func (r *replica) descriptor() *wire.Descriptor { return r.state.Range }
-func (r *replica) getRangeID() uint64           { return r.rangeID }
-func (r *replica) getApplied() routing.Position { return routing.Position(r.state.AppliedPosition) }
+func (r *replica) getRangeID() uint64           { return r.index.summary.RangeId }
+func (r *replica) getApplied() routing.Position { return r.applied }
+
+// getSummary returns the fields of the descriptor that requests are checked against. The caller must not retain them.
+func (r *replica) getSummary() *wire.Descriptor { return &r.index.summary }
+
+func (r *replica) setState(state *wire.RangeState, hasNewDescriptor bool) {
+	r.state, r.applied = state, routing.Position(state.AppliedPosition)
+	if hasNewDescriptor {
+		r.index.update(state.Range)
+	}
+}
 
 func (r *replica) getGroupID() raftlog.GroupID {
 	return raftlog.GroupID{RangeID: r.getRangeID(), ReplicaID: r.id}
@@ -130,7 +140,7 @@ func (r *replica) getRoute() *wire.Route {
 
 // getStoreID returns the store of a replica of this range, or 0 if it is unknown.
 func (r *replica) getStoreID(replicaID uint32) uint32 {
-	if storeID := r.members.findStoreID(replicaID); storeID != 0 {
+	if storeID := r.index.findStoreID(replicaID); storeID != 0 {
 		return storeID
 	}
 	return r.unlistedSenders[replicaID]

@@ -38,6 +38,15 @@ func newReplicaSet(tombstones map[uint64]uint32, logs map[raftlog.GroupID]*raftl
 
 func (s *replicaSet) get(rangeID uint64) *replica { return s.byID[rangeID] }
 
+// getAndPrefetch is get for a caller that is about to use several fields.
+func (s *replicaSet) getAndPrefetch(rangeID uint64) *replica {
+	r := s.byID[rangeID]
+	if r != nil {
+		r.prefetch()
+	}
+	return r
+}
+
 func (s *replicaSet) add(r *replica) {
 	s.byID[r.getRangeID()] = r
 	s.byKey.ReplaceOrInsert(replicaItem{r.descriptor().StartKey, r})

@@ -19,7 +19,9 @@ func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*re
 	set := newReplicaSet(map[uint64]uint32{}, logs)
 	var replicas []*replica
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
-		replicas = append(replicas, &replica{rangeID: d.RangeId, state: &wire.RangeState{Range: d}})
+		r := &replica{}
+		r.setState(&wire.RangeState{Range: d}, true)
+		replicas = append(replicas, r)
 	}
 	for _, index := range []int{2, 0, 1} {
 		set.add(replicas[index])
@@ -62,7 +64,7 @@ func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
 	require.Same(t, recovered, set.claimRecoveredLog(child))
 	require.Nil(t, set.claimRecoveredLog(child))
 
-	replicas[0].state.AppliedPosition = uint64(routing.NewPosition(1, 9))
+	replicas[0].applied = routing.NewPosition(1, 9)
 	require.False(t, set.isReplaying())
 	require.Nil(t, set.claimRecoveredLog(dead))
 }

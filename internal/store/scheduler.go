@@ -57,7 +57,8 @@ func (r *replica) wake() {
 
 func (s *scheduler) tick() {
 	s.campaignBudget = maxCampaignsPerTick
-	for _, r := range s.ticking {
+	for index, r := range s.ticking {
+		prefetchReplicas(s.ticking, index, getListedReplica)
 		if !r.isAwake || r.isStopped {
 			continue
 		}

@@ -144,8 +144,12 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 		}
 	case *wire.Message_ReadRequest:
 		s.reader.handleRequest(s.newCall(conn, message), body.ReadRequest)
+		if body.ReadRequest.Scan == nil { // The reader keeps a scan.
+			s.loop.RecycleMessage(message)
+		}
 	case *wire.Message_WriteRequest:
 		s.proposer.handleRequest(s.newCall(conn, message), body.WriteRequest)
+		s.loop.RecycleMessage(message)
 	case *wire.Message_StoreRequest:
 		s.handleStoreRequest(s.newCall(conn, message), body.StoreRequest)
 	case *wire.Message_EvidenceRequest:

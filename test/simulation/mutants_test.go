@@ -90,7 +90,7 @@ var mutants = []mutant{
 	{"witness-change-keeps-epoch", simulationPackage, replace("store/reconfigure.go", "next.WitnessEpoch++", "")},
 	{"replica-serves-old-tag", simulationPackage, slices.Concat(
 		replace("store/reader.go", " || d.WitnessEpoch > request.WitnessEpoch:", ":"),
-		replace("store/reader.go", " || item.replica.descriptor().WitnessEpoch != item.request.WitnessEpoch:", ":"),
+		replace("store/reader.go", " || item.replica.getSummary().WitnessEpoch != item.request.WitnessEpoch:", ":"),
 		replace("store/reader.go", " ||\n\t\tslices.ContainsFunc(item.getKeys(), func(key []byte) bool { return !routing.ContainsKey(d, key) }):", ":"))},
 	{"merge-before-freeze-is-applied", simulationPackage, replace("store/merge.go", "case canPropose && unconfirmedCount == 0:", "case canPropose:")},
 	{"merge-without-freeze", simulationPackage, replace("store/merge.go", "if !isAwaitedBy(left, right) {", "if false {")},
@@ -98,12 +98,12 @@ var mutants = []mutant{
 
 	{"replica-ignores-min-position", scenariosPackage, replace("store/reader.go", " || uint64(applied) < request.MinPosition", "")},
 	{"replica-serves-foreign-key", scenariosPackage, replace("store/reader.go", "return !routing.ContainsKey(d, key)", "return false")},
-	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\titem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse",
-		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&wire.Message{Body: &wire.Message_ReadResponse")},
+	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\titem.call.reply(&r.response)",
+		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&r.response)")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
 		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("store/apply/apply.go", " d.FrozenFor != nil ||", ""))},
-	{"announcement-ignores-stamp", scenariosPackage, replace("store/leadership.go", "r.log.findWitnesses(r.descriptor(), command.GetWitnessEpoch())", "r.descriptor().Witnesses")},
+	{"announcement-ignores-stamp", scenariosPackage, replace("store/leadership.go", "r.log.findWitnesses(r.descriptor(), epoch)", "r.descriptor().Witnesses")},
 	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/leadership.go", "witness.NewGate(r.log.Commit), announcedIndex: r.log.Commit",
 		"witness.NewGate(r.log.GetLastIndex()), announcedIndex: r.log.GetLastIndex()")},
 	{"blocked-leader-stays", scenariosPackage, replace("store/leadership.go", "\tl.transferIfGateIsBlocked()\n", "")},

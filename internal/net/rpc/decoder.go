@@ -14,7 +14,9 @@ const (
 	putField             = 6
 	deleteField          = 7
 	listField            = 9
+	readRequestField     = 11
 	readResponseField    = 12
+	writeRequestField    = 13
 	writeResponseField   = 14
 	storeBatchField      = 15
 	checkRequestField    = 16
@@ -115,6 +117,12 @@ func resetBody(message *wire.Message) protowire.Number {
 	case *wire.Message_Delete:
 		body.Delete.Reset()
 		return deleteField
+	case *wire.Message_ReadRequest:
+		body.ReadRequest.ResetVT()
+		return readRequestField
+	case *wire.Message_WriteRequest:
+		body.WriteRequest.ResetVT()
+		return writeRequestField
 	case *wire.Message_ReadResponse:
 		body.ReadResponse.ResetVT()
 		return readResponseField

@@ -3,6 +3,7 @@ package raft
 import (
 	"sort"
 
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -91,6 +92,13 @@ func (l *Log) GetEntriesAfter(index uint64) []Entry { return l.entries[index-l.b
 // GetEntries is like GetEntriesAfter, but ends at lastIndex.
 func (l *Log) GetEntries(afterIndex, lastIndex uint64) []Entry {
 	return l.GetEntriesAfter(afterIndex)[:lastIndex-afterIndex]
+}
+
+// Prefetch starts loading the end of the log into the CPU's cache.
+func (l *Log) Prefetch() {
+	if cap(l.entries) > 0 {
+		prefetch.ForWrite(&l.entries[:cap(l.entries)][max(len(l.entries)-1, 0)])
+	}
 }
 
 // Truncate forgets the entries up to index, which must be committed.

@@ -25,7 +25,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	if m == nil {
 		return (*ReadRequest)(nil)
 	}
-	r := new(ReadRequest)
+	r := ReadRequestFromVTPool()
 	r.RangeId = m.RangeId
 	r.WitnessEpoch = m.WitnessEpoch
 	r.MinPosition = m.MinPosition
@@ -154,7 +154,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	if m == nil {
 		return (*WriteRequest)(nil)
 	}
-	r := new(WriteRequest)
+	r := WriteRequestFromVTPool()
 	r.RangeId = m.RangeId
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
@@ -178,7 +178,7 @@ func (m *Write) CloneVT() *Write {
 	if m == nil {
 		return (*Write)(nil)
 	}
-	r := new(Write)
+	r := WriteFromVTPool()
 	r.IsDelete = m.IsDelete
 	r.IfVersion = m.IfVersion
 	r.IfAbsent = m.IfAbsent
@@ -1156,6 +1156,31 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_ReadRequest = sync.Pool{
+	New: func() interface{} {
+		return &ReadRequest{}
+	},
+}
+
+func (m *ReadRequest) ResetVT() {
+	if m != nil {
+		f0 := m.Keys[:0]
+		f1 := m.Accounts[:0]
+		m.Reset()
+		m.Keys = f0
+		m.Accounts = f1
+	}
+}
+func (m *ReadRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ReadRequest.Put(m)
+	}
+}
+func ReadRequestFromVTPool() *ReadRequest {
+	return vtprotoPool_ReadRequest.Get().(*ReadRequest)
+}
+
 var vtprotoPool_ReadResponse = sync.Pool{
 	New: func() interface{} {
 		return &ReadResponse{}
@@ -1179,6 +1204,57 @@ func (m *ReadResponse) ReturnToVTPool() {
 }
 func ReadResponseFromVTPool() *ReadResponse {
 	return vtprotoPool_ReadResponse.Get().(*ReadResponse)
+}
+
+var vtprotoPool_WriteRequest = sync.Pool{
+	New: func() interface{} {
+		return &WriteRequest{}
+	},
+}
+
+func (m *WriteRequest) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Writes {
+			mm.ResetVT()
+		}
+		f0 := m.Writes[:0]
+		m.Reset()
+		m.Writes = f0
+	}
+}
+func (m *WriteRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_WriteRequest.Put(m)
+	}
+}
+func WriteRequestFromVTPool() *WriteRequest {
+	return vtprotoPool_WriteRequest.Get().(*WriteRequest)
+}
+
+var vtprotoPool_Write = sync.Pool{
+	New: func() interface{} {
+		return &Write{}
+	},
+}
+
+func (m *Write) ResetVT() {
+	if m != nil {
+		f0 := m.Key[:0]
+		f1 := m.Body[:0]
+		m.Reset()
+		m.Key = f0
+		m.Body = f1
+	}
+}
+func (m *Write) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Write.Put(m)
+	}
+}
+func WriteFromVTPool() *Write {
+	return vtprotoPool_Write.Get().(*Write)
 }
 
 var vtprotoPool_WriteResponse = sync.Pool{
@@ -1607,7 +1683,7 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.Accounts) == 0 {
+				if elementCount != 0 && len(m.Accounts) == 0 && cap(m.Accounts) < elementCount {
 					m.Accounts = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -2330,7 +2406,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3091,7 +3174,7 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.Accounts) == 0 {
+				if elementCount != 0 && len(m.Accounts) == 0 && cap(m.Accounts) < elementCount {
 					m.Accounts = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
@@ -3798,7 +3881,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Writes = append(m.Writes, &Write{})
+			if len(m.Writes) == cap(m.Writes) {
+				m.Writes = append(m.Writes, &Write{})
+			} else {
+				m.Writes = m.Writes[:len(m.Writes)+1]
+				if m.Writes[len(m.Writes)-1] == nil {
+					m.Writes[len(m.Writes)-1] = &Write{}
+				}
+			}
 			if err := m.Writes[len(m.Writes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -664,7 +664,7 @@ var vtprotoPool_Command = sync.Pool{
 func (m *Command) ResetVT() {
 	if m != nil {
 		for _, mm := range m.Writes {
-			mm.Reset()
+			mm.ResetVT()
 		}
 		f0 := m.Writes[:0]
 		m.Reset()

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// maxPooledBytes bounds the keys and bodies for which a pooled request keeps memory.
+const maxPooledBytes = 16 << 10
+
+// writeBatch is the writes of one request.
+type writeBatch struct {
+	call   call
+	writes []*wire.Write
+	// results has one element per write. Those still nil after the proposal are in the entry.
+	results []*wire.WriteResult
+	// admitted is the writes that hold capacity of the proposer. The first also holds entryCost.
+	admitted  []*wire.Write
+	entryCost int
+	// onApplied takes the place of call for a controller's writes, which never expire.
+	onApplied func()
+
+	// values backs writes, and data their keys and bodies.
+	values []wire.Write
+	data   []byte
+	// These back the slices of a batch with one small write, so that it is contiguous in memory.
+	writeStorage  [1]*wire.Write
+	resultStorage [1]*wire.WriteResult
+	valueStorage  [1]wire.Write
+	dataStorage   [256]byte
+}
+
+var writeBatchPool = sync.Pool{New: func() any {
+	b := &writeBatch{}
+	b.writes, b.results, b.values, b.data = b.writeStorage[:0], b.resultStorage[:0], b.valueStorage[:0], b.dataStorage[:0]
+	return b
+}}
+
+// newWriteBatch copies writes, so that their message can be recycled.
+func newWriteBatch(c call, writes []*wire.Write) *writeBatch {
+	b, byteCount := writeBatchPool.Get().(*writeBatch), 0
+	for _, write := range writes {
+		byteCount += len(write.Key) + len(write.Body)
+	}
+	b.call, b.values, b.data = c, slices.Grow(b.values, len(writes))[:len(writes)], slices.Grow(b.data, byteCount)
+	for index, write := range writes {
+		b.values[index] = wire.Write{
+			Key: copyInto(&b.data, write.Key), Body: copyInto(&b.data, write.Body), IsDelete: write.IsDelete,
+			IfVersion: write.IfVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious,
+			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow, PayloadHash: write.PayloadHash,
+			FirstSentUnixMilliseconds: write.FirstSentUnixMilliseconds, Account: write.Account,
+		}
+		b.writes, b.results = append(b.writes, &b.values[index]), append(b.results, nil)
+	}
+	return b
+}
+
+// copyInto appends data to buffer and returns the copy.
+func copyInto(buffer *[]byte, data []byte) []byte {
+	*buffer = append(*buffer, data...)
+	return slices.Clip((*buffer)[len(*buffer)-len(data):])
+}
+
+// recycle requires that no proposal and no worker has the writes.
+func (b *writeBatch) recycle() {
+	if b.onApplied != nil || cap(b.data) > maxPooledBytes {
+		return
+	}
+	clear(b.results)
+	b.call, b.admitted, b.entryCost = call{}, nil, 0
+	b.writes, b.results, b.values, b.data = b.writes[:0], b.results[:0], b.values[:0], b.data[:0]
+	writeBatchPool.Put(b)
+}
+
+// proposal is an entry with writes, from when it is proposed until it is applied.
+type proposal struct {
+	index   uint64
+	command wire.Command
+	batches []*writeBatch
+	// These back the slices, if they are large enough.
+	writeStorage [2]*wire.Write
+	batchStorage [2]*writeBatch
+}
+
+var proposalPool = sync.Pool{New: func() any {
+	p := &proposal{}
+	p.command.Writes, p.batches = p.writeStorage[:0], p.batchStorage[:0]
+	return p
+}}
+
+// recycle also recycles the batches. It requires that no worker has the command.
+func (p *proposal) recycle() {
+	for _, batch := range p.batches {
+		batch.recycle()
+	}
+	clear(p.command.Writes)
+	clear(p.batches)
+	p.command.Writes, p.batches = p.command.Writes[:0], p.batches[:0]
+	proposalPool.Put(p)
+}
