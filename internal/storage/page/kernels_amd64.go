@@ -4,10 +4,10 @@ import "golang.org/x/sys/cpu"
 
 var hasVectorKernels = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 
-const vectorBytes = 64
+const vectorBytes = 64 //nolint:unused // The assembly uses it.
 
 // vectorLanes is like lanes for a vector of eight words, each with eight codes.
-type vectorLanes struct {
+type vectorLanes struct { //nolint:unused // The assembly uses it.
 	// spreadIndexes starts each word at the byte of its first code, and gatherIndexes is its inverse.
 	spreadIndexes, gatherIndexes [vectorBytes]byte
 	// codeOffsets is the bit offset of each code in its word.
@@ -15,7 +15,7 @@ type vectorLanes struct {
 }
 
 // vectorLanesByWidth is indexed by the width of a code in bits.
-var vectorLanesByWidth = func() (table [binaryWidth]vectorLanes) {
+var vectorLanesByWidth = func() (table [binaryWidth]vectorLanes) { //nolint:unused // The assembly uses it.
 	for width := 1; width < len(table); width++ {
 		for i := range vectorBytes {
 			table[width].spreadIndexes[i] = byte(i/wordBytes*width + i%wordBytes)
