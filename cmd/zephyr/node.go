@@ -60,7 +60,7 @@ func newCacheCommand() *cobra.Command {
 	command.Short = "Run a cache, which serves clients"
 	command.Long = command.Short + "." + signalHelp
 	flags := command.Flags()
-	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: the CPUs of --loop-cpus, or all usable ones)")
+	flags.Var((*positiveCount)(&config.Cache.ThreadCount), "threads", "number of event loops (default: one per usable CPU)")
 	flags.BoolVar(&config.Cache.DisableDatagrams, "no-datagrams", false, "serve clients only over TCP, which costs more CPU")
 	flags.Int64Var(&config.Cache.MaxEntries, "max-entries", 0, "limit on cached entries; -1 turns caching off (default: only --memory)")
 	flags.Var((*positiveCount)(&config.Cache.MaxInFlightCost), "max-in-flight",
@@ -93,7 +93,6 @@ func newNodeCommand(role wire.NodeRole, httpPort int) (*cobra.Command, *node.Con
 	flags.StringVar(&config.Zone, "zone", "", "failure zone; a range is spread over zones")
 	flags.StringVar(&config.Machine, "machine", "", "machine; a range is spread over machines (default: the host name)")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "limit on the memory of the node (default: half of the machine's or cgroup's)")
-	flags.Var((*cpuList)(&config.LoopCPUs), "loop-cpus", "pin each event loop to one of the CPUs in `LIST`, such as 0-3")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false, "let an admin partition this node, for tests")
 	var logLevel slog.Level
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "`LEVEL`: debug, info, warn or error")

@@ -37,6 +37,20 @@ func Parse(text string) ([]int, error) {
 	return slices.Compact(cpus), nil
 }
 
+// GetAllowed returns the CPUs that the calling thread may use, in ascending order.
+func GetAllowed() (cpus []int, err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return nil, os.NewSyscallError("sched_getaffinity", err)
+	}
+	for cpu := range maxCPUCount {
+		if allowed.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}
+
 // Exclude restricts every thread of this process to the CPUs that it may use, except excluded.
 func Exclude(excluded []int) error {
 	var remaining unix.CPUSet

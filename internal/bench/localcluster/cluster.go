@@ -25,7 +25,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
@@ -190,7 +189,7 @@ func (c *Cluster) launchMember(m *member) error {
 		// The runtime's memory and threads grow with GOMAXPROCS. A value from the user wins.
 		environment = slices.Insert(environment, 0, "GOMAXPROCS=4")
 	}
-	process, err := startProcess(c.launcher, m.Node, environment, c.GetLogPath(m.Name))
+	process, err := startProcess(c.launcher, m.Node, c.resources.cpusByName[m.Name], environment, c.GetLogPath(m.Name))
 	if err != nil {
 		return err
 	}
@@ -218,9 +217,7 @@ func (c *Cluster) buildCommand(node Node) []string {
 		"--machine", node.Name,
 		"--memory", fmt.Sprintf("%dMiB", c.resources.getMemoryMiB(node.Role)),
 	}
-	if cpus := c.resources.loopCPUs[node.Name]; cpus != nil {
-		command = append(command, "--loop-cpus", cpuset.Format(cpus))
-	} else if node.Role == RoleCache {
+	if node.Role == RoleCache && c.resources.cpusByName[node.Name] == nil {
 		command = append(command, "--threads", strconv.Itoa(c.resources.threadsPerCache))
 	}
 	if node.Role == RoleCache {

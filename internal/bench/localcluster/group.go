@@ -31,7 +31,7 @@ func (g *ProcessGroup) AllocateAddress() (string, error) { return g.ports.alloca
 
 // Start runs command with its output appended to NAME.log.
 func (g *ProcessGroup) Start(name string, command, environment []string) error {
-	started, err := startProcess(g.launcher, Node{Name: name, Command: command}, environment, filepath.Join(g.logDirectory, name+".log"))
+	started, err := startProcess(g.launcher, Node{Name: name, Command: command}, nil, environment, filepath.Join(g.logDirectory, name+".log"))
 	if err == nil {
 		g.processes = append(g.processes, started)
 	}

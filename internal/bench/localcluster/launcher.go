@@ -42,11 +42,15 @@ func newLauncher(cpus []int, memoryLimitBytes int64) (*launcher, error) {
 	return l, nil
 }
 
-func (l *launcher) startCommand(command *exec.Cmd) error {
+// startCommand starts command on cpus, or on all of the launcher's if cpus is nil.
+func (l *launcher) startCommand(command *exec.Cmd, cpus []int) error {
+	if cpus == nil {
+		cpus = l.cpus
+	}
 	// In its own process group a node does not receive the terminal's SIGINT.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	result := make(chan error)
-	l.tasks <- func() { result <- runPinned(l.cpus, command.Start) }
+	l.tasks <- func() { result <- runPinned(cpus, command.Start) }
 	err := <-result
 	if err == nil && l.group != nil {
 		err = l.group.AddProcess(command.Process.Pid)

@@ -75,10 +75,11 @@ func TestResourcesAreDividedAmongNodes(t *testing.T) {
 
 	require.Equal(t, 3, divided.threadsPerCache)
 	require.Equal(t, map[string][]int{
-		"cache-1": {0, 1, 2}, "cache-2": {3, 4, 5}, "store-1": {6}, "store-2": {7}, "store-3": {20},
-		"witness-1": {21}, "witness-2": {21}, "witness-3": {21},
-	}, divided.loopCPUs)
-	require.Nil(t, assignLoopCPUs(options.ServerCPUs[:7], &nodes, 2))
+		"cache-1": {0, 1, 2}, "cache-2": {3, 4, 5}, "store-1": {6, 7}, "store-2": {20, 21}, "store-3": {22, 23},
+		"witness-1": {6, 7}, "witness-2": {20, 21}, "witness-3": {22, 23},
+	}, divided.cpusByName)
+	require.Equal(t, []int{2, 3, 4, 5}, assignCPUs(options.ServerCPUs[:6], &nodes, 1)["store-2"])
+	require.Nil(t, assignCPUs(options.ServerCPUs[:3], &nodes, 1))
 	require.EqualValues(t, 500, divided.entriesPerCache)
 	var totalMiB int64
 	for _, node := range nodes.Nodes {
@@ -101,7 +102,7 @@ func TestLauncherPinsBeforeExec(t *testing.T) {
 		var output strings.Builder
 		command := exec.Command("cat", "/proc/self/status")
 		command.Stdout = &output
-		if err := launcher.startCommand(command); err != nil {
+		if err := launcher.startCommand(command, nil); err != nil {
 			return "", err
 		}
 		err = command.Wait()

@@ -35,7 +35,7 @@ type Options struct {
 	Cells, Stores, Witnesses, Caches int
 	// TLS turns on mutual TLS, with an authority of the cluster's own.
 	TLS bool
-	// ServerCPUs are the CPUs that all nodes are pinned to.
+	// ServerCPUs are the CPUs that the nodes divide among them.
 	ServerCPUs []int
 	// ServerMemoryBytes caps all nodes together, page cache included.
 	ServerMemoryBytes int64

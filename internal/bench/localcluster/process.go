@@ -24,7 +24,7 @@ type process struct {
 }
 
 // startProcess runs node.Command with its output appended to logPath.
-func startProcess(launcher *launcher, node Node, environment []string, logPath string) (*process, error) {
+func startProcess(launcher *launcher, node Node, cpus []int, environment []string, logPath string) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func startProcess(launcher *launcher, node Node, environment []string, logPath s
 	defer log.Close()
 	command := exec.Command(node.Command[0], node.Command[1:]...)
 	command.Stdout, command.Stderr, command.Env = log, log, environment
-	if err := launcher.startCommand(command); err != nil {
+	if err := launcher.startCommand(command, cpus); err != nil {
 		return nil, fmt.Errorf("start %s: %w", node.Name, err)
 	}
 	p := &process{name: node.Name, logPath: logPath, command: command, exited: make(chan struct{})}

@@ -11,12 +11,8 @@ const (
 	maxBytesPerWeight = 1 << 30
 	minNodeBytes      = 32 << 20
 	maxCacheThreads   = 8
-	// The witnesses get one in cpusPerWitnessCPU of the CPUs.
-	cpusPerWitnessCPU = 8
-	// With more stores than one per minCPUsPerStore, their workers would have no CPU to themselves.
-	minCPUsPerStore = 4
-	// With fewer loops per cache, the caches need the idle time of the others' CPUs.
-	minPinnedCacheThreads = 2
+	// With fewer CPUs per store, the stores share theirs, or a store's workers would queue behind its loop.
+	minCPUsPerStore = 2
 )
 
 // memoryWeights are the relative memory sizes of the roles.
@@ -28,8 +24,8 @@ type resources struct {
 	bytesPerWeight  int64
 	threadsPerCache int
 	entriesPerCache int64
-	// loopCPUs has the CPUs of each node's event loops, by name. It is nil if they are not pinned.
-	loopCPUs map[string][]int
+	// cpusByName is nil if all nodes share all CPUs.
+	cpusByName map[string][]int
 	// isOversubscribed is set if there are many more nodes than CPUs.
 	isOversubscribed bool
 }
@@ -56,7 +52,7 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 		bytesPerWeight:   min(budgetBytes/totalWeight, maxBytesPerWeight),
 		threadsPerCache:  threadsPerCache,
 		entriesPerCache:  options.CacheEntries,
-		loopCPUs:         assignLoopCPUs(options.ServerCPUs, layout, threadsPerCache),
+		cpusByName:       assignCPUs(options.ServerCPUs, layout, threadsPerCache),
 		isOversubscribed: len(layout.Nodes) > 2*cpuCount,
 	}
 	if options.CacheEntries > 0 {
@@ -65,25 +61,26 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	return divided, nil
 }
 
-// assignLoopCPUs keeps the event loops apart, as they are on machines of their own. Each loop of a
-// cache or store gets one CPU, and witnesses share a few. All other threads run anywhere.
-func assignLoopCPUs(cpus []int, layout *layout, threadsPerCache int) map[string][]int {
-	storeCount, cacheCPUCount := layout.countNodes(RoleStore), layout.countNodes(RoleCache)*threadsPerCache
-	if threadsPerCache < minPinnedCacheThreads || len(cpus) < storeCount*minCPUsPerStore {
+// assignCPUs gives the nodes CPUs of their own, as on separate machines. The caches come first. The
+// stores divide the rest, and each witness shares the CPUs of a store.
+func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
+	cacheCPUCount, storeCount := layout.countNodes(RoleCache)*cpusPerCache, layout.countNodes(RoleStore)
+	if 2*cacheCPUCount > len(cpus) {
 		return nil
 	}
-	witnessCPUCount := min(layout.countNodes(RoleWitness), max(len(cpus)/cpusPerWitnessCPU, 1))
+	remaining := cpus[cacheCPUCount:]
 	assigned, counts := map[string][]int{}, map[string]int{}
 	for _, node := range layout.Nodes {
 		index := counts[node.Role]
 		counts[node.Role]++
-		switch node.Role {
-		case RoleCache:
-			assigned[node.Name] = cpus[index*threadsPerCache:][:threadsPerCache]
-		case RoleStore:
-			assigned[node.Name] = cpus[cacheCPUCount+index:][:1]
+		switch {
+		case node.Role == RoleCache:
+			assigned[node.Name] = cpus[index*cpusPerCache:][:cpusPerCache]
+		case len(remaining) < storeCount*minCPUsPerStore:
+			assigned[node.Name] = remaining
 		default:
-			assigned[node.Name] = cpus[cacheCPUCount+storeCount+index%witnessCPUCount:][:1]
+			index %= storeCount
+			assigned[node.Name] = remaining[index*len(remaining)/storeCount : (index+1)*len(remaining)/storeCount]
 		}
 	}
 	return assigned

@@ -255,7 +255,7 @@ func (l *Loop) pollSockets() bool {
 
 func (l *Loop) waitForEvents() {
 	nextReadAt, isQuiet := l.pacer.getNextReadAt(), l.pacer.isQuiet()
-	if l.pacer.isBusy() && !l.poller.isPinned {
+	if l.pacer.isBusy() && !l.poller.hasOwnThread {
 		l.yieldPeriodically()
 	}
 	now := time.Since(clockOrigin)
@@ -280,8 +280,8 @@ func (l *Loop) waitForEvents() {
 
 // yieldPeriodically keeps a busy loop from looking like a goroutine that never yields. The Go
 // runtime signals such a goroutine, takes its processor in every blocking system call, and polls
-// for that every 20 µs. For an idle loop a yield costs more than it saves, and for a pinned one it
-// costs two thread switches.
+// for that every 20 µs. For an idle loop a yield costs more than it saves, and for one with a thread
+// of its own it costs two thread switches.
 func (l *Loop) yieldPeriodically() {
 	if l.now-l.yieldedAt >= yieldInterval {
 		l.yieldedAt = l.now

@@ -16,8 +16,8 @@ type poller struct {
 	// outbound also holds wakeFD.
 	outbound, inbound *epoll
 	parker            *parker
-	// isPinned is set if the loop has a thread and a processor of its own.
-	isPinned bool
+	// hasOwnThread is set if the loop has a thread and a processor of its own.
+	hasOwnThread bool
 
 	// wakeMutex keeps wake from writing to a file descriptor that has been closed and reused.
 	wakeMutex sync.RWMutex
@@ -62,7 +62,7 @@ func (p *poller) wait(timeout time.Duration, includesInbound bool) {
 	}
 	timespec := unix.NsecToTimespec(int64(timeout))
 	var errno unix.Errno
-	if p.isPinned && timeout < minParkTimeout {
+	if p.hasOwnThread && timeout < minParkTimeout {
 		// The runtime would take the processor away in each short wait, and its monitor thread would
 		// never back off. It can still preempt the loop, because its signal ends the wait.
 		_, _, errno = unix.RawSyscall6(unix.SYS_PPOLL,

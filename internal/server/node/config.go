@@ -44,8 +44,6 @@ type Config struct {
 	IsInsecure           bool
 	// MemoryBytes sizes the node's tables and caches. It defaults to half of the usable memory.
 	MemoryBytes int64
-	// LoopCPUs pins the event loops to these CPUs, in turn. By default the kernel places them.
-	LoopCPUs []int
 	// EnableFaultInjection lets an admin partition the node through its HTTP port.
 	EnableFaultInjection bool
 
@@ -150,7 +148,7 @@ func (c *Config) validateAddress(flag, address string) error {
 
 func (c *Config) applyDefaults() (err error) {
 	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
-	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(cmp.Or(len(c.LoopCPUs), runtime.GOMAXPROCS(0)), maxThreadCount))
+	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(runtime.GOMAXPROCS(0), maxThreadCount))
 	if c.Machine == "" {
 		if c.Machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("read the host name for --machine: %w", err)

@@ -6,6 +6,8 @@ const (
 	maxHeadroomBytes = 1 << 30
 	// The heap is expected to stay within heapHeadroomFactor times that headroom.
 	heapHeadroomFactor = 2
+	// Huge pages keep 4 to 32 MiB more of the heap resident, which a smaller node cannot spare.
+	minHugeHeapMemoryBytes = 1 << 30
 )
 
 func getHeadroomBytes(memoryBytes int64) uint64 {

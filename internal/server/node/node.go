@@ -87,7 +87,8 @@ type Node struct {
 }
 
 // Start opens the node's ports and its data directory, and starts to serve. The node joins its
-// cluster in the background. Start also sets the process's garbage collection pacing.
+// cluster in the background. Start also sets the process's garbage collection pacing and the
+// priorities of its threads.
 func Start(config Config) (*Node, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ func Start(config Config) (*Node, error) {
 		metrics: newRegistry(), routes: http.NewServeMux(), adminRoutes: http.NewServeMux(),
 		fatalErrors: make(chan error, 1),
 	}}
-	if len(config.LoopCPUs) > 0 { // The node has CPUs of its own, so a few more resident megabytes do not matter.
+	if config.MemoryBytes >= minHugeHeapMemoryBytes {
 		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
 	}
 	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
@@ -192,10 +193,8 @@ func (n *Node) startLoops() error {
 		}
 		n.loops = append(n.loops, loop)
 	}
-	if len(n.config.LoopCPUs) > 0 {
-		if err := transport.PinLoops(n.loops, n.config.LoopCPUs); err != nil {
-			return fmt.Errorf("--loop-cpus: %w", err)
-		}
+	if err := transport.DedicateThreads(n.loops); err != nil {
+		n.logger.Warn("cannot prioritize or pin the event loops, which raises the tail latency", "error", err)
 	}
 	return nil
 }
