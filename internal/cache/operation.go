@@ -50,8 +50,6 @@ type operationState struct {
 	cost      int // held in worker.requestLimiter
 	arrivedAt time.Duration
 	pollIndex int
-	// group is nil unless the operation is a get.
-	group *replyGroup
 
 	// target is the range of the latest attempt, or nil.
 	target *rangeState
@@ -73,7 +71,6 @@ type operationState struct {
 func (o *operation) initialize(w *worker, t task, r request, account uint32, cost int) {
 	o.operationState = operationState{request: r, worker: w, task: t, account: account, cost: cost, arrivedAt: w.loop.Now()}
 	w.poller.add(o)
-	w.groups.add(o)
 }
 
 func (o *operation) poll(now time.Duration) {
@@ -187,7 +184,12 @@ func (o *operation) fail(code wire.Code, text string) {
 // finish sends the reply and releases everything that the operation holds.
 func (o *operation) finish(reply *wire.Message) {
 	w := o.worker
-	w.sendReply(o.request, reply, w.groups.remove(o, w.loop.GetPacingInterval()))
+	var delay time.Duration
+	if o.kind != getKind {
+		// A datagram costs more than the rest of a get, and the next batch probably has a get of this client.
+		delay = w.loop.GetPacingInterval()
+	}
+	w.sendReply(o.request, reply, delay)
 	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
 	w.requestLimiter.Release(o.account, o.cost)

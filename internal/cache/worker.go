@@ -46,7 +46,6 @@ type worker struct {
 	getPool   pool[get]
 	writePool pool[write]
 	replies   replyMessages
-	groups    replyGrouper
 	// valueBuffer is scratch space of write.fillEntry.
 	valueBuffer []byte
 }

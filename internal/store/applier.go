@@ -3,8 +3,8 @@ package store
 import (
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 
@@ -21,9 +21,6 @@ const (
 	// maxApplyTaskBytes is large because a range applies nothing between two tasks, while it waits
 	// for a busy loop.
 	maxApplyTaskBytes = 1 << 20
-	// followerApplyDelay lets a follower that nobody waits for apply several entries at once, which
-	// share a job, a sort and the record of the applied position.
-	followerApplyDelay = 20 * time.Millisecond
 	// applyStallTicks without a finished job make the store report itself unhealthy.
 	applyStallTicks = 100
 )
@@ -99,7 +96,7 @@ func (a *applier) delay(r *replica) {
 	if !r.apply.isDelayed {
 		r.apply.isDelayed = true
 		a.delayed = append(a.delayed, r)
-		a.delayTrigger.ScheduleAfter(followerApplyDelay)
+		a.delayTrigger.ScheduleAfter(batching.FollowerApplyDelay)
 	}
 }
 

@@ -134,7 +134,7 @@ func (t *applyTask) finish(entries []jobEntry) {
 	r := t.replica
 	r.setState(entries[len(entries)-1].outcome.State, t.isAdmin)
 	r.apply.isRunning = false
-	r.store.proposer.rounds.recordApplied(t.writeCount)
+	r.store.proposer.rounds.RecordApplied(t.writeCount)
 	r.store.compactor.countDeletes(r, t.deleteCount)
 	if first := &entries[0]; t.isAdmin {
 		r.finishAdminEntry(first.Entry, first.command, t.initial.Range, first.outcome, t.absorbed)

@@ -149,7 +149,7 @@ func (w *logWriter) tick() {
 func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
 
 func (w *logWriter) scheduleWrite() {
-	w.trigger.ScheduleAfter(w.store.proposer.rounds.getSyncDelay(w.store.loop.WallTime()))
+	w.trigger.ScheduleAfter(w.store.proposer.rounds.GetSyncDelay(w.store.loop.WallTime()))
 }
 
 func (w *logWriter) write() {

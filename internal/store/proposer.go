@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/intmap"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
@@ -41,7 +42,7 @@ type proposer struct {
 	store    *Store
 	limiter  *admission.FairLimiter
 	throttle *writeThrottle
-	rounds   roundTimer
+	rounds   batching.Rounds
 	trigger  *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
@@ -67,7 +68,7 @@ func newProposer(s *Store) *proposer {
 }
 
 func (p *proposer) tick() {
-	p.rounds.tick()
+	p.rounds.UpdateInterval(p.store.loop.Now())
 	p.throttle.tick(p.store.machine.GetRequestMemoryUse())
 	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
 }
@@ -148,7 +149,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	for _, write := range batch.admitted {
 		p.throttle.chargeWrite(write)
 	}
-	p.rounds.recordArrival(s.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
+	p.rounds.RecordArrival(s.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
 	r.leader.enqueueWrites(batch)
 }
 
@@ -185,7 +186,7 @@ func (p *proposer) schedule(l *leadership) {
 }
 
 func (p *proposer) getRemainingPause() time.Duration {
-	return p.rounds.getNextStart() - p.store.loop.Now()
+	return p.rounds.GetNextStart() - p.store.loop.Now()
 }
 
 func (p *proposer) runRound() {
@@ -193,7 +194,7 @@ func (p *proposer) runRound() {
 		p.trigger.ScheduleAfter(remaining)
 		return
 	}
-	p.rounds.startRound(p.store.loop.Now(), p.store.loop.WallTime())
+	p.rounds.StartRound(p.store.loop.Now(), p.store.loop.WallTime())
 	isRunning := len(p.round) > 0
 	p.round = append(p.round, p.queue...)
 	clear(p.queue)

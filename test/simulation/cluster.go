@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache"
@@ -43,6 +44,8 @@ type Options struct {
 	// ReplicationFactor is 3 or 5.
 	ReplicationFactor int
 	LoopsPerCache     int
+	// CacheIntake defaults to that of a real cache.
+	CacheIntake batching.Stage
 
 	// Templates for the nodes' configurations. The harness sets identities, disks and callbacks.
 	Store      store.Config

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/control/controller"
@@ -214,6 +215,7 @@ func (n *Node) startCache() error {
 		return err
 	}
 	for i, handler := range c.Handlers() {
+		simulatedLoops[i].PaceIntake(cmp.Or(n.cluster.options.CacheIntake, batching.CacheIntake))
 		simulatedLoops[i].Listen(rpc.Serve(handler))
 	}
 	n.isReady, n.drain, n.release = c.IsReady, c.Drain, c.Close

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -32,6 +33,9 @@ type Result struct {
 func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
 	options.Store.DisableLoopReads = seed%2 == 0
+	if seed%5 == 0 { // The few simulated clients would seldom reach the longest interval.
+		options.CacheIntake = batching.Stage{MaxInterval: batching.CacheIntake.MaxInterval, FullRate: 1}
+	}
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
 	c := NewCluster(seed, options)

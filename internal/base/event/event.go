@@ -27,7 +27,7 @@ type Loop interface {
 	// ReadClocks reads CLOCK_BOOTTIME and the wall clock at the moment of the call.
 	ReadClocks() (sinceBoot time.Duration, wallTime time.Time)
 	// GetPacingInterval returns how long the loop now lets requests wait so that they form batches.
-	// It is 0 unless the loop is short of CPU, and so tells whether a delay is worth its saving.
+	// It is 0 at a low load, and so tells whether a delay is worth its saving. See package batching.
 	GetPacingInterval() time.Duration
 	// Rand returns the loop's random source, which is seeded anew in each process.
 	Rand() *rand.Rand

@@ -4,15 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
 
 const (
-	// A request is held for the cache's mean read latency over latencyPerDelay, and at least for
-	// minBatchDelay. So a saturated cache gets large batches, which are cheaper to serve and to refuse,
-	// and whose delay is small beside its latency.
-	latencyPerDelay = 8
-	minBatchDelay   = 250 * time.Microsecond
 	// maxBatchSize is the number of requests from which waiting for more saves little.
 	maxBatchSize = 16
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
@@ -58,7 +54,7 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		cache.sendAttempt(o)
 		return
 	}
-	delay := min(max(cache.batch.meanLatency/latencyPerDelay, minBatchDelay), b.maxDelay)
+	delay := min(max(cache.batch.meanLatency/batching.LatencyPerClientDelay, batching.MinClientDelay), b.maxDelay)
 	isBusy := b.recordArrival(&cache.batch, delay)
 	switch {
 	case b.recordConcurrency(outstandingCount):
@@ -75,7 +71,7 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 // recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
 func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
 	if state := &cache.batch; o.message.GetGet() != nil {
-		latency := min(b.loop.Now()-o.sentAt, latencyPerDelay*b.maxDelay)
+		latency := min(b.loop.Now()-o.sentAt, batching.LatencyPerClientDelay*b.maxDelay)
 		state.meanLatency += (latency - state.meanLatency) / smoothing
 	}
 }

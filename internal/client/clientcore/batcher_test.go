@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
@@ -41,9 +42,9 @@ func measureBatching(t *testing.T, config Config, meanGap time.Duration) (batchS
 }
 
 func TestBusyConnectionBatchesWithinDelay(t *testing.T) {
-	batchSize, maxDelay := measureBatching(t, Config{}, minBatchDelay*2/5)
+	batchSize, maxDelay := measureBatching(t, Config{}, batching.MinClientDelay*2/5)
 	require.Greater(t, batchSize, 3.0)
-	require.LessOrEqual(t, maxDelay, minBatchDelay+schedulingTolerance)
+	require.LessOrEqual(t, maxDelay, batching.MinClientDelay+schedulingTolerance)
 }
 
 func TestBatchDelayFollowsTheReadLatency(t *testing.T) {
@@ -66,7 +67,7 @@ func TestIdleConnectionHasNoDelay(t *testing.T) {
 }
 
 func TestNegativeDelayDisablesBatching(t *testing.T) {
-	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, minBatchDelay*2/5)
+	_, maxDelay := measureBatching(t, Config{MaxBatchDelay: -1}, batching.MinClientDelay*2/5)
 	require.Less(t, maxDelay, schedulingTolerance)
 }
 

@@ -17,6 +17,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/clientcore"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -187,7 +188,7 @@ func runEchoServer(directory, pacingText string) error {
 		}
 		loops, handlers := make([]*transport.Loop, echoLoopsPerCache), make([]event.Handler, echoLoopsPerCache)
 		for index := range loops {
-			if loops[index], err = transport.NewLoop(transport.LoopConfig{Credentials: credentials, MaxPacingInterval: pacing}); err != nil {
+			if loops[index], err = transport.NewLoop(transport.LoopConfig{Credentials: credentials, Intake: batching.Stage{MaxInterval: pacing, FullRate: batching.CacheIntake.FullRate}}); err != nil {
 				return err
 			}
 			reply := &wire.Message{Body: &wire.Message_GetReply{GetReply: &wire.GetReply{Value: make([]byte, 120)}}}

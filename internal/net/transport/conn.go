@@ -44,9 +44,8 @@ type conn struct {
 	tls    *tlsSession // nil without TLS
 	// interest is the event mask that socket has in the poller.
 	interest uint32
-	// roundTrip is the shortest round trip that the kernel measured during the handshake.
-	roundTrip  time.Duration
-	lastReadAt time.Duration
+	// lastReadAt is the last read of socket, and deliveredAt the last input of an inbound connection on either path.
+	lastReadAt, deliveredAt time.Duration
 
 	binding   event.Binding
 	role      event.Role
@@ -130,7 +129,6 @@ func (c *conn) attach(result *handshakeResult) {
 		return
 	}
 	c.socket, c.tls, c.datagrams, c.binding = result.socket, result.tls, result.datagrams, result.binding
-	c.roundTrip = c.socket.getMinRoundTrip()
 	c.set.add(c)
 	c.enforceBinding()
 	if c.tls != nil && !c.blocked.inbound {
@@ -208,6 +206,10 @@ func (c *conn) deliverMessages(decoder *frameDecoder, data []byte) {
 	pool := &c.set.pool
 	if c.isInbound {
 		pool = &bufferPool{}
+		if now := c.set.loop.now; c.deliveredAt != now {
+			c.deliveredAt = now
+			c.set.counts.requestingConns++
+		}
 	}
 	for len(data) > 0 && !c.isClosed {
 		message, rest, err := decoder.decode(data, pool, &c.set.messages)
@@ -278,7 +280,6 @@ func (c *conn) writeOutput() (err error) {
 	if c.set.loop.now-c.lastReadAt > maxInteractiveGap {
 		c.socket.delayAcknowledgements()
 	}
-	c.set.loop.pacer.recordWrite(c.roundTrip)
 	c.set.counts.writes++
 	c.set.counts.sentBytes += count
 	switch {

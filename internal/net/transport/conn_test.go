@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -71,14 +72,42 @@ func TestPacingDelaysOnlyInboundConnections(t *testing.T) {
 	requests, replies := newRecorder(nil), newRecorder(nil)
 	paced, pacedAddress := startServer(t, LoopConfig{}, requests)
 	other, otherAddress := startServer(t, LoopConfig{}, newRecorder(echoMessage))
-	paced.Run(func() { paced.pacer.lastReadAt = paced.Now() + time.Hour })
+	paced.Run(func() { paced.intake.RecordRead(paced.Now()+time.Hour, 1) })
 
 	dialAndSend(other, pacedAddress, newRecorder(nil), newMessage(1, 0))
 	dialAndSend(paced, otherAddress, replies, newMessage(2, 0))
 	require.EqualValues(t, 2, receiveValue(t, replies.messages).CallId)
 	requests.requireSilence(t)
-	paced.Run(func() { paced.pacer.lastReadAt = 0 })
+	paced.Run(func() { paced.intake = batching.Intake{} })
 	require.EqualValues(t, 1, receiveValue(t, requests.messages).CallId)
+}
+
+func TestOnlyConnectionsThatShareAReadStartThePacing(t *testing.T) {
+	requests := newRecorder(nil)
+	paced, address := startServer(t, LoopConfig{Intake: batching.CacheIntake}, requests)
+	client := startLoop(t, LoopConfig{})
+	conns := make([]event.Conn, 2)
+	for index := range conns {
+		conns[index] = dialAndSend(client, address, newRecorder(nil), newMessage(1, 0))
+		receiveValue(t, requests.messages)
+	}
+	sendTogether := func(senders ...event.Conn) (interval time.Duration) {
+		paced.Run(func() { // The loop reads nothing until all requests are in its sockets.
+			client.Run(func() {
+				for _, conn := range senders {
+					conn.Send(newMessage(2, 0))
+				}
+			})
+			client.Run(func() {})
+		})
+		for range senders {
+			receiveValue(t, requests.messages)
+		}
+		paced.Run(func() { interval = paced.GetPacingInterval() })
+		return interval
+	}
+	require.Zero(t, sendTogether(conns[0], conns[0]))
+	require.Positive(t, sendTogether(conns...))
 }
 
 func TestRoleComesFromCertificate(t *testing.T) {

@@ -181,7 +181,6 @@ func (c *conn) sendDatagram(frames []byte) {
 	header = binary.BigEndian.AppendUint32(header, path.sentNumber)
 	// The nonce contains the header, and so authenticates it.
 	datagram := path.cipher.Seal(header, set.nonce.build(header, !c.isInbound), frames, nil)
-	set.loop.pacer.recordWrite(c.roundTrip)
 	set.counts.writes++
 	set.counts.sentDatagrams++
 	set.counts.sentBytes += len(datagram)

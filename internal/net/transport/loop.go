@@ -3,7 +3,7 @@
 //
 // System calls and thread wake-ups are most of the cost of a small message. A loop therefore
 // makes one read and one write per active connection and iteration, and a busy loop paces its
-// intake so that each read finds a batch (see pacer). Connecting and handshaking happen on
+// intake so that each read finds a batch (see package batching). Connecting and handshaking happen on
 // ordinary goroutines, which then hand the socket to the loop.
 package transport
 
@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 )
@@ -50,9 +51,8 @@ type LoopConfig struct {
 	// Address is the native address of this node, which it advertises when it dials.
 	// It is empty for a client.
 	Address string
-	// MaxPacingInterval is the longest that a busy loop leaves its inbound connections unread, if its
-	// peers are nearby. 0 disables pacing.
-	MaxPacingInterval time.Duration
+	// Intake decides how long a busy loop leaves its inbound connections unread.
+	Intake batching.Stage
 	// PollInterval, if positive, makes a busy loop sleep until its next timer, and for at most
 	// this long, where no message or Post wakes it. It is for a load generator. Over loopback
 	// the server would otherwise pay for waking it, which it does not for a remote client.
@@ -90,7 +90,8 @@ type Loop struct {
 	timers    timerHeap
 	deferred  []func()
 	workers   workerPool
-	pacer     pacer
+	intake    batching.Intake
+	activity  activity
 	ticker    ticker
 	conns     *connSet
 	// The socket events of the current iteration.
@@ -122,7 +123,7 @@ func NewLoop(config LoopConfig) (*Loop, error) {
 		dialSlots: make(chan struct{}, maxConcurrentDials),
 		stopped:   make(chan struct{}),
 		random:    rand.New(rand.NewChaCha8(seed)),
-		pacer:     pacer{maxNearInterval: config.MaxPacingInterval},
+		intake:    batching.Intake{Stage: config.Intake},
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.workers = workerPool{post: l.Post, goroutines: &l.goroutines}
@@ -150,7 +151,7 @@ func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 }
 
 // GetPacingInterval implements event.Loop.
-func (l *Loop) GetPacingInterval() time.Duration { return l.pacer.interval }
+func (l *Loop) GetPacingInterval() time.Duration { return l.intake.GetInterval() }
 
 // Rand implements event.Loop.
 func (l *Loop) Rand() *rand.Rand { return l.random }
@@ -233,7 +234,8 @@ func (l *Loop) runIteration() bool {
 	l.deferred = l.deferred[:0]
 	l.conns.flushAll()
 
-	l.pacer.recordIteration(l.now, time.Since(clockOrigin), len(l.inboundEvents) > 0)
+	l.intake.RecordRead(l.now, l.conns.counts.requestingConns)
+	l.activity.recordIteration(l.now)
 	l.config.Metrics.recordIteration(l.conns.counts)
 	l.conns.counts = trafficCounts{}
 	clear(posted)
@@ -243,7 +245,7 @@ func (l *Loop) runIteration() bool {
 // pollSockets sets the events of the next iteration, and reports whether there are any.
 func (l *Loop) pollSockets() bool {
 	l.outboundEvents, l.inboundEvents = l.poller.outbound.poll(), nil
-	if time.Since(clockOrigin) >= l.pacer.getNextReadAt() {
+	if time.Since(clockOrigin) >= l.intake.GetNextReadAt() {
 		l.inboundEvents = l.poller.inbound.poll()
 	}
 	hasEvents := len(l.outboundEvents)+len(l.inboundEvents) > 0
@@ -254,8 +256,8 @@ func (l *Loop) pollSockets() bool {
 }
 
 func (l *Loop) waitForEvents() {
-	nextReadAt, isQuiet := l.pacer.getNextReadAt(), l.pacer.isQuiet()
-	if l.pacer.isBusy() && !l.poller.hasOwnThread {
+	nextReadAt, isQuiet := l.intake.GetNextReadAt(), l.activity.isQuiet()
+	if l.activity.isBusy() && !l.poller.hasOwnThread {
 		l.yieldPeriodically()
 	}
 	now := time.Since(clockOrigin)

@@ -22,6 +22,8 @@ type trafficCounts struct {
 	receivedBytes, sentBytes       int
 	reads, writes                  int
 	sentDatagrams                  int
+	// requestingConns counts the inbound connections that have delivered input.
+	requestingConns int
 }
 
 // NewMetrics registers the transport's metrics with registerer, which may be nil.

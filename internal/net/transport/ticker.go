@@ -1,11 +1,13 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/batching"
+)
 
 const (
-	// A tick lasts the mean latency of the calls over latencyPerTick, within these bounds.
-	latencyPerTick                   = 8
-	minTickInterval, maxTickInterval = 250 * time.Microsecond, 500 * time.Microsecond
+	maxTickInterval = 2 * batching.MinClientDelay
 	// minCallsPerTick is the rate from which ticks save wake-ups.
 	minCallsPerTick = 2
 	// latencySmoothing is the number of calls that the mean latency averages over.
@@ -33,14 +35,14 @@ func (l *Loop) EndCall(startedAt time.Duration) { l.ticker.recordEnd(l.now - sta
 func (t *ticker) recordEnd(latency time.Duration) {
 	t.callCount--
 	// The cap lets the mean fall quickly after an outage.
-	t.meanLatency += (min(latency, 8*latencyPerTick*maxTickInterval) - t.meanLatency) / latencySmoothing
+	t.meanLatency += (min(latency, 8*batching.LatencyPerClientDelay*maxTickInterval) - t.meanLatency) / latencySmoothing
 }
 
 // getInterval returns 0 if the loop should wake for each event.
 func (t *ticker) getInterval() time.Duration {
-	interval := min(t.meanLatency/latencyPerTick, maxTickInterval)
+	interval := min(t.meanLatency/batching.LatencyPerClientDelay, maxTickInterval)
 	// By Little's law, calls arrive at callCount per meanLatency.
-	if interval < minTickInterval || time.Duration(t.callCount)*interval < minCallsPerTick*t.meanLatency {
+	if interval < batching.MinClientDelay || time.Duration(t.callCount)*interval < minCallsPerTick*t.meanLatency {
 		return 0
 	}
 	return interval

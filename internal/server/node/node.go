@@ -16,19 +16,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/transport"
-)
-
-// The longest pacing intervals. A cache takes most of the latency budget, because the batches that
-// it forms also save the stores' and the witnesses' CPU.
-const (
-	maxClientPacingInterval = 1500 * time.Microsecond
-	maxPeerPacingInterval   = 250 * time.Microsecond
 )
 
 const (
@@ -178,13 +172,13 @@ func (n *Node) startLoops() error {
 	if n.config.EnableFaultInjection {
 		n.faults = transport.NewFaults()
 	}
-	loopCount, maxPacingInterval := 1, maxPeerPacingInterval
+	loopCount, intake := 1, batching.Stage{}
 	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
-		loopCount, maxPacingInterval = n.config.Cache.ThreadCount, maxClientPacingInterval
+		loopCount, intake = n.config.Cache.ThreadCount, batching.CacheIntake
 	}
 	config := transport.LoopConfig{
 		Credentials: n.credentials, Address: n.description.Address, Faults: n.faults,
-		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics), MaxPacingInterval: maxPacingInterval,
+		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics), Intake: intake,
 	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)

@@ -50,6 +50,11 @@ type conn struct {
 	// binding is nil until the connection has been accepted. The handshake takes no time.
 	binding *event.Binding
 
+	// deliveredAt is the time of the last message of an inbound connection.
+	deliveredAt time.Duration
+	// heldMessages wait for the next Send, or for their timer.
+	heldMessages []*wire.Message
+
 	unflushed []segment
 	// flow holds the flushed segments that wait for bandwidth.
 	flow flow
@@ -66,9 +71,28 @@ func newConn(id uint64, loop *Loop, remoteAddress string, handler event.Handler)
 	return c
 }
 
-func (c *conn) SendWithin(message *wire.Message, _ time.Duration) { c.Send(message) }
+func (c *conn) SendWithin(message *wire.Message, delay time.Duration) {
+	if delay <= 0 {
+		c.Send(message)
+		return
+	}
+	c.heldMessages = append(c.heldMessages, message.CloneVT())
+	c.loop.After(delay, c.sendHeldMessages)
+}
+
+func (c *conn) sendHeldMessages() {
+	for _, message := range c.heldMessages {
+		c.sendMessage(message)
+	}
+	c.heldMessages = nil
+}
 
 func (c *conn) Send(message *wire.Message) {
+	c.sendHeldMessages()
+	c.sendMessage(message)
+}
+
+func (c *conn) sendMessage(message *wire.Message) {
 	if c.isClosed {
 		return
 	}
@@ -93,6 +117,7 @@ func (c *conn) Role() event.Role { return event.RoleAny }
 func (c *conn) Close() {
 	c.closeError = nil
 	if !c.isClosed {
+		c.sendHeldMessages()
 		c.appendSegment(segment{kind: segmentClose})
 		c.markClosed()
 		c.flush()
@@ -206,8 +231,9 @@ func (c *conn) connect(target *Process) {
 
 // receive passes the message of frame to the handler, behind everything that has arrived before.
 func (c *conn) receive(frame []byte) {
-	c.loop.enqueueTask(func() {
+	c.enqueueEvent(func() {
 		if !c.isClosed {
+			c.recordDelivery()
 			c.handler.HandleMessage(c, decodeFrame(&c.loop.decoder, frame))
 		}
 	})
@@ -215,7 +241,7 @@ func (c *conn) receive(frame []byte) {
 
 // fail closes the connection and reports err, behind everything that has arrived before.
 func (c *conn) fail(err error) {
-	c.loop.enqueueTask(func() {
+	c.enqueueEvent(func() {
 		if !c.isClosed {
 			c.markClosed()
 			c.handler.HandleClose(c, err)

@@ -19,6 +19,7 @@ type Loop struct {
 	listener event.Handler
 	decoder  rpc.Decoder
 	identity event.Identity
+	intake   intake
 
 	tasks      []func()
 	spareTasks []func()
@@ -55,9 +56,6 @@ func (l *Loop) WallTime() time.Time {
 func (l *Loop) ReadClocks() (sinceBoot time.Duration, wallTime time.Time) {
 	return time.Hour + l.process.getClockTime(), l.WallTime()
 }
-
-// GetPacingInterval implements [event.Loop]. A simulated loop is never short of CPU.
-func (l *Loop) GetPacingInterval() time.Duration { return 0 }
 
 // RecycleBuffer implements [event.Loop]. It clears buffer, so that a later use gives a wrong answer.
 func (l *Loop) RecycleBuffer(buffer []byte) { clear(buffer[:cap(buffer)]) }
@@ -148,6 +146,7 @@ func (l *Loop) runIteration() {
 	for _, c := range l.dirtyConns {
 		c.flush()
 	}
+	l.intake.finishIteration(l.Now())
 	clear(tasks)
 	clear(l.deferred)
 	clear(l.dirtyConns)

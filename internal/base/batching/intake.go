@@ -1,0 +1,29 @@
+package batching
+
+import "time"
+
+// Intake decides how often a loop reads its inbound connections, which bring new work. Replies from
+// peers, timers and posted callbacks are never delayed, so a request waits at most once.
+//
+// An arrival is a connection that shares a read with another. A single client therefore never waits,
+// however many requests it sends: it forms batches by itself.
+type Intake struct {
+	Stage Stage
+
+	pacer      pacer
+	lastReadAt time.Duration
+}
+
+// RecordRead records an iteration in which connectionCount inbound connections delivered requests.
+func (i *Intake) RecordRead(now time.Duration, connectionCount int) {
+	if connectionCount > 0 {
+		i.lastReadAt = now
+		i.pacer.recordArrivals(i.Stage, now, connectionCount-1)
+	}
+}
+
+// GetInterval returns the time between two reads.
+func (i *Intake) GetInterval() time.Duration { return i.pacer.interval }
+
+// GetNextReadAt returns the earliest time at which to read the inbound connections again.
+func (i *Intake) GetNextReadAt() time.Duration { return i.lastReadAt + i.pacer.interval }

@@ -1,0 +1,78 @@
+package batching
+
+import "time"
+
+const (
+	// roundSpread is how long the entries of an aligned round take to arrive from all stores.
+	roundSpread   = time.Millisecond
+	maxArrivalGap = time.Millisecond
+	// typicalReplicaCount converts the writes that a store applies to its share as a leader.
+	typicalReplicaCount = 3
+)
+
+// Rounds decides when a store proposes its queued writes, and when it syncs its log.
+//
+// A round costs an fsync on three stores, a message per peer and witness, and a Raft entry per
+// range, whatever its size. From three quarters of the longest interval on, rounds start at its
+// multiples on the wall clock, and so together on all busy stores, which then sync once for all of
+// them. A wrong clock only loses that saving.
+//
+// Waiting is useless if all callers are waiting. So a round starts after maxArrivalGap without a new
+// write, unless writes kept arriving while the last round was in flight.
+type Rounds struct {
+	pacer                  pacer
+	lastStart, lastArrival time.Duration
+	// lastPhase is how long after a multiple of the longest interval the last round started.
+	lastPhase                 time.Duration
+	hasArrivalDuringLastRound bool
+	// The counts are of the writes since the last UpdateInterval.
+	admittedCount, appliedCount int
+}
+
+// UpdateInterval is called periodically.
+func (r *Rounds) UpdateInterval(now time.Duration) {
+	r.pacer.recordArrivals(proposalRounds, now, max(r.admittedCount, r.appliedCount/typicalReplicaCount))
+	r.admittedCount, r.appliedCount = 0, 0
+}
+
+// RecordArrival records writes that the store has admitted as a leader.
+func (r *Rounds) RecordArrival(now time.Duration, writeCount int, isRoundInFlight bool) {
+	r.lastArrival = now
+	r.admittedCount += writeCount
+	r.hasArrivalDuringLastRound = r.hasArrivalDuringLastRound || isRoundInFlight
+}
+
+// RecordApplied counts writes as a leader or a follower, so that a store which leads little is
+// aligned with its busy peers.
+func (r *Rounds) RecordApplied(writeCount int) { r.appliedCount += writeCount }
+
+// StartRound records the start of a round.
+func (r *Rounds) StartRound(now time.Duration, wallTime time.Time) {
+	r.lastStart, r.lastPhase, r.hasArrivalDuringLastRound = now, getRoundPhase(wallTime), false
+}
+
+// GetNextStart returns the earliest time of the next round.
+func (r *Rounds) GetNextStart() time.Duration {
+	start := r.lastStart + r.pacer.interval
+	if r.isAligned() {
+		start = r.lastStart - r.lastPhase + proposalRounds.MaxInterval
+	}
+	if r.hasArrivalDuringLastRound {
+		return start
+	}
+	return min(start, r.lastArrival+maxArrivalGap)
+}
+
+// GetSyncDelay returns how long the log should wait for the entries of other stores.
+func (r *Rounds) GetSyncDelay(wallTime time.Time) time.Duration {
+	if !r.isAligned() {
+		return 0
+	}
+	return max(roundSpread-getRoundPhase(wallTime), 0)
+}
+
+func (r *Rounds) isAligned() bool { return r.pacer.interval >= proposalRounds.MaxInterval*3/4 }
+
+func getRoundPhase(wallTime time.Time) time.Duration {
+	return time.Duration(uint64(wallTime.UnixNano()) % uint64(proposalRounds.MaxInterval))
+}

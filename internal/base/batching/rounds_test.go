@@ -1,0 +1,42 @@
+package batching
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newBusyRounds returns the rounds of a store that only follows, and whose last round started at
+// 1 s on its loop and 2 ms after a multiple of the longest interval on the wall clock.
+func newBusyRounds() *Rounds {
+	rounds := &Rounds{}
+	for tick := range time.Duration(10) {
+		rounds.RecordApplied(10_000)
+		rounds.UpdateInterval(tick * 50 * time.Millisecond)
+	}
+	rounds.StartRound(time.Second, time.Unix(1000, int64(2*time.Millisecond)))
+	return rounds
+}
+
+func TestBusyStoreAlignsRoundsAndSyncsWithTheWallClock(t *testing.T) {
+	rounds := newBusyRounds()
+	rounds.RecordArrival(time.Second, 1, true)
+	require.Equal(t, time.Second-2*time.Millisecond+proposalRounds.MaxInterval, rounds.GetNextStart())
+	require.Equal(t, roundSpread, rounds.GetSyncDelay(time.Unix(1000, 0)))
+	require.Zero(t, rounds.GetSyncDelay(time.Unix(1000, int64(2*roundSpread))))
+}
+
+func TestPauseEndsEarlyIfAllCallersWaitedForTheLastRound(t *testing.T) {
+	rounds := newBusyRounds()
+	rounds.RecordArrival(time.Second, 1, false)
+	require.Equal(t, time.Second+maxArrivalGap, rounds.GetNextStart())
+}
+
+func TestIdleStoreDelaysNeitherRoundsNorSyncs(t *testing.T) {
+	var rounds Rounds
+	rounds.StartRound(time.Second, time.Unix(1000, 0))
+	rounds.RecordArrival(time.Second, 1, true)
+	require.Equal(t, time.Second, rounds.GetNextStart())
+	require.Zero(t, rounds.GetSyncDelay(time.Unix(1000, 0)))
+}
