@@ -3,14 +3,19 @@ package lsm
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
 var (
@@ -28,8 +33,8 @@ const (
 	writesPerRound, readsPerRound = 1600 * writesPerBatch, 16 * 400
 )
 
-// harness runs all work of an engine of production size on the calling goroutine, so that the written
-// bytes do not depend on the machine.
+// harness has an engine with the limits of production. If that is deterministic, all work runs on the
+// calling goroutine, so the written bytes do not depend on the machine.
 type harness struct {
 	*workload
 	b       *testing.B
@@ -38,10 +43,10 @@ type harness struct {
 	limits  limits
 }
 
-func newHarness(b *testing.B) *harness {
+func newHarness(b *testing.B, isDeterministic bool) *harness {
 	h := &harness{workload: newWorkload(*keyCountFlag), b: b}
 	h.options = storage.Options{Directory: b.TempDir(), MemoryBytes: *memoryBytesFlag, MemTableBytes: *memTableBytesFlag}
-	h.limits, h.options.IsDeterministic = computeLimits(h.options), true
+	h.limits, h.options.IsDeterministic = computeLimits(h.options), isDeterministic
 	if *debtShareFlag > 0 {
 		h.limits.minDebtShare, h.limits.maxDebtShare = *debtShareFlag, *debtShareFlag
 	}
@@ -132,7 +137,7 @@ func (h *harness) getBytesPerKey() float64 {
 func BenchmarkMainJob(b *testing.B) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	h := newHarness(b)
+	h := newHarness(b, true)
 	_, loadCPU := h.commitWrites(*keyCountFlag, func() (key, value []byte) {
 		return h.drawPut(h.drawAccount(func(t *tenant) float64 { return t.keyShare }))
 	})
@@ -166,8 +171,79 @@ func BenchmarkMainJob(b *testing.B) {
 	b.ReportMetric(h.getBytesPerKey(), "idle-disk-bytes/key")
 	require.NoError(b, h.engine.Compact(storage.AllKeys))
 	b.ReportMetric(h.getBytesPerKey(), "compacted-disk-bytes/key")
-	require.NoError(b, h.engine.Close())
-	start := time.Now()
-	h.open()
-	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+}
+
+// BenchmarkBulkLoad commits keys as fast as the background work allows, and opens the engine again.
+func BenchmarkBulkLoad(b *testing.B) {
+	for name, multiplier := range map[string]uint64{"sorted": 1, "random": 0x9e3779b97f4a7c15} {
+		b.Run(name, func(b *testing.B) {
+			h, start := newHarness(b, false), time.Now()
+			var longestCommit time.Duration
+			for number := uint64(0); number < uint64(*keyCountFlag); {
+				var batch storage.Batch
+				for range writesPerBatch {
+					number++
+					batch.Set(fmt.Appendf(nil, "bucket\x00%016x", number*multiplier), h.drawValue(h.tenants[len(h.tenants)-1]))
+				}
+				commitStart := time.Now()
+				require.NoError(b, h.engine.Commit(batch))
+				longestCommit = max(longestCommit, time.Since(commitStart))
+			}
+			b.ReportMetric(float64(*keyCountFlag)/time.Since(start).Seconds(), "keys/s")
+			b.ReportMetric(longestCommit.Seconds()*1e3, "longest-commit-ms")
+			b.ReportMetric(float64(len(h.engine.treeWriter.getTree().getDelta())), "runs")
+			b.ReportMetric(float64(h.engine.merger.excessBytes.Load())/1e6, "backlog-MB")
+			h.reportAmplification("load")
+			require.NoError(b, h.engine.Close())
+			start = time.Now()
+			h.open()
+			b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+		})
+	}
+}
+
+// BenchmarkManifest has the 50,000 files of a store of 6 TB.
+func BenchmarkManifest(b *testing.B) {
+	const fileCount = 50_000
+	options := storage.Options{Directory: b.TempDir(), IsDeterministic: true}
+	e, err := openEngine(options, computeLimits(storage.Options{}))
+	require.NoError(b, err)
+	newFileAt := func(index int) *file {
+		id, key := e.treeWriter.allocateFileID(), fmt.Appendf(nil, "bucket\x00%064d", index)
+		require.NoError(b, os.WriteFile(filepath.Join(options.Directory, table.FormatName(id.Number)), nil, 0o600))
+		return newFile(e.files.OpenFile(newTestMetadata(b, id, key)))
+	}
+	var files []*file
+	for index := range fileCount {
+		files = append(files, newFileAt(index))
+	}
+	require.NoError(b, e.treeWriter.commitChange(treeChange{baseFiles: files}))
+	b.Run("commit", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			f := newFileAt(index % fileCount)
+			require.NoError(b, e.treeWriter.commitChange(treeChange{deletedSpans: []storage.Span{f.span}, baseFiles: []*file{f}}))
+		}
+		b.ReportMetric(float64(e.treeWriter.manifest.name.length), "manifest-bytes")
+	})
+	require.NoError(b, e.Close())
+	b.Run("open", func(b *testing.B) {
+		for b.Loop() {
+			engine, err := Open(options)
+			require.NoError(b, err)
+			require.NoError(b, engine.Close())
+		}
+	})
+}
+
+// newTestMetadata returns the metadata of a file with one key.
+func newTestMetadata(b *testing.B, id table.ID, key []byte) table.Metadata {
+	store, err := table.NewStore(table.Options{FS: vfs.NewMem(), CacheBytes: 64 << 10})
+	require.NoError(b, err)
+	defer store.Close()
+	writer, err := store.NewWriter(id, table.WriterOptions{})
+	require.NoError(b, err)
+	require.NoError(b, writer.Add(key, nil, false))
+	f, err := writer.Finish()
+	require.NoError(b, err)
+	return f.Metadata
 }

@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,27 +185,39 @@ func TestExpiringLocalRecordsAreNotRewritten(t *testing.T) {
 	require.Less(t, measureDirectory(fs), int64(blobBytes*liveCount*16/10))
 }
 
-func TestDeletesFreeSpaceOnAFullDisk(t *testing.T) {
-	const keyCount = 100_000
-	memory := vfs.NewMem()
-	var capacityBytes atomic.Int64
-	capacityBytes.Store(1 << 40)
-	e := mustOpenLarge(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileWrite && measureDirectory(memory) > capacityBytes.Load() {
-			t.Errorf("a write of %s exceeds the reserve", op.Path)
-			capacityBytes.Store(1 << 40)
-			return syscall.ENOSPC
+// smallDisk fails a test that writes beyond its capacity.
+type smallDisk struct {
+	vfs.FS
+	capacityBytes int64
+}
+
+func newSmallDisk(t *testing.T, capacityBytes int64) *smallDisk {
+	memory, disk := vfs.NewMem(), &smallDisk{capacityBytes: capacityBytes}
+	disk.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			require.LessOrEqual(t, measureDirectory(memory), disk.capacityBytes)
 		}
 		return nil
-	})))
+	}))
+	return disk
+}
+
+func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: uint64(max(d.capacityBytes-measureDirectory(d), 0))}, nil
+}
+
+func TestDeletesFreeSpaceOnAFullDisk(t *testing.T) {
+	const keyCount, deletedCount = 100_000, 15_000
+	disk := newSmallDisk(t, 1<<40)
+	e := mustOpenLarge(t, disk)
 	e.putKeys(listIndexes(0, keyCount))
 	require.NoError(t, e.Compact(userKeys))
-	fullBytes := measureDirectory(memory)
-	capacityBytes.Store(fullBytes + fullBytes/8)
-	e.deleteKeys(shuffleIndexes(keyCount)[:keyCount*3/4])
+	fullBytes := measureDirectory(disk)
+	disk.capacityBytes = fullBytes + fullBytes/25
+	e.deleteKeys(shuffleIndexes(keyCount)[:deletedCount])
 	e.mustFlush()
-	require.Less(t, measureDirectory(memory), fullBytes/2)
-	e.requireKeyCount(keyCount/4, userKeys)
+	require.Less(t, measureDirectory(disk), fullBytes*96/100)
+	e.requireKeyCount(keyCount-deletedCount, userKeys)
 }
 
 func TestViewPinsOnlyTheFilesOfItsSpans(t *testing.T) {

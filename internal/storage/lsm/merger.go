@@ -101,8 +101,12 @@ func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
 	if err := m.engine.checkWritable(); err != nil {
 		return false, err
 	}
+	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64}
+	if usage, err := m.engine.options.FS.GetDiskUsage(m.engine.options.Directory); err == nil { // Some file systems do not report it.
+		env.availableBytes = int64(min(usage.AvailBytes, math.MaxInt64))
+	}
 	v := m.engine.versions.pin()
-	job := m.scheduler.chooseJob(v.tree, isIdle)
+	job := m.scheduler.chooseJob(v.tree, env)
 	m.backlog.Store(math.Float64bits(m.scheduler.getBacklog(v.tree)))
 	m.engine.versions.unpin(v)
 	m.fileBytes.Store(m.scheduler.fileBytes)

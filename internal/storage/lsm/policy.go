@@ -14,6 +14,8 @@ import (
 const (
 	// idleDebtShare replaces limits.getDebtShare while there are no writes.
 	idleDebtShare = 1.0 / 32
+	// fullDiskDebtShare replaces it on a full disk. Otherwise the debt is at most the free space.
+	fullDiskDebtShare = 1.0 / 256
 	// cheapDebtShare is the share from which a merge writes at most two bytes for each byte of debt.
 	cheapDebtShare = 1.0
 
@@ -141,6 +143,13 @@ func measureRegion(t tree, span storage.Span, liveBytes map[*file]int64, getSize
 	return r
 }
 
+// environment is what decides about merges apart from the tree.
+type environment struct {
+	isIdle bool
+	// availableBytes is the free disk space.
+	availableBytes int64
+}
+
 // basePlan is the merges into the base that are due.
 type basePlan struct {
 	// regions is in descending order of their share of debt.
@@ -153,17 +162,18 @@ type basePlan struct {
 // within its limit, and all that are cheap to merge. Merging when the total exceeds a
 // limit, and not when a region does, keeps the work even: under uniform writes all regions would
 // reach their limits together.
-func planBaseMerges(regions []region, fileBytes int64, l limits, isIdle bool) (plan basePlan) {
+func planBaseMerges(regions []region, fileBytes int64, l limits, env environment) (plan basePlan) {
 	regions = slices.DeleteFunc(slices.Clone(regions), func(r region) bool { return r.isDamaged })
 	var baseBytes int64
 	for _, r := range regions {
 		plan.debtBytes, baseBytes = plan.debtBytes+r.debtBytes, baseBytes+r.baseBytes
 	}
-	plan.allowedBytes = int64(l.getDebtShare(baseBytes)*float64(baseBytes)) + fileBytes/8
+	getAllowedBytes := func(debtShare float64) int64 { return int64(debtShare*float64(baseBytes)) + fileBytes/8 }
+	plan.allowedBytes = min(getAllowedBytes(l.getDebtShare(baseBytes)), max(env.availableBytes, getAllowedBytes(fullDiskDebtShare)))
 	slices.SortStableFunc(regions, func(a, b region) int { return cmp.Compare(b.getDebtShare(), a.getDebtShare()) })
 	excessBytes := plan.debtBytes - plan.allowedBytes
-	if isIdle {
-		excessBytes = plan.debtBytes - int64(idleDebtShare*float64(baseBytes)) - fileBytes/8
+	if env.isIdle {
+		excessBytes = max(excessBytes, plan.debtBytes-getAllowedBytes(idleDebtShare))
 	}
 	for _, r := range regions {
 		if excessBytes > 0 && r.debtBytes > 0 || r.getDebtShare() >= cheapDebtShare && r.debtBytes >= fileBytes/8 {

@@ -42,7 +42,7 @@ func TestMergeResultOmitsSpansReplacedDuringTheStep(t *testing.T) {
 
 func TestBaseMergesTakeTheHighestSharesUntilTheDebtIsWithinItsLimit(t *testing.T) {
 	plan := func(debtShare float64, regions ...region) (debts []int64) {
-		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, false).regions {
+		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, environment{availableBytes: 1e6}).regions {
 			debts = append(debts, r.debtBytes)
 		}
 		return debts

@@ -23,8 +23,8 @@ type scheduler struct {
 }
 
 // chooseJob returns the job to take a step of, or nil. The caller moves the start of its span.
-func (s *scheduler) chooseJob(t tree, isIdle bool) *mergeJob {
-	s.updateBaseMerge(t, isIdle)
+func (s *scheduler) chooseJob(t tree, env environment) *mergeJob {
+	s.updateBaseMerge(t, env)
 	s.updateRunMerges(t)
 	hasBaseMerge := len(s.plan.regions) > 0
 	// A cheap merge into the base also removes runs, but only when it has passed all their keys.
@@ -50,7 +50,7 @@ func (s *scheduler) getBacklog(t tree) float64 {
 	return max(float64(excessRunCount)/float64(s.getRunCount()/2), float64(s.plan.debtBytes)/float64(s.plan.allowedBytes+1)-1, 0)
 }
 
-func (s *scheduler) updateBaseMerge(t tree, isIdle bool) {
+func (s *scheduler) updateBaseMerge(t tree, env environment) {
 	if len(s.plan.regions) > 0 {
 		if !s.baseMerge.span.IsEmpty() {
 			return
@@ -60,7 +60,7 @@ func (s *scheduler) updateBaseMerge(t tree, isIdle bool) {
 	if len(s.plan.regions) == 0 {
 		s.fileBytes = chooseFileBytes(measureSpan(t, storage.AllKeys, s.getSize), s.limits.minFileBytes)
 		regions := listRegions(t, s.fileBytes, s.getSize)
-		s.plan = planBaseMerges(regions, s.fileBytes, s.limits, isIdle)
+		s.plan = planBaseMerges(regions, s.fileBytes, s.limits, env)
 		// A plan costs an index search for each region and run, which the merges that follow it amortize.
 		s.plan.regions = s.plan.regions[:min(len(s.plan.regions), 1+len(regions)/64)]
 	}
