@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
@@ -12,8 +13,13 @@ import (
 // Commit implements storage.Engine. Each batch is in one memtable, and those are flushed in order, so
 // a crash loses a suffix of the batches.
 func (e *Engine) Commit(batch storage.Batch) error {
+	size := memtable.GetBatchSize(batch)
+	e.committedBytes.Add(int64(size))
+	if delay := e.merger.getCommitDelay(size); delay > 0 {
+		e.delayCommit(delay)
+	}
 	for {
-		oldest, err := e.tryCommit(batch)
+		oldest, err := e.tryCommit(batch, size)
 		if oldest == nil {
 			return err
 		}
@@ -27,8 +33,19 @@ func (e *Engine) Commit(batch storage.Batch) error {
 	}
 }
 
+// delayCommit collects short delays, and makes concurrent commits wait in turn.
+func (e *Engine) delayCommit(delay time.Duration) {
+	e.counters.delayNanoseconds.Add(int64(delay))
+	e.delayMutex.Lock()
+	defer e.delayMutex.Unlock()
+	if e.pendingDelay += delay; e.pendingDelay >= time.Millisecond {
+		time.Sleep(e.pendingDelay)
+		e.pendingDelay = 0
+	}
+}
+
 // tryCommit returns the oldest memtable if batch must wait for its flush.
-func (e *Engine) tryCommit(batch storage.Batch) (oldest *memTable, err error) {
+func (e *Engine) tryCommit(batch storage.Batch, size int) (oldest *memTable, err error) {
 	e.commitMutex.Lock()
 	defer e.commitMutex.Unlock()
 	if err := e.checkWritable(); err != nil {
@@ -36,15 +53,14 @@ func (e *Engine) tryCommit(batch storage.Batch) (oldest *memTable, err error) {
 	}
 	for {
 		tables := e.versions.current.Load().memTables
-		if size := tables[0].GetSize(); tables[0].TryApply(batch) {
-			e.committedBytes.Add(int64(tables[0].GetSize() - size))
+		if tables[0].TryApply(batch) {
 			e.emptySpans.recordWrites(batch.Writes)
 			return nil, nil
 		}
 		if len(tables) == maxMemTableCount {
 			return tables[len(tables)-1], nil
 		}
-		if err := e.startMemTable(memtable.GetBatchSize(batch)); err != nil {
+		if err := e.startMemTable(size); err != nil {
 			return nil, err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/table"
@@ -39,6 +40,9 @@ type Engine struct {
 	// emptySpans learns of each batch while commitMutex is held, which orders that with every view.
 	emptySpans     emptySpanSet
 	committedBytes atomic.Int64
+	// delayMutex guards pendingDelay, which commits have incurred and not slept yet.
+	delayMutex   sync.Mutex
+	pendingDelay time.Duration
 
 	treeWriter treeWriter
 	flusher    flusher

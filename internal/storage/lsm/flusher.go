@@ -15,8 +15,6 @@ import (
 const (
 	// retryDelay is the pause after work has found the disk full.
 	retryDelay = 250 * time.Millisecond
-	// stallPollInterval is how often a flush that waits for merges looks at the number of runs.
-	stallPollInterval = 5 * time.Millisecond
 	// spanFlushDelay is how long a deleted span stays in a memtable that does not fill. Deduplication
 	// records expire by span after any write, so this also flushes the last point deletions of a store
 	// that has become idle, which lets merges free their space.
@@ -70,10 +68,6 @@ func (f *flusher) flushFrozen() {
 		tables := e.versions.current.Load().memTables
 		if len(tables) == 1 {
 			return
-		}
-		if e.merger.isTooFarBehind() {
-			time.Sleep(stallPollInterval)
-			continue
 		}
 		switch err := f.flushTable(tables[len(tables)-1]); {
 		case err == nil:

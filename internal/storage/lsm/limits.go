@@ -2,7 +2,9 @@ package lsm
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/memtable"
@@ -17,6 +19,8 @@ const (
 	maxBufferBytes = 16 << 20
 	// debtBytesPerMemoryByte gives a tenth of the memory to filters, which have about 1.3% of their files' size.
 	debtBytesPerMemoryByte = 8
+	// maxDelayPerByte is in nanoseconds, and still lets a megabyte per second pass.
+	maxDelayPerByte = 1000
 )
 
 // limits is the sizes that follow from the options.
@@ -64,5 +68,13 @@ func (l limits) getRunCount(deltaBytes int64) int {
 	return min(max(bits.Len64(uint64(deltaBytes/l.memTableBytes)), l.minRunCount), l.minRunCount*5/3)
 }
 
-// getStallRunCount returns the number of delta runs at which flushes wait for merges.
-func (l limits) getStallRunCount() int { return 4 * l.minRunCount }
+// getCommitDelay slows down a flood that the merges cannot follow, so that reads need not search ever
+// more runs. The delay doubles with every two runs, so it finds the speed of the merges on any
+// machine. A stall at a fixed number of runs would last for a whole merge.
+func (l limits) getCommitDelay(runCount, byteCount int) time.Duration {
+	excessRunCount := runCount - 2*l.minRunCount
+	if excessRunCount <= 0 {
+		return 0
+	}
+	return time.Duration(min(math.Exp2(float64(excessRunCount)/2), maxDelayPerByte) * float64(byteCount))
+}

@@ -51,9 +51,12 @@ func (m *merger) getBacklog() float64 {
 	return math.Float64frombits(m.backlog.Load())
 }
 
-// isTooFarBehind reports whether flushes must wait, so that reads need not search ever more runs.
-func (m *merger) isTooFarBehind() bool {
-	return m.isWorking.Load() && len(m.engine.treeWriter.getTree().getDelta()) >= m.engine.limits.getStallRunCount()
+// getCommitDelay returns how long a commit of byteCount must wait for the merges.
+func (m *merger) getCommitDelay(byteCount int) time.Duration {
+	if !m.isWorking.Load() {
+		return 0
+	}
+	return m.engine.limits.getCommitDelay(len(m.engine.treeWriter.getTree().getDelta()), byteCount)
 }
 
 // reportChange follows each flush and installation.

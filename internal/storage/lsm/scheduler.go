@@ -20,6 +20,8 @@ type scheduler struct {
 	plan      basePlan
 	baseMerge mergeJob
 	fileBytes int64
+	// isBaseTurn means that the last step was one of baseMerge.
+	isBaseTurn bool
 }
 
 // chooseJob returns the job to take a step of, or nil. The caller moves the start of its span.
@@ -27,13 +29,14 @@ func (s *scheduler) chooseJob(t tree, env environment) *mergeJob {
 	s.updateBaseMerge(t, env)
 	s.updateRunMerges(t)
 	hasBaseMerge := len(s.plan.regions) > 0
-	// A cheap merge into the base also removes runs, but only when it has passed all their keys.
-	prefersBase := hasBaseMerge && s.plan.regions[0].getDebtShare() >= cheapDebtShare && len(t.getDelta()) < 2*s.getRunCount()
+	// The two kinds take turns. In a flood, merges within the delta alone would let its filters outgrow
+	// the memory, and merges into the base alone remove a run only when they have passed all keys.
+	s.isBaseTurn = hasBaseMerge && (len(s.runMerges) == 0 || !s.isBaseTurn)
 	switch {
-	case len(s.runMerges) > 0 && !prefersBase:
-		return &s.runMerges[len(s.runMerges)-1]
-	case hasBaseMerge:
+	case s.isBaseTurn:
 		return &s.baseMerge
+	case len(s.runMerges) > 0:
+		return &s.runMerges[len(s.runMerges)-1]
 	default:
 		return nil
 	}
