@@ -5,11 +5,52 @@ import (
 	"errors"
 
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
-// minPassedBytes is the shortest sequence of pages that is passed on after single records. The page
-// of those records then stays half empty on average, which this bounds to 3% of the output.
-const minPassedBytes = 16 * pageBytes
+const (
+	// minPassedBytes is the shortest sequence of pages that is passed on after single records, whose
+	// page then stays half empty on average.
+	minPassedBytes = 16 * pageBytes
+	// maxPaddingShare bounds the unused space in the passed pages. Without it, every merge of a few
+	// scattered writes would add half-empty pages, and keep those of the earlier merges.
+	maxPaddingShare = 0.04
+)
+
+// passingPolicy decides whether a copy passes on a page that it could, or packs its records anew.
+type passingPolicy struct {
+	// hasOpenPage means that the output ends with single records.
+	hasOpenPage               bool
+	outputBytes, paddingBytes int
+}
+
+func getPaddingBytes(encoded []byte) int {
+	return (table.MaxPageBytes - len(encoded)) & (pageBytes - 1)
+}
+
+// isWorthPassing is about encoded, the current page of c.
+func (p *passingPolicy) isWorthPassing(c *cursor, encoded []byte) bool {
+	if float64(p.paddingBytes+getPaddingBytes(encoded)) > maxPaddingShare*float64(p.outputBytes)+pageBytes {
+		return false
+	}
+	if !p.hasOpenPage {
+		return true
+	}
+	size, err := c.ordered[0].run.extents[0].file.estimateSize(c.getUntouchedSpan())
+	return err == nil && size >= minPassedBytes
+}
+
+func (p *passingPolicy) countPage(encoded []byte) {
+	if p.hasOpenPage {
+		p.paddingBytes += pageBytes / 2
+	}
+	p.hasOpenPage, p.outputBytes, p.paddingBytes = false, p.outputBytes+len(encoded), p.paddingBytes+getPaddingBytes(encoded)
+}
+
+// countRecord assumes that the encoding halves a record.
+func (p *passingPolicy) countRecord(byteCount int) {
+	p.hasOpenPage, p.outputBytes = true, p.outputBytes+byteCount/2
+}
 
 // recordSink takes ascending records, singly or as encoded pages.
 type recordSink interface {
@@ -24,53 +65,49 @@ type recordSink interface {
 // pages that no other source touches are passed on without decoding.
 func copyRecords(c *cursor, sink recordSink, pacer *pacer) (resumeKey []byte, err error) {
 	defer func() { err = errors.Join(err, c.Close()) }()
-	hasOpenPage := false
+	var policy passingPolicy
 	for key, value := c.Seek(c.span.Start); key != nil && err == nil; {
 		if sink.isFull() {
 			return bytes.Clone(key), nil
 		}
-		if encoded := c.findUntouchedPage(hasOpenPage); encoded != nil {
+		if encoded := c.GetPage(); encoded != nil && policy.isWorthPassing(c, encoded) {
 			if err = sink.addPage(key, encoded); err == nil {
 				err = pacer.reportWork(len(encoded) / 8)
 			}
-			hasOpenPage = false
+			policy.countPage(encoded)
 			key, value = c.SkipPage()
 			continue
 		}
 		if err = sink.addRecord(key, value); err == nil {
 			err = pacer.reportWork(len(key) + len(value))
 		}
-		hasOpenPage = true
+		policy.countRecord(len(key) + len(value))
 		key, value = c.Next()
 	}
 	return nil, err
 }
 
-// findUntouchedPage returns the page that starts at the current key, if the cursor would return
-// exactly its records next and passing it on is worthwhile.
-func (c *cursor) findUntouchedPage(hasOpenPage bool) []byte {
+// getUntouchedSpan returns the keys from the current one on that only the first source, a run, can have.
+func (c *cursor) getUntouchedSpan() storage.Span {
+	span := storage.Span{Start: c.ordered[0].key, End: c.ordered[0].run.end}
+	if len(c.ordered) > 1 {
+		span.End = storage.GetMinKey(span.End, c.ordered[1].key)
+	}
+	return span
+}
+
+// GetPage implements storage.PageIterator.
+func (c *cursor) GetPage() []byte {
 	s := c.ordered[0]
 	if s.isMemTable || s.run.records.Index() != 0 || c.keepsDeletions || s.run.pages.HasDeletions() {
 		return nil
 	}
-	untouched := storage.Span{Start: s.key, End: s.run.end}
-	if len(c.ordered) > 1 {
-		untouched.End = storage.GetMinKey(untouched.End, c.ordered[1].key)
-	}
 	// The cursor meets a damaged index again when it moves on.
-	if isUntouched, err := s.run.pages.IsPageBelow(untouched.End); err != nil || !isUntouched {
+	if isUntouched, err := s.run.pages.IsPageBelow(c.getUntouchedSpan().End); err != nil || !isUntouched {
 		return nil
-	}
-	if hasOpenPage {
-		if size, err := s.run.extents[0].file.estimateSize(untouched); err != nil || size < minPassedBytes {
-			return nil
-		}
 	}
 	return s.run.encoded
 }
-
-// GetPage implements storage.PageIterator.
-func (c *cursor) GetPage() []byte { return c.findUntouchedPage(false) }
 
 // SkipPage implements storage.PageIterator.
 func (c *cursor) SkipPage() (key, value []byte) {

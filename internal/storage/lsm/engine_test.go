@@ -220,6 +220,43 @@ func TestDeletesFreeSpaceOnAFullDisk(t *testing.T) {
 	e.requireKeyCount(keyCount-deletedCount, userKeys)
 }
 
+func TestRepeatedSparseMergesKeepPagesFull(t *testing.T) {
+	const keyCount = 20_000
+	fs := vfs.NewMem()
+	e := mustOpenWithLimits(t, fs, computeLimits(storage.Options{}))
+	e.putKeys(listIndexes(0, keyCount))
+	require.NoError(t, e.Compact(userKeys))
+	packedBytes := measureDirectory(fs)
+	for indexes := range slices.Chunk(shuffleIndexes(keyCount)[:300], 5) {
+		for _, index := range indexes {
+			require.NoError(t, e.Commit(storage.Batch{Writes: []storage.Write{{Key: append(formatKey(index), '+'), Value: e.drawValue(testValueBytes)}}}))
+		}
+		require.NoError(t, e.Compact(userKeys))
+	}
+	require.Less(t, float64(measureDirectory(fs))/float64(packedBytes), 1.08)
+}
+
+func TestExportPassesStoredPagesOn(t *testing.T) {
+	fs := vfs.NewMem()
+	e := mustOpenWithLimits(t, fs, computeLimits(storage.Options{}))
+	e.putKeys(listIndexes(0, 5000))
+	require.NoError(t, e.Compact(userKeys))
+	stored := readFiles(t, fs)[table.FormatName(e.treeWriter.getTree()[0].extents[0].file.Number)]
+	e.deleteKeys([]int{0})
+	v := e.openView(userKeys)
+	defer v.Close()
+	chunk, _, err := v.Export(userKeys, 1<<30)
+	require.NoError(t, err)
+	var pageCount, passedCount int
+	require.NoError(t, visitPages(chunk, func(encoded []byte) error {
+		if pageCount++; bytes.Contains(stored, encoded) {
+			passedCount++
+		}
+		return nil
+	}))
+	require.Greater(t, passedCount, pageCount*9/10)
+}
+
 func TestViewPinsOnlyTheFilesOfItsSpans(t *testing.T) {
 	const keyCount = 20_000
 	fs := vfs.NewMem()

@@ -124,7 +124,7 @@ func measureRegion(t tree, span storage.Span, liveBytes map[*file]int64, getSize
 	var deadBytes, deletionCount, baseRecordCount float64
 	for id, e := range t.selectExtents(span) {
 		size, fileBytes := getSize(e, span), e.file.GetSize()
-		shareOfFile := float64(size) / float64(fileBytes)
+		shareOfFile := float64(size) / float64(fileBytes+1)
 		r.isDamaged = r.isDamaged || e.file.isDamaged.Load()
 		// The rest of a cut file of local records is about to expire too.
 		if !e.isWhole && (id != baseID || !isBelowUserKeys(span.Start)) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,6 +74,27 @@ func TestMergesWithinALargeDeltaHaveBoundedAmplification(t *testing.T) {
 		runBytes, writtenBytes = slices.Replace(runBytes, first, last, mergedBytes), writtenBytes+mergedBytes
 	}
 	require.Less(t, float64(writtenBytes)/(flushCount*flushBytes), 5.0)
+}
+
+func TestBothKindsOfMergesTakeTurns(t *testing.T) {
+	s := scheduler{limits: computeLimits(storage.Options{}), getSize: func(*extent, storage.Span) int64 { return 8 << 20 }}
+	var flooded tree
+	for id := range runID(20) {
+		flooded = flooded.addExtents(id, newWholeExtent(newTestFile(uint64(id), "a", "z")))
+	}
+	var isBase []bool
+	for range 4 {
+		isBase = append(isBase, s.chooseJob(flooded, environment{}).runs.oldest == baseID)
+	}
+	require.Equal(t, []bool{true, false, true, false}, isBase)
+}
+
+func TestCommitDelayStartsAtTwiceTheUsualRunsAndGrows(t *testing.T) {
+	l := computeLimits(storage.Options{})
+	require.Zero(t, l.getCommitDelay(12, 1000))
+	require.Equal(t, 2*time.Microsecond, l.getCommitDelay(14, 1000))
+	require.Equal(t, 16*time.Microsecond, l.getCommitDelay(20, 1000))
+	require.Equal(t, time.Millisecond, l.getCommitDelay(1000, 1000))
 }
 
 func TestZonesTileTheKeys(t *testing.T) {
