@@ -137,7 +137,7 @@ func (l *leadership) announceNewEntries() {
 }
 
 func (s *Store) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
-	if r := s.replicas.get(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
+	if r := s.replicas.getAndPrefetch(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
 		r.raft.RaiseCommitLimit(gate.Witnessed())
 		r.handleRaftChanges()
 	}

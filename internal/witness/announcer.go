@@ -45,7 +45,7 @@ func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
 }
 
 // Announce appends an entry to gate, and sends announcement to witnesses until a quorum has
-// acknowledged it or the gate is closed. The caller must not modify announcement afterwards.
+// acknowledged it or the gate is closed. The caller must not modify its arguments afterwards.
 // gate.Witnessed() rises at once, without OnAdvance, if the entry needs no acknowledgement.
 func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
 	a.histories.record(rangeID, gate, index, announcement)
@@ -53,8 +53,14 @@ func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcem
 	if entry == nil || a.isClosed {
 		return
 	}
-	for i, witness := range witnesses {
-		a.getStream(witness).enqueue(delivery{rangeID: rangeID, entry: entry, witnessBit: 1 << i})
+	// A list of witnesses is immutable. Comparing its address saves the CPU cache misses of reading it.
+	isSameList := gate.firstWitness == &witnesses[0]
+	gate.firstWitness = &witnesses[0]
+	for i := range witnesses {
+		if !isSameList || gate.streams[i].isClosed {
+			gate.streams[i] = a.getStream(witnesses[i])
+		}
+		gate.streams[i].enqueue(delivery{rangeID: rangeID, entry: entry, witnessBit: 1 << i})
 	}
 }
 

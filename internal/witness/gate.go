@@ -18,6 +18,11 @@ type Gate struct {
 	// entries holds the log from witnessed+1, without gaps. The first one lacks a quorum.
 	entries  []*gateEntry
 	isClosed bool
+	// entryStorage backs entries, if it is large enough.
+	entryStorage [2]*gateEntry
+	// streams lead to the witnesses of the last announcement, whose list starts at firstWitness.
+	firstWitness **wire.Member
+	streams      [routing.WitnessCount]*stream
 }
 
 // gateEntry is a log entry that needs a witness quorum. A nil one needs none.
@@ -30,7 +35,11 @@ type gateEntry struct {
 }
 
 // NewGate returns the gate of a term that starts with the given commit index.
-func NewGate(commitIndex uint64) *Gate { return &Gate{witnessed: commitIndex} }
+func NewGate(commitIndex uint64) *Gate {
+	g := &Gate{witnessed: commitIndex}
+	g.entries = g.entryStorage[:0]
+	return g
+}
 
 // Append adds the next entry of the log. An entry without announcement or without witnesses needs
 // no acknowledgement. Any other holds the gate until an [Announcer] has collected its quorum, so
@@ -90,7 +99,8 @@ func (g *Gate) advance() bool {
 	}
 	clear(g.entries[:count])
 	if count == len(g.entries) {
-		g.entries = g.entries[:0]
+		clear(g.entryStorage[:])
+		g.entries = g.entryStorage[:0]
 	} else {
 		g.entries = g.entries[count:]
 	}

@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -105,7 +106,7 @@ func (s *stream) flush() {
 	}
 	queue := slices.DeleteFunc(s.queue, func(d delivery) bool { return !d.entry.isPending() })
 	initReplies := s.initReplies
-	s.queue, s.initReplies, s.historyBytes = nil, nil, 0
+	s.queue, s.initReplies, s.historyBytes = make([]delivery, 0, len(queue)), nil, 0
 	switch {
 	case s.isRevoked:
 		for _, d := range queue {
@@ -148,10 +149,20 @@ func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
 	s.callCount--
 	s.isAcknowledging = reply.Body == nil
 	if s.isAcknowledging {
+		prefetchEntries(batch)
 		s.acknowledge(batch)
 	} else if len(batch) > 0 {
 		s.queue = append(s.queue, batch...)
 		s.retransmitter.ScheduleAfter(retransmitDelay)
+	}
+}
+
+func prefetchEntries(batch []delivery) {
+	for _, d := range batch {
+		prefetch.ForWrite(d.entry)
+	}
+	for _, d := range batch {
+		prefetch.ForWrite(d.entry.gate)
 	}
 }
 
