@@ -2,18 +2,21 @@ package cache
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 )
 
 // maxIndexedRanges bounds the cost of an insertion. Further ranges are found in the routing table.
-const maxIndexedRanges = 512
+const maxIndexedRanges = 2048
 
 // rangeIndex remembers the results of searches in one version of a routing table. It is one array, so
 // a search costs a fraction of the cache misses of the table's tree.
 type rangeIndex struct {
 	tableVersion uint64
 	entries      []rangeIndexEntry // in key order, without overlaps
-	bounds       []byte            // holds the keys of entries, next to each other
+	// endPrefixes has one element per entry. It decides most steps of a search, from a few cache lines.
+	endPrefixes []keyPrefix
+	bounds      []byte // holds the keys of entries, next to each other
 }
 
 // rangeIndexEntry says that state has the route of the keys from start up to, and not including, end.
@@ -22,15 +25,30 @@ type rangeIndexEntry struct {
 	state      *rangeState
 }
 
+// keyPrefix is the first 16 bytes of a key, padded with zeros. Keys with different prefixes have the same order.
+type keyPrefix struct{ high, low uint64 }
+
+func getKeyPrefix(key []byte) keyPrefix {
+	var padded [16]byte
+	copy(padded[:], key)
+	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (p keyPrefix) isLess(other keyPrefix) bool {
+	return p.high < other.high || p.high == other.high && p.low < other.low
+}
+
 func (x *rangeIndex) reset(tableVersion uint64) {
 	x.tableVersion, x.entries, x.bounds = tableVersion, resetSlice(x.entries), x.bounds[:0]
+	x.endPrefixes = x.endPrefixes[:0]
 }
 
 // findEntry returns the index of the first entry that ends after key.
 func (x *rangeIndex) findEntry(key []byte) int {
-	low, high := 0, len(x.entries)
+	low, high, prefix := 0, len(x.entries), getKeyPrefix(key)
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(x.entries[middle].end, key) <= 0 {
+		middle := (low + high) / 2
+		if end := x.endPrefixes[middle]; end.isLess(prefix) || end == prefix && bytes.Compare(x.entries[middle].end, key) <= 0 {
 			low = middle + 1
 		} else {
 			high = middle
@@ -50,7 +68,9 @@ func (x *rangeIndex) findRange(key []byte) *rangeState {
 // addRange requires that the index has none of the keys from start to end.
 func (x *rangeIndex) addRange(start, end []byte, state *rangeState) {
 	if len(x.entries) < maxIndexedRanges {
-		x.entries = slices.Insert(x.entries, x.findEntry(start), rangeIndexEntry{x.copyBound(start), x.copyBound(end), state})
+		index := x.findEntry(start)
+		x.endPrefixes = slices.Insert(x.endPrefixes, index, getKeyPrefix(end))
+		x.entries = slices.Insert(x.entries, index, rangeIndexEntry{x.copyBound(start), x.copyBound(end), state})
 	}
 }
 

@@ -46,8 +46,8 @@ func (r *replica) hasLostVoter() bool {
 func (l *leadership) updateAbsences() {
 	r, peers := l.replica, l.replica.store.peers
 	d := r.descriptor()
-	if r.index.hasAbsentVoter {
-		r.raft.AdvanceCommit() // It counts if another voter has been lost since.
+	if r.log.Commit < r.log.GetLastIndex() {
+		r.raft.AdvanceCommit() // An absent voter counts if another has been lost since.
 		r.handleRaftChanges()
 	}
 	// One change never both ends an absence and starts another. Until it is applied, both voters would

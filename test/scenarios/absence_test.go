@@ -115,6 +115,21 @@ func TestAbsentVoterCountsOnceAnotherIsLost(t *testing.T) {
 	}
 }
 
+func TestUncommittedAbsenceCommitsOnceAnotherVoterIsLost(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, lost, absent := s.getReplicas(leftKey)
+	appends := s.holdAppends(leftKey, lost)
+	s.SetIsolated(absent, true)
+	s.waitUntil("the leader proposes the absence", appends.hasMatched)
+	s.SetIsolated(absent, false)
+	s.RunFor(500 * time.Millisecond)
+	lost.Destroy()
+	s.RunFor(5 * time.Second)
+	require.Equal(t, leader, s.getLeader(leftKey))
+	s.DeclareLost(lost.GetID())
+	s.requireWriteWithin(leftKey, 2*maxRecoveryDuration)
+}
+
 func TestLiveStoreCannotBeDeclaredLost(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader, follower, _ := s.getReplicas(leftKey)
