@@ -107,7 +107,7 @@ groups:
           summary: "The p99 fsync time of store {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
       - alert: ZephyrCompactionBehind
-        expr: zephyr_store_delta_runs > 20
+        expr: zephyr_store_read_amplification > 20
         for: 15m
         labels: {severity: warning}
         annotations:

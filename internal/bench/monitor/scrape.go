@@ -16,7 +16,7 @@ const (
 	metricResidentBytes  = "zephyr_process_resident_memory_bytes"
 	metricElections      = "zephyr_store_elections_total"
 	metricDataBytes      = "zephyr_store_data_bytes"
-	metricCompactionDebt = "zephyr_store_merge_debt_bytes"
+	metricCompactionDebt = "zephyr_store_compaction_debt_bytes"
 	metricSentMessages   = "zephyr_transport_sent_messages_total"
 	metricSocketWrites   = "zephyr_transport_writes_total"
 	metricReceivedBytes  = "zephyr_transport_received_bytes_total"
