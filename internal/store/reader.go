@@ -29,8 +29,6 @@ const (
 	maxWaitingReads = 16 << 10
 )
 
-func getScanCost(scan *wire.Scan) int { return 4 + int(scan.MaxItems)/32 }
-
 // read is one ReadRequest on its way through the store.
 type read struct {
 	readState
@@ -52,8 +50,9 @@ type readState struct {
 	knownCount int
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
-	cost       int
-	err        error
+	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
+	unitCost, cost int
+	err            error
 }
 
 // reader serves lookups on the loop where it can, and other reads on workers.
@@ -62,6 +61,7 @@ type reader struct {
 	limiter      *admission.FairLimiter
 	trigger      *event.Trigger
 	scans        *scanGate
+	scanCosts    scanCostTable
 	queue        []*read
 	jobCount     int
 	waitingCount int
@@ -230,10 +230,13 @@ func (r *reader) runLoopReads() {
 }
 
 func (r *reader) admit(item *read) {
-	unitCost := item.getUnitCost()
+	item.unitCost = 1
+	if scan := item.request.Scan; scan != nil {
+		item.unitCost = r.scanCosts.estimateCost(item.request.Accounts[0], scan)
+	}
 	for index, key := range item.getKeys() {
-		if r.limiter.TryAcquire(item.request.Accounts[index], unitCost) {
-			item.cost += unitCost
+		if r.limiter.TryAcquire(item.request.Accounts[index], item.unitCost) {
+			item.cost += item.unitCost
 			r.store.load.recordRead(item.replica.leader, key, 1)
 		} else {
 			item.response.ShedIndexes = append(item.response.ShedIndexes, uint32(index))
@@ -245,13 +248,6 @@ func (r *reader) admit(item *read) {
 	}
 	r.store.metrics.countShed(len(item.response.ShedIndexes))
 	r.queue = append(r.queue, item)
-}
-
-func (i *read) getUnitCost() int {
-	if i.request.Scan != nil {
-		return getScanCost(i.request.Scan)
-	}
-	return 1
 }
 
 // forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
@@ -330,7 +326,7 @@ func (r *reader) startJob(job []*read) {
 	}, func(err error) {
 		r.jobCount--
 		for _, item := range job {
-			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.getUnitCost()) })
+			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
 			if r.finish(item, err); item.request.Scan != nil {
 				r.scans.release()
 			}
@@ -383,6 +379,7 @@ func (r *reader) reply(item *read) {
 	item.call.reply(&r.response)
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)
+		r.scanCosts.recordCost(item.request.Accounts[0], int(page.Cost))
 		// The leader serves only its share of the scans, so each stands for one per replica.
 		r.store.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.descriptor().Replicas))
 	}
