@@ -6,6 +6,8 @@
 package listing
 
 import (
+	"math"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -22,28 +24,30 @@ const (
 	userMetadataField = 7
 )
 
-// targetPageBytes spreads a page's header over many objects, and keeps its builder in the CPU's cache.
-const targetPageBytes = 16 << 10
+// A page ends at targetPageBytes before encoding. That spreads its header over many objects, and keeps
+// its builder in the CPU's cache. With a limit on the encoded size, the builder would measure after each object.
+const targetPageBytes = 32 << 10
 
 // Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
 type Writer struct {
 	items []byte
 	// builder has the objects that follow those in items.
-	builder     page.Builder
-	encodedPage []byte
+	builder      page.Builder
+	builderBytes int
+	encodedPage  []byte
 }
 
 // Reset starts an empty list of items, which overwrites buffer if it fits.
 func (w *Writer) Reset(buffer []byte) {
 	w.items = buffer[:0]
-	w.builder.Reset(targetPageBytes)
+	w.resetBuilder()
 }
 
 // AddObject adds a stored record, whose key is above those of all earlier objects.
 func (w *Writer) AddObject(storageKey, value []byte) {
-	if !w.builder.Add(storageKey, value, false) {
+	w.builder.Add(storageKey, value, false)
+	if w.builderBytes += len(storageKey) + len(value); w.builderBytes >= targetPageBytes || w.builder.Len() == page.MaxRecords {
 		w.flushBuilder()
-		w.builder.Add(storageKey, value, false)
 	}
 }
 
@@ -70,8 +74,13 @@ func (w *Writer) flushBuilder() {
 	if w.builder.Len() > 0 {
 		w.encodedPage = w.builder.Finish(w.encodedPage[:0])
 		w.items = appendBytesField(w.items, pagesField, w.encodedPage)
-		w.builder.Reset(targetPageBytes)
+		w.resetBuilder()
 	}
+}
+
+func (w *Writer) resetBuilder() {
+	w.builder.Reset(math.MaxInt)
+	w.builderBytes = 0
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {
