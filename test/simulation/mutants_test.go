@@ -213,7 +213,7 @@ var mutants = []mutant{
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutants, leaseMutants) {
+	for _, m := range slices.Concat(mutants, leaseMutants, tableMutants) {
 		assert.NoError(t, mutation.Check(t.Context(), m.mutations...), m.name)
 	}
 }
@@ -224,7 +224,7 @@ func TestMutantsFail(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants")
 	}
-	for _, m := range slices.Concat(mutants, leaseMutants) {
+	for _, m := range slices.Concat(mutants, leaseMutants, tableMutants) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			arguments := []string{"-vet=off", "-timeout=0", "./" + m.testPackage, "-failfast"}
