@@ -305,7 +305,7 @@ func TestParseNameAcceptsOnlyFormattedNames(t *testing.T) {
 	number, isTable := ParseName(FormatName(123456789012))
 	require.True(t, isTable)
 	require.EqualValues(t, 123456789012, number)
-	for _, name := range []string{"00000001", "1.table", "00000001.table", ".table"} {
+	for _, name := range []string{"00000001", "1.table", "00000001.sst", ".table"} {
 		_, isTable := ParseName(name)
 		require.False(t, isTable, name)
 	}
