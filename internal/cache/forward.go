@@ -16,7 +16,7 @@ const maxHopCount = 3
 // request that cannot be forwarded is served through whichever route is known or can be looked up.
 func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	router := o.worker.router
-	o.target = router.findRange(key)
+	o.target, o.routesVersion = router.findRange(key), router.routes.GetVersion()
 	if cell := router.findForeignCell(key, o.target); cell != nil && o.hopCount < maxHopCount {
 		if peer := router.pickCache(cell, keyHash); peer != nil {
 			o.task.forwardTo(peer)
@@ -65,4 +65,14 @@ func (o *operation) abandonForward(cause string) {
 	o.recordUncertainAttempt()
 	o.isWaitingForLeader = false
 	o.retryLater(cause)
+}
+
+// hasLeaderChanged reports whether a call for the leader of key, which routeKey has routed, would no
+// longer go to store.
+func (o *operation) hasLeaderChanged(key []byte, store *storeClient) bool {
+	target := o.target
+	if router := o.worker.router; o.routesVersion != router.routes.GetVersion() {
+		target = router.findRange(key) // a key that had a route always has one
+	}
+	return target.pickLeader() != store
 }

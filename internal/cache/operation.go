@@ -51,8 +51,9 @@ type operationState struct {
 	arrivedAt time.Duration
 	pollIndex int
 
-	// target is the range of the latest attempt, or nil.
-	target *rangeState
+	// target is the range of the latest attempt, or nil. It comes from routesVersion of the routing table.
+	target        *rangeState
+	routesVersion uint64
 	// forwardPeer is set while the current attempt is at another cell.
 	forwardPeer *rpc.Peer
 	// lastFailure says why the latest attempt ended. It explains a timeout.

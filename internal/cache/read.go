@@ -233,7 +233,7 @@ func (r *read) fallBack(reason fallbackReason) {
 // pollAttempt implements task.
 func (r *read) pollAttempt(now time.Duration) {
 	if r.isFallback {
-		if r.worker.router.hasLeaderChanged(r.key, r.fetch.store) {
+		if r.hasLeaderChanged(r.key, r.fetch.store) {
 			r.isWaitingForLeader = true
 			r.retryNow("the leader has changed or is unresponsive")
 		}

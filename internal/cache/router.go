@@ -80,11 +80,6 @@ func (r *router) findRange(key []byte) *rangeState {
 	return state
 }
 
-// hasLeaderChanged reports whether a call for key's leader would no longer go to store.
-func (r *router) hasLeaderChanged(key []byte, store *storeClient) bool {
-	return r.findRange(key).pickLeader() != store // a key that had a route always has one
-}
-
 // findForeignCell returns the other cell that probably holds key, or nil. state is the result of
 // findRange. A local route overrules the span map until its replicas have denied it.
 func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {

@@ -110,7 +110,7 @@ func (w *write) startAttempt() {
 
 // pollAttempt implements task. A paused or isolated leader sends no error.
 func (w *write) pollAttempt(now time.Duration) {
-	if now-w.arrivedAt >= maxPollInterval && w.worker.router.hasLeaderChanged(w.encoded.Key, w.store) {
+	if now-w.arrivedAt >= maxPollInterval && w.hasLeaderChanged(w.encoded.Key, w.store) {
 		w.recordUncertainAttempt()
 		w.isWaitingForLeader = true
 		w.retryNow("the leader has changed or is unresponsive")

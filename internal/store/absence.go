@@ -23,7 +23,7 @@ import (
 
 // isIgnored reports whether the votes and acknowledgements of a replica must not reach Raft's count.
 func (r *replica) isIgnored(replicaID uint32) bool {
-	if !r.index.hasAbsentVoter && len(r.log.changes) == 0 {
+	if !r.mayHaveAbsentVoter() {
 		return false
 	}
 	isAbsent := false
@@ -32,6 +32,8 @@ func (r *replica) isIgnored(replicaID uint32) bool {
 	}
 	return isAbsent && !r.hasLostVoter()
 }
+
+func (r *replica) mayHaveAbsentVoter() bool { return r.index.hasAbsentVoter || len(r.log.changes) > 0 }
 
 func (r *replica) hasLostVoter() bool {
 	for d := range r.log.listDescriptors(r.descriptor()) {
@@ -45,11 +47,14 @@ func (r *replica) hasLostVoter() bool {
 // updateAbsences proposes a descriptor that matches the voters' liveness.
 func (l *leadership) updateAbsences() {
 	r, peers := l.replica, l.replica.store.peers
-	d := r.descriptor()
 	if r.log.Commit < r.log.GetLastIndex() {
 		r.raft.AdvanceCommit() // An absent voter counts if another has been lost since.
 		r.handleRaftChanges()
 	}
+	if !r.index.hasAbsentVoter && r.areAllMembersLive() {
+		return
+	}
+	d := r.descriptor()
 	// One change never both ends an absence and starts another. Until it is applied, both voters would
 	// be ignored, and it could not commit.
 	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.isLive(member.Store.Id) }
@@ -74,6 +79,9 @@ func (l *leadership) updateAbsences() {
 func (s *Store) listBlockingVoters() (stores []*wire.Member) {
 	isLive := func(member *wire.Replica) bool { return s.peers.isLive(member.Store.Id) }
 	for _, r := range s.scheduler.ticking {
+		if !r.mayHaveAbsentVoter() {
+			continue
+		}
 		for d := range r.log.listDescriptors(r.descriptor()) {
 			if !slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent) || !routing.HasQuorum(d, isLive) ||
 				routing.HasQuorum(d, func(member *wire.Replica) bool { return isLive(member) && !member.IsAbsent }) {

@@ -145,13 +145,10 @@ func (t *applyTask) finish(entries []jobEntry) {
 	r.acceptTransfer()
 	r.store.reader.retryWaitingReads(r)
 	if l := r.leader; l != nil {
-		wasEstablished := l.isEstablished
-		if !wasEstablished && r.getApplied().Term() == l.term {
+		if !l.isEstablished && r.getApplied().Term() == l.term {
 			l.establish()
 		}
-		if t.isAdmin || l.reconfiguration != nil || !wasEstablished {
-			l.advanceReconfiguration()
-		}
+		l.advanceReconfiguration()
 		r.store.proposer.schedule(l)
 	}
 }

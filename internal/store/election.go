@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -26,7 +28,7 @@ type electionTimer struct {
 	// isTransferVote means that the replica is the candidate of a transfer, or was asked to vote for it.
 	isTransferVote bool
 	// transfer is a MsgTimeoutNow that waits until the entries up to transferIndex are applied, so that
-	// the new leader can take writes at once.
+	// the new leader can take writes at once. It is dropped if the leader proposes again meanwhile.
 	transfer      *raft.Message
 	transferIndex uint64
 }
@@ -122,8 +124,13 @@ func (r *replica) isFirstCandidate() bool {
 	return len(candidates) > 0 && candidates[r.getRangeID()%uint64(len(candidates))] == r.id
 }
 
+func (r *replica) areAllMembersLive() bool {
+	return !slices.ContainsFunc(r.index.addresses, func(member memberAddress) bool { return !r.store.peers.isLive(member.storeID) })
+}
+
 func (r *replica) hasLiveQuorum() bool {
-	return routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
+	return r.areAllMembersLive() ||
+		routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
 }
 
 // acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.

@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // With hundreds of ranges, a replica has left the CPU's cache by the time of its next event, and each
@@ -17,6 +18,7 @@ type descriptorIndex struct {
 	summary        wire.Descriptor
 	addresses      []memberAddress
 	hasAbsentVoter bool
+	isSettled      bool
 	// These back addresses and the keys, if they are large enough.
 	addressStorage [minReplicaCount]memberAddress
 	keyStorage     [128]byte
@@ -31,6 +33,7 @@ func (x *descriptorIndex) update(d *wire.Descriptor) {
 		FrozenFor: d.FrozenFor, Witnesses: d.Witnesses,
 	}
 	x.addresses, x.hasAbsentVoter = x.addressStorage[:0], slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent)
+	x.isSettled = routing.IsSettled(d)
 	for _, member := range d.Replicas {
 		x.addresses = append(x.addresses, memberAddress{member.Id, member.GetStore().GetId()})
 	}

@@ -49,11 +49,11 @@ func (l *leadership) handleUnfreeze(c call, evidence *wire.Descriptor) {
 // replica shows. It makes the same two requests, whose receivers check all preconditions, so it is
 // as safe as a late or repeated request of a controller.
 func (l *leadership) resumeAbandonedMerge() {
-	s, d := l.replica.store, l.replica.descriptor()
-	if d.FrozenFor == nil {
+	if l.replica.getSummary().FrozenFor == nil {
 		l.frozenTicks = 0
 		return
 	}
+	s, d := l.replica.store, l.replica.descriptor()
 	l.frozenTicks++
 	left := s.replicas.findBefore(d.StartKey)
 	switch {

@@ -181,6 +181,9 @@ func (r *replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 		r.isolateDivergedLog(message.Term)
 		return
 	}
+	if len(message.Entries) > 0 {
+		r.election.transfer = nil // A campaign would depose the leader, and then lose for lack of its entries.
+	}
 	r.step(message)
 	if replicatedIndex > r.replicatedIndex {
 		r.replicatedIndex = replicatedIndex

@@ -76,10 +76,10 @@ func (l *leadership) advanceReconfiguration() {
 	if l.reconfiguration != nil && l.reconfiguration.call.deadline <= r.store.loop.Now() {
 		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
-	d := r.descriptor()
-	if l.reconfiguration == nil && (d.FrozenFor != nil || routing.IsSettled(d)) || !l.canPropose() {
+	if l.reconfiguration == nil && (r.index.isSettled || r.getSummary().FrozenFor != nil) || !l.canPropose() {
 		return
 	}
+	d := r.descriptor()
 	if isJoint(d) {
 		l.leaveJointConfiguration()
 		return

@@ -149,3 +149,26 @@ func TestLeaderWithBlockedGateTransfersLeadership(t *testing.T) {
 	}
 	require.NotSame(t, leader, s.getLeader(leftKey))
 }
+
+func TestAbandonedTransferStartsNoElection(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, successor, _ := s.getReplicas(leftKey)
+	route := s.getRoute(leftKey)
+	s.putValue(leftKey)
+	s.RunFor(5 * time.Millisecond)
+
+	// Only the job that applies this write is slow, and it outlasts the transfer.
+	successor.Process.SetWorkDelay(simloop.Interval{Min: 3 * time.Second, Max: 3 * time.Second})
+	requests := s.observeRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgTimeoutNow) })
+	s.startReconfiguration(route, &wire.Reconfigure{LeaderStoreId: successor.GetID()}, callTimeout)
+	s.RunFor(30 * time.Millisecond)
+	successor.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	require.True(t, requests.hasMatched())
+
+	votes := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == route.Range.RangeId && m.hasType(raft.MsgVote) })
+	s.RunFor(1500 * time.Millisecond)
+	s.putValue(leftKey)
+	s.RunFor(3 * time.Second)
+	require.False(t, votes.hasMatched())
+	require.Equal(t, leader, s.getLeader(leftKey))
+}

@@ -54,6 +54,20 @@ func TestFollowerBehindSlowLinkCatchesUpWithoutSuspectingItsLeader(t *testing.T)
 	require.False(t, suspicions.hasMatched())
 }
 
+func TestReadIndexRoundPassesTheAppendsOnASlowLink(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, slow, other := s.getReplicas(leftKey)
+	latest, d := s.putValue(leftKey), s.getRoute(leftKey).Range
+	s.SetLinkBandwidth(leader.Address, slow.Address, slowLinkBytesPerSecond)
+	s.putLargeObjects(250, 0)
+
+	s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == d.RangeId && m.isTo(other) && m.ReadRound > 0 })
+	startedAt := s.Now()
+	s.requireValue(s.startReadIndexRead(leader, d, leftKey), latest)
+	require.Less(t, s.Now()-startedAt, 100*time.Millisecond)
+	s.SetLinkBandwidth(leader.Address, slow.Address, 0)
+}
+
 func TestMoveOverSlowLinkEndsUnderWrites(t *testing.T) {
 	s := newScenario(t, simulation.Options{StoreCount: 4})
 	leader, follower, _ := s.getReplicas(leftKey)

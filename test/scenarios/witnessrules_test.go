@@ -164,3 +164,25 @@ func TestListChecksEveryRangeThatItCrosses(t *testing.T) {
 	require.NoError(t, listing.Unmarshal(s.requireSuccess(call).GetListReply().Items, page))
 	require.EqualValues(t, latest, page.Objects[1].Size)
 }
+
+// A restarted witness has forgotten that it acknowledged the entry, which may still commit.
+func TestInitializationCoversUncommittedEntries(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	_, first, second := s.getReplicas(leftKey)
+	rangeID, restarted := s.getRangeID(leftKey), s.GetNodes(1, simulation.RoleWitness)[0]
+	appends := s.holdRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == rangeID && (m.isTo(first) || m.isTo(second)) && len(m.Entries) > 0
+	})
+	s.startWrite(s.writer, s.newWrite(leftKey))
+	s.waitUntil("the write is proposed", appends.hasMatched)
+
+	responses := s.observeMessages(func(p *simloop.Packet) bool { return p.To == restarted.Address && p.Message.GetInitResponse() != nil })
+	restarted.Kill()
+	restarted.Start()
+	s.waitUntil("the witness is ready", restarted.IsReady)
+	s.initializeWitnesses(rightKey)
+	require.True(t, responses.hasMatched())
+	require.GreaterOrEqual(t, responses.packets[0].Message.GetInitResponse().Tags[0].Position, appends.raftMessages[0].Entries[0].Position)
+	appends.stop()
+}

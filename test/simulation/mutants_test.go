@@ -41,7 +41,7 @@ var mutants = []mutant{
 		"s.initializer.request(state)\n\t\tstate.raiseFloor(routing.InitialPosition)")},
 	{"no-recording-before-initialization", simulationPackage, replace("witness/tagset.go", "if state == nil {", "if state == nil || !state.isInitialized {")},
 	{"no-nonce", simulationPackage, replace("witness/initializer.go", "state.nonce == answer.Nonce && ", "")},
-	{"initialization-from-commit-index", simulationPackage, replace("store/readindex.go", "lastPosition: r.log.GetLastPosition()",
+	{"initialization-from-commit-index", scenariosPackage, replace("store/readindex.go", "lastPosition: r.log.GetLastPosition()",
 		"lastPosition: routing.NewPosition(l.term, r.log.Commit)")},
 	{"initialization-without-read-index", simulationPackage, replace("store/readindex.go", "\tr.leader.confirm(func(c confirmation) {",
 		"\treply(r.log.GetLastPosition())\n\tr.leader.confirm(func(c confirmation) {")},

@@ -19,5 +19,6 @@ var raftMutants = []mutant{
 	{"earlier-read-round-counts", raftPackage, replace("store/raft/replication.go", "max(follower.readRound, m.ReadRound)", "n.readRound")},
 	{"unapplied-configuration-is-ignored", "internal/store", replace("store/configuration.go", "isCommitted && !hasSameRaftMembers", "!isCommitted && !hasSameRaftMembers")},
 	{"loss-does-not-advance-commit", scenariosPackage, replace("store/absence.go", "r.log.Commit < r.log.GetLastIndex()", "r.index.hasAbsentVoter")},
+	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/raftmessage.go", "r.election.transfer = nil // A", "// A")},
 	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/peerset.go", "\toutbox := &p.control\n", "outbox := &p.control\nisBulk = false\n")},
 }

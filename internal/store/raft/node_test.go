@@ -229,3 +229,13 @@ func TestReplicationAllocatesNothing(t *testing.T) {
 	}))
 	require.EqualValues(t, 103, nodes[0].log.Commit)
 }
+
+func TestResponsesOfAnEarlierTermDoNotCount(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.elect(1).restart()
+	leader := g.elect(2)
+	leader.Propose([]byte("a"))
+	leader.sync()
+	g.deliver(Message{Type: MsgAppendResponse, From: 3, To: 2, Term: leader.log.Term - 1, Index: leader.log.GetLastIndex()})
+	require.Less(t, leader.log.Commit, leader.log.GetLastIndex())
+}
