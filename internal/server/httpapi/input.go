@@ -50,14 +50,11 @@ func (c strictJSONCodec) Marshal(value any) ([]byte, error) { return c.MarshalAp
 
 // MarshalAppend lets Connect reuse its buffers.
 func (strictJSONCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
-	switch message := value.(type) {
-	case *zephyrv1.ListResponse:
-		return appendPageJSON(buffer, message)
-	case proto.Message:
-		return protojson.MarshalOptions{}.MarshalAppend(buffer, message)
-	default:
+	message, ok := value.(proto.Message)
+	if !ok {
 		return nil, fmt.Errorf("%T is not a protobuf message", value)
 	}
+	return appendResponseJSON(buffer, message)
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, value any) error {

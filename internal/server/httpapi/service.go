@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -20,6 +19,8 @@ const (
 	metadataEntryBytes = 64
 	// A reply is held as the backend's message, and in the codec's buffer, which is up to twice as large.
 	replyCopyCount = 3
+	// typicalExpansion is by how much the items of a LIST reply grow when their objects are decompressed.
+	typicalExpansion = 3
 )
 
 // service implements zephyrv1connect.MetadataServiceHandler.
@@ -30,15 +31,12 @@ func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetR
 	if err != nil {
 		return nil, err
 	}
-	object, err := decodeObject(request.Msg.Key, reply.GetGetReply().GetValue())
-	if err != nil {
-		return nil, err
-	}
-	if object == nil {
+	value := reply.GetGetReply().GetValue()
+	if len(value) == 0 {
 		return nil, connect.NewError(connect.CodeNotFound,
 			fmt.Errorf("key %q does not exist in bucket %q", request.Msg.Key, request.Msg.Bucket))
 	}
-	return connect.NewResponse(&zephyrv1.GetResponse{Object: object}), nil
+	return connect.NewResponse(setEncodedFields(&zephyrv1.GetResponse{}, appendObjectField(nil, objectField, request.Msg.Key, value))), nil
 }
 
 func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutRequest]) (*connect.Response[zephyrv1.PutResponse], error) {
@@ -48,20 +46,9 @@ func (s service) Put(ctx context.Context, request *connect.Request[zephyrv1.PutR
 		return nil, err
 	}
 	result := reply.GetWriteReply()
-	previous, err := decodeObject(put.Key, result.GetPrevious())
-	if err != nil {
-		return nil, err
-	}
-	object := &zephyrv1.Object{
-		Key:          put.Key,
-		Version:      result.GetVersion(),
-		Size:         put.Size,
-		Checksum:     put.Checksum,
-		Location:     put.Location,
-		ModifiedAt:   timestamppb.New(time.Unix(0, result.GetModifiedUnixNanoseconds())),
-		UserMetadata: put.UserMetadata,
-	}
-	return connect.NewResponse(&zephyrv1.PutResponse{Object: object, Previous: previous}), nil
+	value := keys.AppendValue(nil, result.GetVersion(), result.GetModifiedUnixNanoseconds(), keys.AppendBody(nil, put))
+	fields := appendObjectField(appendObjectField(nil, objectField, put.Key, value), putPreviousField, put.Key, result.GetPrevious())
+	return connect.NewResponse(setEncodedFields(&zephyrv1.PutResponse{}, fields)), nil
 }
 
 func (s service) Delete(
@@ -71,11 +58,8 @@ func (s service) Delete(
 	if err != nil {
 		return nil, err
 	}
-	previous, err := decodeObject(request.Msg.Key, reply.GetWriteReply().GetPrevious())
-	if err != nil {
-		return nil, err
-	}
-	return connect.NewResponse(&zephyrv1.DeleteResponse{Previous: previous}), nil
+	fields := appendObjectField(nil, deletePreviousField, request.Msg.Key, reply.GetWriteReply().GetPrevious())
+	return connect.NewResponse(setEncodedFields(&zephyrv1.DeleteResponse{}, fields)), nil
 }
 
 func (s service) List(
@@ -93,7 +77,7 @@ func (s service) List(
 	if !getReservation(ctx).tryGrow(replyCopyCount * max(0, len(decoded)-len(items))) {
 		return nil, newMemoryError()
 	}
-	return connect.NewResponse(newEncodedPage(decoded, reply.GetListReply().GetNextPageToken())), nil
+	return connect.NewResponse(setEncodedFields(&zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}, decoded)), nil
 }
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.
@@ -133,15 +117,4 @@ func estimateReplyBytes(request *wire.Message) int {
 		return keys.EstimatePageBytes(list)
 	}
 	return keys.MaxObjectBytes
-}
-
-// decodeObject returns nil for the empty value of a missing key.
-func decodeObject(key string, value []byte) (object *zephyrv1.Object, err error) {
-	if len(value) > 0 {
-		object = &zephyrv1.Object{Key: key}
-		if err := object.UnmarshalVT(value); err != nil {
-			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("decode the value of key %q: %w", key, err))
-		}
-	}
-	return object, nil
 }

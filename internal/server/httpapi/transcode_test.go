@@ -8,10 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 	"pgregory.net/rapid"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 func drawObject(t *rapid.T) *zephyrv1.Object {
@@ -28,7 +30,7 @@ func drawObject(t *rapid.T) *zephyrv1.Object {
 }
 
 func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
-	require.Equal(t, userMetadataField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
+	require.Equal(t, keys.UserMetadataField, new(zephyrv1.Object).ProtoReflect().Descriptor().Fields().Len(), "writeObject must write every field")
 	rapid.Check(t, func(t *rapid.T) {
 		// The items of a real page are interleaved, as are those of concatenated parts.
 		var items []byte
@@ -44,20 +46,40 @@ func TestPageJSONEqualsTheProtobufMapping(t *testing.T) {
 		require.NoError(t, page.UnmarshalVT(items))
 		expected, err := protojson.Marshal(page)
 		require.NoError(t, err)
-		actual, err := appendPageJSON(nil, newEncodedPage(items, page.NextPageToken))
+		actual, err := appendResponseJSON(nil, setEncodedFields(&zephyrv1.ListResponse{NextPageToken: page.NextPageToken}, items))
 		require.NoError(t, err)
 		require.JSONEq(t, string(expected), string(actual))
 	})
 }
 
+func TestObjectResponsesEqualTheProtobufMapping(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		object, previous := drawObject(t), drawObject(t)
+		if rapid.Bool().Draw(t, "is_new") {
+			previous = nil
+		}
+		for _, response := range []proto.Message{
+			&zephyrv1.GetResponse{Object: object}, &zephyrv1.PutResponse{Object: object, Previous: previous}, &zephyrv1.DeleteResponse{Previous: previous},
+		} {
+			fields, err := proto.Marshal(response)
+			require.NoError(t, err)
+			expected, err := protojson.Marshal(response)
+			require.NoError(t, err)
+			actual, err := appendResponseJSON(nil, setEncodedFields(response.ProtoReflect().New().Interface(), fields))
+			require.NoError(t, err)
+			require.JSONEq(t, string(expected), string(actual))
+		}
+	})
+}
+
 func TestMalformedPageIsAnError(t *testing.T) {
 	for items, expected := range map[string]string{
-		"\x0a\x05\x0a":     "decode the page",
-		"\x0a\x01\x10":     "decode the page",
-		"\x80":             "decode the page",
+		"\x0a\x05\x0a":     "malformed protobuf",
+		"\x0a\x01\x10":     "malformed protobuf",
+		"\x80":             "malformed protobuf",
 		"\x12\x02\xff\xfe": "invalid UTF-8",
 	} {
-		_, err := appendPageJSON(nil, newEncodedPage([]byte(items), ""))
+		_, err := appendResponseJSON(nil, setEncodedFields(&zephyrv1.ListResponse{}, []byte(items)))
 		require.ErrorContains(t, err, expected)
 	}
 }

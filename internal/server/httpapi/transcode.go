@@ -1,0 +1,207 @@
+package httpapi
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// Field numbers of the responses to Get, Put and Delete.
+const (
+	objectField         = 1
+	putPreviousField    = 2
+	deletePreviousField = 1
+)
+
+// setEncodedFields gives response fields that stay encoded, as its unknown fields. The binary codec
+// copies those, and appendResponseJSON transcodes them. Decoding objects and encoding them again would
+// cost several times as much as reading them from the store.
+func setEncodedFields[Response proto.Message](response Response, fields []byte) Response {
+	response.ProtoReflect().SetUnknown(fields)
+	return response
+}
+
+// appendObjectField appends the zephyr.v1.Object of key and its stored value, unless that is empty.
+func appendObjectField(buffer []byte, number protowire.Number, key string, value []byte) []byte {
+	if len(value) == 0 {
+		return buffer
+	}
+	size := protowire.SizeTag(keys.KeyField) + protowire.SizeBytes(len(key)) + len(value)
+	buffer = slices.Grow(buffer, protowire.SizeTag(number)+protowire.SizeBytes(size))
+	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, number, protowire.BytesType), uint64(size))
+	buffer = protowire.AppendString(protowire.AppendTag(buffer, keys.KeyField, protowire.BytesType), key)
+	return append(buffer, value...)
+}
+
+// appendResponseJSON appends the protobuf JSON mapping of response. One of MetadataService must be a
+// result of setEncodedFields.
+func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
+	fields := response.ProtoReflect().GetUnknown()
+	// Field names and base64 make JSON up to about twice as long. Growing step by step would copy it often.
+	w := jsonWriter{buffer: append(slices.Grow(buffer, 2*len(fields)), '{')}
+	switch response := response.(type) {
+	case *zephyrv1.GetResponse:
+		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
+	case *zephyrv1.PutResponse:
+		w.writeField(fields, objectField, `"object":`, "", w.writeObject)
+		w.writeField(fields, putPreviousField, `"previous":`, "", w.writeObject)
+	case *zephyrv1.DeleteResponse:
+		w.writeField(fields, deletePreviousField, `"previous":`, "", w.writeObject)
+	case *zephyrv1.ListResponse:
+		w.writeField(fields, keys.ObjectsField, `"objects":[`, "]", w.writeObject)
+		w.writeField(fields, keys.CommonPrefixesField, `"commonPrefixes":[`, "]", w.writeString)
+		if response.NextPageToken != "" {
+			w.beginElement(`"nextPageToken":`)
+			w.writeString([]byte(response.NextPageToken))
+		}
+	default:
+		return protojson.MarshalOptions{}.MarshalAppend(buffer, response)
+	}
+	return append(w.buffer, '}'), w.err
+}
+
+// jsonWriter transcodes encoded messages. After an error its buffer is not valid JSON.
+type jsonWriter struct {
+	buffer []byte
+	err    error
+}
+
+func (w *jsonWriter) requireValid(isValid bool) {
+	if !isValid {
+		w.err = errors.New("the reply has a malformed protobuf encoding")
+	}
+}
+
+// beginElement writes a comma, unless the enclosing array or object is empty, and then text.
+func (w *jsonWriter) beginElement(text string) {
+	if last := w.buffer[len(w.buffer)-1]; last != '{' && last != '[' {
+		w.buffer = append(w.buffer, ',')
+	}
+	w.buffer = append(w.buffer, text...)
+}
+
+// writeField writes each occurrence of a field of message, or nothing if it has none.
+func (w *jsonWriter) writeField(message []byte, number protowire.Number, opening, closing string, writeElement func([]byte)) {
+	reader := keys.FieldReader{Rest: message}
+	for reader.ReadNext() {
+		if reader.Number == number {
+			w.beginElement(opening)
+			writeElement(reader.Data)
+			opening = ""
+		}
+	}
+	if w.requireValid(!reader.IsMalformed); opening == "" {
+		w.buffer = append(w.buffer, closing...)
+	}
+}
+
+func (w *jsonWriter) writeObject(object []byte) {
+	w.buffer = append(w.buffer, '{')
+	for reader := (keys.FieldReader{Rest: object}); reader.ReadNext(); {
+		switch reader.Number {
+		case keys.KeyField:
+			w.beginElement(`"key":`)
+			w.writeString(reader.Data)
+		case keys.VersionField:
+			w.writeInteger(`"version":"`, reader.Integer)
+		case keys.SizeField:
+			w.writeInteger(`"size":"`, reader.Integer)
+		case keys.ChecksumField:
+			w.writeBytes(`"checksum":"`, reader.Data)
+		case keys.LocationField:
+			w.writeBytes(`"location":"`, reader.Data)
+		case keys.ModifiedAtField:
+			w.writeTimestamp(`"modifiedAt":"`, reader.Data)
+		}
+	}
+	w.writeField(object, keys.UserMetadataField, `"userMetadata":{`, "}", w.writeMapEntry)
+	w.buffer = append(w.buffer, '}')
+}
+
+func (w *jsonWriter) writeMapEntry(entry []byte) {
+	name, value, isValid := keys.DecodeMapEntry(entry)
+	w.requireValid(isValid)
+	w.writeString(name)
+	w.buffer = append(w.buffer, ':')
+	w.writeString(value)
+}
+
+func (w *jsonWriter) writeInteger(opening string, value uint64) {
+	w.beginElement(opening)
+	w.buffer = append(strconv.AppendUint(w.buffer, value, 10), '"')
+}
+
+func (w *jsonWriter) writeBytes(opening string, value []byte) {
+	w.beginElement(opening)
+	w.buffer = append(base64.StdEncoding.AppendEncode(w.buffer, value), '"')
+}
+
+// writeTimestamp writes 0, 3, 6 or 9 fractional digits, as the mapping requires.
+func (w *jsonWriter) writeTimestamp(opening string, timestamp []byte) {
+	decoded, isValid := keys.DecodeTimestamp(timestamp)
+	w.requireValid(isValid)
+	w.beginElement(opening)
+	w.buffer = decoded.AppendFormat(w.buffer, time.RFC3339)
+	w.buffer = w.buffer[:len(w.buffer)-len("Z")]
+	if nanoseconds := int64(decoded.Nanosecond()); nanoseconds != 0 {
+		// The leading 1 keeps the fraction's leading zeros, and becomes the decimal point.
+		fraction, pointIndex := 1e9+nanoseconds, len(w.buffer)
+		for fraction%1000 == 0 && fraction > 0 {
+			fraction /= 1000
+		}
+		w.buffer = strconv.AppendInt(w.buffer, fraction, 10)
+		w.buffer[pointIndex] = '.'
+	}
+	w.buffer = append(w.buffer, `Z"`...)
+}
+
+func (w *jsonWriter) writeString(text []byte) {
+	const hexDigits = "0123456789abcdef"
+	if !utf8.Valid(text) {
+		w.err = fmt.Errorf("the reply has invalid UTF-8 in %q", text)
+	}
+	w.buffer = append(w.buffer, '"')
+	for {
+		index := findEscapeIndex(text)
+		if w.buffer = append(w.buffer, text[:index]...); index == len(text) {
+			break
+		}
+		if character := text[index]; character < ' ' {
+			w.buffer = append(w.buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
+		} else {
+			w.buffer = append(w.buffer, '\\', character)
+		}
+		text = text[index+1:]
+	}
+	w.buffer = append(w.buffer, '"')
+}
+
+// findEscapeIndex returns the index of the first byte that a JSON string must escape, or len(text).
+func findEscapeIndex(text []byte) (index int) {
+	const ones = 0x0101010101010101
+	for ; index+8 <= len(text); index += 8 {
+		word := binary.LittleEndian.Uint64(text[index:])
+		// A subtraction sets the high bit of the first ASCII byte that is below its operand.
+		borrows := (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+		if matches := borrows &^ word & (0x80 * ones); matches != 0 {
+			return index + bits.TrailingZeros64(matches)/8
+		}
+	}
+	for index < len(text) && text[index] >= ' ' && text[index] != '"' && text[index] != '\\' {
+		index++
+	}
+	return index
+}
