@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/h2server"
 )
 
 const (
@@ -20,10 +21,6 @@ const (
 	freeInputBytes       = 4 << 10
 	maxPendingInputBytes = 256 << 10
 	decodedInputFactor   = 4
-
-	maxFrameBytes = 16 << 10
-	// receiveWindowBytes bounds the request bodies of one HTTP/2 connection that no handler has read.
-	receiveWindowBytes = 256 << 10
 )
 
 // LimitServer makes the connections and requests of server count against budgets, and returns the
@@ -31,9 +28,7 @@ const (
 // once it has shown a certificate, or without TLS at once.
 func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, clients *budget.Budget) net.Listener {
 	server.Handler = limitRequests(server.Handler)
-	server.HTTP2 = &http.HTTP2Config{
-		MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
-	}
+	h2server.Install(server)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
 	}
@@ -129,6 +124,12 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	defer c.mutex.Unlock()
 	c.setPendingInput(c.pendingInputBytes + count)
 	return count, err
+}
+
+// Write records the wait also for output that has outlived its handler.
+func (c *connection) Write(data []byte) (int, error) {
+	defer c.endWait(c.beginWait())
+	return c.TCPConn.Write(data)
 }
 
 func (c *connection) setPendingInput(byteCount int) {

@@ -11,12 +11,14 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
@@ -134,6 +136,10 @@ func (n *Node) handlePartition(writer http.ResponseWriter, request *http.Request
 func restrictToAdmin(adminRoutes *http.ServeMux, next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, "/"+zephyrv1connect.MetadataServiceName+"/") {
+			next.ServeHTTP(writer, request) // A failed lookup in adminRoutes would be 3% of the cost of a Get.
+			return
+		}
 		switch _, pattern := adminRoutes.Handler(request); {
 		case pattern == "":
 			next.ServeHTTP(writer, request)

@@ -1,0 +1,128 @@
+package h2server
+
+import (
+	"bytes"
+	"net"
+	"runtime"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// outputBytes is the pending output from which a response waits. It is the size of a TLS record.
+const outputBytes = 16 << 10
+
+// outputBuffers spares idle connections a buffer.
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// output collects the frames of a connection for its writer goroutine. All methods but writeTo need the mutex.
+type output struct {
+	// framer writes to pending. It fails only for invalid arguments, so its callers ignore its errors.
+	framer *http2.Framer
+	// encoder writes to headerBlock.
+	encoder     *hpack.Encoder
+	headerBlock bytes.Buffer
+
+	mutex *sync.Mutex
+	// pending is nil if it would be empty.
+	pending    *bytes.Buffer
+	hasPending sync.Cond
+	// hasRoom wakes one waiter, which wakes the next. A broadcast would wake hundreds for the room of two.
+	hasRoom sync.Cond
+	// isShared is set while several streams are open, so that more frames may soon follow.
+	isShared bool
+	isClosed bool
+}
+
+func (o *output) initialize(mutex *sync.Mutex) {
+	o.mutex, o.hasPending.L, o.hasRoom.L = mutex, mutex, mutex
+	o.framer, o.encoder = http2.NewFramer(o, nil), hpack.NewEncoder(&o.headerBlock)
+}
+
+// Write implements io.Writer for framer. It never waits.
+func (o *output) Write(frame []byte) (int, error) {
+	if o.isClosed {
+		return len(frame), nil
+	}
+	if o.pending == nil {
+		o.pending = outputBuffers.Get().(*bytes.Buffer)
+		o.hasPending.Signal()
+	}
+	return o.pending.Write(frame)
+}
+
+// getRoom returns the bytes that a response may still add, which may be negative.
+func (o *output) getRoom() int {
+	if o.pending == nil || o.isClosed {
+		return outputBytes
+	}
+	return outputBytes - o.pending.Len()
+}
+
+// waitForRoom returns when there is room, or when *failure is set.
+func (o *output) waitForRoom(failure *error) {
+	hasWaited := false
+	for ; o.getRoom() <= 0 && *failure == nil; hasWaited = true {
+		o.hasRoom.Wait()
+	}
+	if hasWaited {
+		o.hasRoom.Signal()
+	}
+}
+
+// addField adds a field to the block that writeHeaders sends. The mutex must be held until then.
+func (o *output) addField(name, value string) {
+	_ = o.encoder.WriteField(hpack.HeaderField{Name: name, Value: value}) // A bytes.Buffer does not fail.
+}
+
+func (o *output) writeHeaders(streamID uint32, endsStream bool) {
+	fragment := o.headerBlock.Next(maxFrameBytes)
+	_ = o.framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: streamID, BlockFragment: fragment, EndStream: endsStream, EndHeaders: o.headerBlock.Len() == 0,
+	})
+	for o.headerBlock.Len() > 0 {
+		fragment = o.headerBlock.Next(maxFrameBytes)
+		_ = o.framer.WriteContinuation(streamID, o.headerBlock.Len() == 0, fragment)
+	}
+	if o.headerBlock.Cap() > headerTableBytes {
+		o.headerBlock = bytes.Buffer{}
+	}
+}
+
+// close makes the writer return once it has written what is pending.
+func (o *output) close() {
+	o.isClosed = true
+	o.hasPending.Signal()
+	o.hasRoom.Broadcast()
+}
+
+// writeTo runs until the output is closed. After an error it closes socket, which ends the reader.
+func (o *output) writeTo(socket net.Conn) {
+	for buffer := o.takePending(); buffer != nil; buffer = o.takePending() {
+		if _, err := socket.Write(buffer.Bytes()); err != nil {
+			_ = socket.Close()
+		}
+		if buffer.Reset(); buffer.Cap() <= 4*outputBytes {
+			outputBuffers.Put(buffer)
+		}
+	}
+}
+
+// takePending waits for output, and returns nil at its end.
+func (o *output) takePending() (buffer *bytes.Buffer) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for o.pending == nil && !o.isClosed {
+		o.hasPending.Wait()
+	}
+	if o.isShared && o.getRoom() > outputBytes/2 {
+		// The handlers that are already runnable add their frames to this write.
+		o.mutex.Unlock()
+		runtime.Gosched()
+		o.mutex.Lock()
+	}
+	buffer, o.pending = o.pending, nil
+	o.hasRoom.Signal()
+	return buffer
+}

@@ -1,0 +1,207 @@
+// Package h2server serves the HTTP/2 connections of an http.Server with less CPU than net/http does.
+//
+// net/http passes every frame through a connection's goroutine and waits for the result, which is half
+// the cost of a small call. Here the goroutines of a connection share one mutex and one output buffer.
+// golang.org/x/net/http2 parses, validates and encodes all frames and headers, so this package holds
+// only the state of streams, flow control and timeouts. journal/http-interfaces.md has the measurements.
+//
+// It has no server push, priorities, CONNECT or informational responses other than 100. It discards the
+// trailers of a request, and a handler sets its own with http.TrailerPrefix.
+package h2server
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// maxFrameBytes is the smallest limit that HTTP/2 allows, and applies in both directions.
+	maxFrameBytes = 16 << 10
+	// receiveWindowBytes bounds the request bodies of one connection that no handler has read.
+	receiveWindowBytes = 256 << 10
+	// maxStreamCount is advertised. Twice as many handlers may run, because one outlives the reset of its stream.
+	maxStreamCount = 250
+	// The protocol's initial values.
+	initialWindowBytes = 1<<16 - 1
+	headerTableBytes   = 4 << 10
+	// closeTimeout is how long a client has to read the last frames of a connection.
+	closeTimeout = time.Second
+)
+
+// Install makes server use this package for HTTP/2, with its MaxHeaderBytes, timeouts, ConnContext and
+// ErrorLog. Its ConnState sees each connection become active once. Install must precede Serve.
+func Install(server *http.Server) {
+	shutdown, beginShutdown := context.WithCancel(context.Background())
+	server.RegisterOnShutdown(beginShutdown)
+	serve := func(socket net.Conn, preface string, handler http.Handler) {
+		if server.ConnState != nil {
+			server.ConnState(socket, http.StateActive)
+		}
+		_ = socket.SetDeadline(time.Time{})
+		c := newConn(handler.(interface{ BaseContext() context.Context }).BaseContext(), server, socket, handler)
+		defer context.AfterFunc(shutdown, c.drain)()
+		c.serve(preface)
+	}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
+		http2.NextProtoTLS: func(_ *http.Server, socket *tls.Conn, handler http.Handler) {
+			serve(socket, http2.ClientPreface, handler)
+		},
+		// net/http passes a plaintext connection like this, as it does to x/net/http2, and has read the preface.
+		"unencrypted_http2": func(_ *http.Server, wrapper *tls.Conn, handler http.Handler) {
+			serve(wrapper.NetConn().(interface{ UnencryptedNetConn() net.Conn }).UnencryptedNetConn(), "", handler)
+		},
+	}
+}
+
+// conn is one connection. Its goroutines are the reader, the writer and a handler for each stream.
+type conn struct {
+	server  *http.Server
+	socket  net.Conn
+	handler http.Handler
+	// ctx has the values of ConnContext, and never ends.
+	ctx           context.Context
+	tlsState      *tls.ConnectionState
+	remoteAddress string
+
+	// mutex guards the fields below, and those of the streams. Nothing holds it during I/O.
+	mutex  sync.Mutex
+	output output
+	// streams holds the streams whose handler is running.
+	streams map[uint32]*stream
+	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest with a handler.
+	lastStreamID, lastAcceptedID uint32
+	receiveWindow                receiveWindow
+	// sendWindow is the connection's, and initialSendWindow that of a new stream.
+	sendWindow, initialSendWindow int
+	// sendWindowChanged is broadcast when any send window grows, and when a stream fails.
+	sendWindowChanged sync.Cond
+	idleSince         time.Time
+	timeoutCheck      *time.Timer
+	date              dateCache
+	// isDraining is set once GOAWAY has been sent.
+	isDraining bool
+}
+
+func newConn(ctx context.Context, server *http.Server, socket net.Conn, handler http.Handler) *conn {
+	c := &conn{
+		server: server, socket: socket, handler: handler, remoteAddress: socket.RemoteAddr().String(),
+		ctx:     context.WithoutCancel(ctx),
+		streams: map[uint32]*stream{}, receiveWindow: receiveWindow{freeBytes: receiveWindowBytes},
+		sendWindow: initialWindowBytes, initialSendWindow: initialWindowBytes, idleSince: time.Now(),
+	}
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		c.tlsState = new(secured.ConnectionState())
+	}
+	c.sendWindowChanged.L = &c.mutex
+	c.output.initialize(&c.mutex)
+	_ = c.output.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: c.getMaxHeaderListBytes()},
+	)
+	_ = c.output.framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes)
+	return c
+}
+
+// getMaxHeaderListBytes adds the 32 bytes that HTTP/2 counts for each field, for ten fields.
+func (c *conn) getMaxHeaderListBytes() uint32 {
+	if c.server.MaxHeaderBytes <= 0 {
+		return http.DefaultMaxHeaderBytes
+	}
+	return uint32(c.server.MaxHeaderBytes + 10*32)
+}
+
+// serve returns when the connection has ended. Its handlers may still be running.
+func (c *conn) serve(expectedPreface string) {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() { c.output.writeTo(c.socket) })
+	c.checkTimeouts()
+	defer c.close()
+
+	preface := make([]byte, len(expectedPreface))
+	if _, err := io.ReadFull(c.socket, preface); err == nil && string(preface) == expectedPreface {
+		c.readFrames()
+	}
+}
+
+func (c *conn) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.timeoutCheck != nil {
+		c.timeoutCheck.Stop()
+	}
+	for _, s := range c.streams {
+		s.fail(errConnectionClosed)
+	}
+	c.output.close()
+	_ = c.socket.SetDeadline(time.Now().Add(closeTimeout))
+}
+
+// drain makes the client start no further streams, and ends the connection after the last one.
+func (c *conn) drain() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.drainLocked()
+}
+
+func (c *conn) drainLocked() {
+	if !c.isDraining {
+		c.isDraining = true
+		_ = c.output.framer.WriteGoAway(c.lastAcceptedID, http2.ErrCodeNo, nil)
+		c.checkIdle()
+	}
+}
+
+// checkIdle leaves the closing to the client at first, because closing a socket with unread input
+// discards its unsent output.
+func (c *conn) checkIdle() {
+	if len(c.streams) == 0 {
+		if c.idleSince = time.Now(); c.isDraining && !c.output.isClosed {
+			_ = c.socket.SetDeadline(c.idleSince.Add(closeTimeout))
+		}
+	}
+}
+
+// checkTimeouts enforces the server's timeouts up to a quarter of the shortest one late, which spares
+// each stream two timers.
+func (c *conn) checkTimeouts() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasExpired := func(since time.Time, timeout time.Duration) bool { return timeout > 0 && time.Since(since) >= timeout }
+	for _, s := range c.streams {
+		if hasExpired(s.startedAt, c.server.WriteTimeout) {
+			s.reset(http2.ErrCodeInternal)
+		} else if hasExpired(s.startedAt, c.server.ReadTimeout) {
+			s.failBody(errReadTimeout)
+		}
+	}
+	if len(c.streams) == 0 && hasExpired(c.idleSince, c.server.IdleTimeout) {
+		c.drainLocked()
+	}
+	var shortest time.Duration
+	for _, timeout := range []time.Duration{c.server.ReadTimeout, c.server.WriteTimeout, c.server.IdleTimeout} {
+		if timeout > 0 && (shortest == 0 || timeout < shortest) {
+			shortest = timeout
+		}
+	}
+	if shortest > 0 && !c.output.isClosed {
+		c.timeoutCheck = time.AfterFunc(shortest/4, c.checkTimeouts)
+	}
+}
+
+func (c *conn) logError(format string, arguments ...any) {
+	logger := c.server.ErrorLog
+	if logger == nil {
+		logger = log.Default()
+	}
+	logger.Printf(format, arguments...)
+}
