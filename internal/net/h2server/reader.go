@@ -122,7 +122,7 @@ func (c *conn) handleHeaders(s *stream, frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	c.lastStreamID = frame.StreamID
-	if c.isDraining || len(c.streams) >= 2*maxStreamCount {
+	if c.isDraining || c.openCount >= maxStreamCount || len(c.streams) >= 2*maxStreamCount {
 		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeRefusedStream}
 	}
 	return c.startStream(frame)

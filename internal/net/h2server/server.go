@@ -27,7 +27,7 @@ const (
 	maxFrameBytes = 16 << 10
 	// receiveWindowBytes bounds the request bodies of one connection that no handler has read.
 	receiveWindowBytes = 256 << 10
-	// maxStreamCount is advertised. Twice as many handlers may run, because one outlives the reset of its stream.
+	// maxStreamCount streams may be open. Twice as many handlers may run, because one outlives the reset of its stream.
 	maxStreamCount = 250
 	// The protocol's initial values.
 	initialWindowBytes = 1<<16 - 1
@@ -76,6 +76,8 @@ type conn struct {
 	output output
 	// streams holds the streams whose handler is running.
 	streams map[uint32]*stream
+	// openCount counts those of them that have not failed.
+	openCount int
 	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest with a handler.
 	lastStreamID, lastAcceptedID uint32
 	receiveWindow                receiveWindow

@@ -162,6 +162,15 @@ func TestLongHeadersAreRefused(t *testing.T) {
 	require.Equal(t, "431", readUntil[*http2.MetaHeadersFrame](c).PseudoValue("status"))
 }
 
+func TestStreamBeyondTheLimitIsRefused(t *testing.T) {
+	c := dialRaw(t, startServer(t, waitForCancellation, nil))
+	const refusedID = 2*maxStreamCount + 1
+	for id := uint32(1); id <= refusedID; id += 2 {
+		c.sendRequest(id, true)
+	}
+	require.EqualValues(t, refusedID, readUntil[*http2.RSTStreamFrame](c).StreamID)
+}
+
 func TestResetStreamsCountUntilTheirHandlersReturn(t *testing.T) {
 	c := dialRaw(t, startServer(t, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() }, nil))
 	const refusedID = 4*maxStreamCount + 1

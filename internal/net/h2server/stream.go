@@ -64,6 +64,7 @@ func (c *conn) startStream(frame *http2.MetaHeadersFrame) error {
 		c.output.writeHeaders(s.id, false)
 	}
 	c.streams[s.id], c.lastAcceptedID = s, s.id
+	c.openCount++
 	c.output.isShared = len(c.streams) > 1
 	go s.runHandler(handler, request)
 	return nil
@@ -82,8 +83,7 @@ func (s *stream) runHandler(handler http.Handler, request *http.Request) {
 		} else if s.response.finish(); !s.isRequestComplete {
 			s.reset(http2.ErrCodeNo)
 		}
-		s.failure = errStreamFinished
-		s.endInput(errStreamFinished)
+		s.tryClose(errStreamFinished)
 		delete(c.streams, s.id)
 		c.output.isShared = len(c.streams) > 1
 		c.checkIdle()
@@ -102,18 +102,22 @@ func (s *stream) reset(code http2.ErrCode) {
 
 // fail ends every wait of the handler.
 func (s *stream) fail(cause error) {
-	if s.failure == nil {
-		s.failure = cause
-		s.endInput(cause)
+	if s.tryClose(cause) {
 		s.conn.sendWindowChanged.Broadcast()
 		s.conn.output.hasRoom.Broadcast()
 	}
 }
 
-// endInput cancels the request's context, and discards its body.
-func (s *stream) endInput(cause error) {
+// tryClose cancels the request's context and discards its body, unless the stream has already failed.
+func (s *stream) tryClose(cause error) bool {
+	if s.failure != nil {
+		return false
+	}
+	s.failure = cause
+	s.conn.openCount--
 	s.cancel()
 	s.discardBody(cause)
+	return true
 }
 
 func (s *stream) discardBody(cause error) {
