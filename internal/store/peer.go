@@ -2,10 +2,12 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // peer is another store. Each of the two sends on connections that it has dialed itself.
@@ -40,6 +42,14 @@ type peer struct {
 	hasConfirmed bool
 
 	isHeartbeatDue bool
+}
+
+// newPeer copies member, whose address may alias a frame that will be recycled.
+func newPeer(loop event.Loop, member *wire.Member) *peer {
+	p := &peer{member: member.CloneVT()}
+	p.member.Address = strings.Clone(member.Address)
+	p.control.conn, p.bulk.conn = rpc.NewMemberPeer(loop, p.member), rpc.NewMemberPeer(loop, p.member)
+	return p
 }
 
 func (p *peer) reportsWitness(witnessID uint32) bool {

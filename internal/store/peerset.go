@@ -8,7 +8,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -51,8 +50,7 @@ func newPeerSet(s *Store, marks map[uint32]*wire.Mark) *peerSet {
 func (s *peerSet) getOrAdd(member *wire.Member) *peer {
 	p := s.byID[member.Id]
 	if p == nil {
-		p = &peer{member: member.CloneVT()}
-		p.control.conn, p.bulk.conn = rpc.NewMemberPeer(s.store.loop, p.member), rpc.NewMemberPeer(s.store.loop, p.member)
+		p = newPeer(s.store.loop, member)
 		p.control.conn.OnDisconnect = func(error) { s.markSilent(p) }
 		s.byID[member.Id], s.ordered = p, append(s.ordered, p)
 		s.sendHeartbeat(p)

@@ -1,7 +1,9 @@
 package simloop
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -107,6 +109,9 @@ func (l *Loop) Go(work, done func()) {
 
 // Dial implements [event.Loop].
 func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.Conn {
+	if strings.ContainsRune(address, 0) {
+		panic(fmt.Sprintf("the dialed address %q aliases a recycled message", address))
+	}
 	w := l.process.world
 	w.lastConnectionID++
 	c := newConn(w.lastConnectionID, l, address, handler)
