@@ -14,9 +14,7 @@ type testReplica struct {
 	Node
 	group *testGroup
 	log   Log
-	// synced is the log that survives a crash, and waiting the messages that wait for the next sync.
-	synced  Log
-	waiting []Message
+	testDisk
 	// appliedIndex is durable at once, like a state that is flushed after each entry.
 	appliedIndex uint64
 	// snapshotTargets are the transfers in progress.
@@ -29,12 +27,12 @@ type testGroup struct {
 	t        testing.TB
 	replicas []*testReplica
 	network  []Message
-	// committed is the log that all replicas must agree on, from InitialPosition.
-	committed []Entry
+	groupHistory
 	// configurations has the members that each proposed change sets.
 	configurations map[routing.Position][]Member
-	leaderIDs      map[uint64]uint32
 	ignoredID      uint32
+	// congestedID is the replica to which Send fails.
+	congestedID uint32
 }
 
 func newVoters(ids ...uint32) (members []Member) {
@@ -46,12 +44,12 @@ func newVoters(ids ...uint32) (members []Member) {
 
 func newTestGroup(t testing.TB, replicaCount int) *testGroup {
 	g := &testGroup{
-		t: t, committed: []Entry{{}, {Position: routing.InitialPosition}}, leaderIDs: map[uint64]uint32{},
+		t: t, groupHistory: newGroupHistory(),
 		configurations: map[routing.Position][]Member{routing.InitialPosition: newVoters(1, 2, 3)},
 	}
 	for index := range replicaCount {
-		r := &testReplica{group: g, appliedIndex: 1, synced: NewLog(HardState{Term: 1, Commit: 1}, routing.InitialPosition, nil)}
-		r.id = uint32(index + 1)
+		r := &testReplica{group: g, appliedIndex: 1}
+		r.id, r.synced = uint32(index+1), NewLog(HardState{Term: 1, Commit: 1}, routing.InitialPosition, nil)
 		r.restart()
 		g.replicas = append(g.replicas, r)
 	}
@@ -111,22 +109,43 @@ func (g *testGroup) elect(id uint32, isolatedIDs ...uint32) *testReplica {
 
 func copyLog(log *Log) Log { return NewLog(log.HardState, log.base, log.entries) }
 
-func (r *testReplica) SaveEntries([]Entry)           {}
-func (r *testReplica) SaveHardState(bool)            {}
+func (r *testReplica) SaveEntries(entries []Entry) {
+	for _, entry := range entries {
+		r.checkLogMatching(entry)
+	}
+	r.writes = append(r.writes, diskWrite{entries: slices.Clone(entries), mustSync: true})
+}
+
+func (r *testReplica) SaveHardState(mustSync bool) {
+	r.writes = append(r.writes, diskWrite{state: r.log.HardState, mustSync: mustSync})
+}
+
+func (r *testReplica) RaiseCommitLimit(index uint64) {
+	r.group.commitLimits[r.log.Term] = max(r.group.commitLimits[r.log.Term], index)
+	r.Node.RaiseCommitLimit(index)
+}
+
 func (r *testReplica) SendAfterSync(message Message) { r.waiting = append(r.waiting, message) }
 func (r *testReplica) SendSnapshot(to uint32)        { r.snapshotTargets = append(r.snapshotTargets, to) }
 func (r *testReplica) IsIgnored(id uint32) bool      { return id == r.group.ignoredID }
 
 func (r *testReplica) Send(message Message) bool {
+	if r.checkDurability(message); message.To == r.group.congestedID {
+		return false
+	}
 	message.Entries = slices.Clone(message.Entries)
 	r.group.network = append(r.group.network, message)
 	return true
 }
 
 func (r *testReplica) sync() {
-	waiting := r.waiting
-	r.synced, r.waiting = copyLog(&r.log), nil
-	for _, message := range waiting {
+	r.startSync()
+	r.releaseMessages()
+}
+
+// releaseMessages finishes the sync in flight.
+func (r *testReplica) releaseMessages() {
+	for _, message := range r.finishSync() {
 		if message.To == r.id {
 			r.group.deliver(message)
 		} else {
@@ -136,8 +155,9 @@ func (r *testReplica) sync() {
 }
 
 func (r *testReplica) restart() {
-	r.log, r.waiting, r.snapshotTargets = copyLog(&r.synced), nil, nil
+	r.log, r.testDisk, r.snapshotTargets = copyLog(&r.synced), testDisk{synced: r.synced}, nil
 	r.log.Commit = max(r.log.Commit, r.appliedIndex)
+	r.checkUncommittedChanges()
 	r.Start(r.id, &r.log, r.group.getMembers(r.appliedIndex), r)
 }
 
@@ -158,35 +178,21 @@ func (r *testReplica) hasChangeUpTo(index uint64) bool {
 
 func (r *testReplica) finishSnapshots() {
 	for _, id := range r.snapshotTargets {
-		target, position := r.group.get(id), r.group.committed[r.appliedIndex].Position
-		if position.Index() > target.appliedIndex && !target.log.Contains(position) {
-			state := HardState{Term: target.log.Term, Vote: target.log.Vote, Commit: position.Index()}
-			if state.Term < position.Term() {
-				state.Term, state.Vote = position.Term(), 0
-			}
-			target.synced, target.appliedIndex = NewLog(state, position, nil), position.Index()
-			target.restart()
-		}
+		r.group.get(id).installSnapshot(r.group.committed[r.appliedIndex].Position)
 		r.FinishSnapshot(id, true)
 	}
 	r.snapshotTargets = nil
 }
 
-func (r *testReplica) check() {
-	g := r.group
-	for _, entry := range r.log.GetEntries(r.log.base.Index(), r.log.Commit) {
-		if entry.Position.Index() == uint64(len(g.committed)) {
-			g.committed = append(g.committed, entry)
-		}
-		if expected := g.committed[entry.Position.Index()]; expected.Position != entry.Position || !slices.Equal(expected.Data, entry.Data) {
-			g.t.Fatalf("replica %d has committed %v, and another %v", r.id, entry, expected)
-		}
-	}
-	if !r.IsLeader() {
+// installSnapshot has no effect if the replica has position. As in a store, a snapshot carries no leader's term.
+func (r *testReplica) installSnapshot(position routing.Position) {
+	if position.Index() <= r.appliedIndex || r.log.Contains(position) {
 		return
 	}
-	if otherID := g.leaderIDs[r.log.Term]; otherID != 0 && otherID != r.id {
-		g.t.Fatalf("replicas %d and %d both lead term %d", r.id, otherID, r.log.Term)
+	state := HardState{Term: r.log.Term, Vote: r.log.Vote, Commit: position.Index()}
+	if state.Term < position.Term() {
+		state.Term, state.Vote = position.Term(), 0
 	}
-	g.leaderIDs[r.log.Term] = r.id
+	r.synced, r.appliedIndex = NewLog(state, position, nil), position.Index()
+	r.restart()
 }

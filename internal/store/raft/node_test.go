@@ -82,7 +82,7 @@ func TestSyncOfReplacedEntryDoesNotCoverItsReplacement(t *testing.T) {
 	}
 	follower.Step(follower.waiting[0])
 	require.EqualValues(t, 1, follower.log.GetApplicableIndex())
-	follower.sync()
+	follower.Step(follower.waiting[2])
 	require.EqualValues(t, 2, follower.log.GetApplicableIndex())
 }
 

@@ -12,11 +12,13 @@ import (
 
 var scheduleCount = flag.Int("raft-seeds", 150, "number of random schedules")
 
-// randomSchedule loses, repeats and reorders messages, crashes replicas and changes the members.
+// randomSchedule loses, repeats and reorders messages, crashes replicas during their writes and changes the members.
 type randomSchedule struct {
 	*testGroup
 	random     *rand.Rand
 	isolatedID uint32
+	// faultPercent and reorderPercent differ between schedules, so that some are calm and some are not.
+	faultPercent, reorderPercent int
 	// readFloors has, by leader, the length of the committed log at the start of its ReadIndex round,
 	// and readIndexes the round's result.
 	readFloors, readIndexes map[*testReplica]uint64
@@ -30,7 +32,8 @@ func TestRandomSchedulesAreSafeAndRecover(t *testing.T) {
 				testGroup: newTestGroup(t, 5), random: rand.New(rand.NewPCG(uint64(seed), 0)),
 				readFloors: map[*testReplica]uint64{}, readIndexes: map[*testReplica]uint64{},
 			}
-			for range 6000 {
+			s.faultPercent, s.reorderPercent = 1+s.random.IntN(6), s.random.IntN(60)
+			for range 10_000 {
 				s.runEvent()
 			}
 			s.requireRecovery()
@@ -44,16 +47,18 @@ func TestRandomSchedulesAreSafeAndRecover(t *testing.T) {
 func (s *randomSchedule) runEvent() {
 	r := s.replicas[s.random.IntN(len(s.replicas))]
 	switch choice := s.random.IntN(1000); {
-	case choice < 500:
+	case s.random.IntN(100) < s.faultPercent:
+		s.injectFault(r)
+	case choice < 450:
 		s.deliverRandomMessage()
-	case choice < 700:
+	case choice < 530:
 		r.sync()
-	case choice < 780:
-		r.applyEntries()
-	case choice < 785:
-		r.restart()
+	case choice < 620:
+		r.startSync()
+	case choice < 710:
+		r.releaseMessages()
 	case choice < 788:
-		s.isolatedID = r.id
+		r.applyEntries()
 	case choice < 800:
 		r.log.Truncate(r.appliedIndex)
 	case choice < 820:
@@ -69,12 +74,41 @@ func (s *randomSchedule) runEvent() {
 	s.checkReadRound(r)
 }
 
+func (s *randomSchedule) injectFault(r *testReplica) {
+	switch s.random.IntN(10) {
+	case 0:
+		r.restart()
+	case 1: // The batch in flight survives the crash.
+		r.finishSync()
+		r.restart()
+	case 2:
+		s.isolatedID = r.id
+	case 3, 4:
+		s.isolatedID, s.congestedID, s.ignoredID = 0, 0, 0
+	case 5:
+		s.congestedID = r.id
+	case 6:
+		s.ignoredID = r.id
+	case 7: // Any replica may send a snapshot, which may be delayed.
+		r.installSnapshot(s.committed[s.random.IntN(len(s.committed))].Position)
+	case 8:
+		for _, id := range r.snapshotTargets {
+			r.FinishSnapshot(id, false)
+		}
+		r.snapshotTargets = nil
+	default: // Recovery adopts the term of another replica.
+		r.AdoptTerm(s.get(s.chooseID()).log.Term)
+	}
+}
+
+func (s *randomSchedule) chooseID() uint32 { return uint32(s.random.IntN(len(s.replicas)) + 1) }
+
 func (s *randomSchedule) deliverRandomMessage() {
 	if len(s.network) == 0 {
 		return
 	}
 	index := 0
-	if s.random.IntN(4) == 0 {
+	if s.random.IntN(100) < s.reorderPercent {
 		index = s.random.IntN(len(s.network))
 	}
 	message, fate := s.network[index], s.random.IntN(20)
@@ -102,13 +136,21 @@ func (s *randomSchedule) runLeaderEvent(r *testReplica) {
 	case choice < 88 && canPropose:
 		s.configurations[r.getNextPosition()] = s.chooseNextMembers(s.getMembers(r.appliedIndex))
 		r.Propose([]byte("change"))
-	case choice < 97 && isEstablished:
+	case choice < 94 && isEstablished:
 		s.readFloors[r], s.readIndexes[r] = uint64(len(s.committed)-1), r.log.Commit
 		r.StartReadRound()
-	case choice < 99:
-		r.ReportUnreachable(s.random.Uint32N(5) + 1)
+	case choice == 94:
+		r.Quiesce()
+	case choice == 95:
+		r.BroadcastCommit()
+	case choice == 96:
+		if id := s.chooseID(); id != r.id {
+			r.SendTimeoutNow(id)
+		}
+	case choice == 99:
+		r.TransferLeadership(s.chooseID())
 	default:
-		r.TransferLeadership(s.random.Uint32N(5) + 1)
+		r.ReportUnreachable(s.chooseID())
 	}
 }
 
@@ -131,6 +173,7 @@ func (s *randomSchedule) checkReadRound(r *testReplica) {
 
 // requireRecovery expects that all members catch up once no more messages are lost.
 func (s *randomSchedule) requireRecovery() {
+	s.congestedID, s.ignoredID = 0, 0
 	for round := range 500 {
 		index := slices.IndexFunc(s.replicas, func(r *testReplica) bool { return r.IsLeader() })
 		for _, r := range s.replicas {
