@@ -15,8 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,9 +27,6 @@ import (
 const (
 	defaultMemoryBytes     = 1 << 30
 	defaultMaxInFlightCost = 32 << 10
-	// submitRunLength consecutive submitted requests go to one loop, so that they share its wake-ups
-	// and its messages to witnesses and stores. journal/http-interfaces.md has the measurements.
-	submitRunLength = 256
 )
 
 // Config configures a Cache. A zero value means the default.
@@ -54,11 +49,10 @@ type Config struct {
 
 // Cache is a cache node. Its methods are safe for concurrent use.
 type Cache struct {
-	workers    []*worker
-	entries    *entrytable.Table // nil if caching is off
-	membership *membership
-	// submitCount spreads submitted requests over the workers.
-	submitCount atomic.Uint64
+	workers     []*worker
+	entries     *entrytable.Table // nil if caching is off
+	membership  *membership
+	submissions submissionQueue
 }
 
 // New starts a cache on loops. It must be called on loops[0].
@@ -110,23 +104,6 @@ func (c *Cache) Link() *member.Link { return c.membership.link }
 
 // IsReady reports whether the cache has its routing tables, has registered and is not stopping.
 func (c *Cache) IsReady() bool { return c.membership.isServing() }
-
-// Submit handles a Get, Put, Delete or List that did not arrive on a connection. It takes ownership
-// of request, and calls done exactly once, on a loop, with a reply that done may keep.
-func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
-	w := c.workers[c.submitCount.Add(1)/submitRunLength%uint64(len(c.workers))]
-	w.loop.Post(func() { w.handleRequest(&callbackReplier{done}, request) })
-}
-
-// callbackReplier copies the reply, because a worker reuses its messages.
-type callbackReplier struct{ done func(reply *wire.Message) }
-
-func (r *callbackReplier) SendWithin(reply *wire.Message, _ time.Duration) { r.done(reply.CloneVT()) }
-
-// TryReserve implements replier. The caller of Submit has reserved the memory.
-func (*callbackReplier) TryReserve(int) bool { return true }
-
-func (*callbackReplier) Release(int) {}
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
 // done on the first loop once the requests in flight have been answered and the registrations
