@@ -18,6 +18,9 @@ const (
 	// transferVoteTicks replaces retryTicks during a transfer. Its one candidate cannot split the
 	// vote, so on a busy store an early retry would only start the election over.
 	transferVoteTicks = 10
+	// transferWaitTicks ends before the leader proposes again. A later campaign would depose it, and
+	// then lose for lack of its entries.
+	transferWaitTicks = raft.QuorumTicks / 2
 )
 
 type electionTimer struct {
@@ -27,10 +30,17 @@ type electionTimer struct {
 	isPlanned bool
 	// isTransferVote means that the replica is the candidate of a transfer, or was asked to vote for it.
 	isTransferVote bool
-	// transfer is a MsgTimeoutNow that waits until the entries up to transferIndex are applied, so that
-	// the new leader can take writes at once. It is dropped if the leader proposes again meanwhile.
-	transfer      *raft.Message
-	transferIndex uint64
+	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
+	isLeaderQuiescent bool
+	transfer          *pendingTransfer
+}
+
+// pendingTransfer is a MsgTimeoutNow that waits until the replica has the leader's log and has applied
+// commitIndex, so that it wins and can take writes at once.
+type pendingTransfer struct {
+	request     raft.Message
+	commitIndex uint64
+	ticksLeft   int
 }
 
 func (r *replica) setElectionTimeout(ticks int) {
@@ -49,7 +59,22 @@ func (r *replica) expectElection() {
 	r.wake()
 }
 
+// canSleep reports whether a follower needs no ticks. It may have woken for reads that have ended since.
+func (r *replica) canSleep() bool {
+	return r.election.isLeaderQuiescent && r.leaderID != 0 && len(r.waitingReads) == 0
+}
+
 func (r *replica) tickElection() {
+	if transfer := r.election.transfer; transfer != nil {
+		if transfer.ticksLeft--; transfer.ticksLeft == 0 {
+			r.election.transfer = nil
+		}
+	}
+	if r.canSleep() {
+		r.isAwake = false
+		r.resetLeaderTimeout()
+		return
+	}
 	if r.election.ticksLeft--; r.election.ticksLeft <= 0 {
 		r.election.isPlanned, r.election.isTransferVote = false, false
 		r.campaign()
@@ -135,9 +160,9 @@ func (r *replica) hasLiveQuorum() bool {
 
 // acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.
 func (r *replica) acceptTransfer() {
-	if transfer := r.election.transfer; transfer != nil && r.getApplied().Index() >= r.election.transferIndex &&
-		r.canCampaign() && !r.hasUnappliedConfiguration() {
+	if transfer := r.election.transfer; transfer != nil && r.log.GetLastPosition() >= transfer.request.Position &&
+		r.getApplied().Index() >= transfer.commitIndex && r.canCampaign() && !r.hasUnappliedConfiguration() {
 		r.election.transfer, r.election.isPlanned, r.election.isTransferVote = nil, true, true
-		r.step(transfer)
+		r.step(&transfer.request)
 	}
 }

@@ -23,8 +23,7 @@ func (r *replica) send(message *raft.Message) (isSent bool) {
 	if len(message.Entries) > 0 && r.leader != nil && r.leader.applyBacklogs[message.To] >= maxUnappliedEntries {
 		return false
 	}
-	// MsgTimeoutNow must not overtake the appends that let its receiver win.
-	isBulk := message.Type == raft.MsgAppend || message.Type == raft.MsgTimeoutNow
+	isBulk := message.Type == raft.MsgAppend
 	outbox := r.store.peers.openOutbox(r.getStoreID(message.To), isBulk)
 	if outbox == nil {
 		return false
@@ -39,8 +38,8 @@ func (r *replica) send(message *raft.Message) (isSent bool) {
 	} else {
 		encoded.UnappliedCount = r.countUnappliedEntries()
 	}
-	if message.Type == raft.MsgAppend {
-		r.wake() // the append wakes the follower, which then expects heartbeats
+	if isBulk {
+		r.wake() // until the follower has acknowledged the append
 	}
 	return true
 }
@@ -137,7 +136,7 @@ func (r *replica) receiveFromMember(encoded *wire.RaftMessage) {
 	case raft.MsgPreVote, raft.MsgVote:
 		r.receiveVoteRequest(&message)
 	case raft.MsgTimeoutNow:
-		r.election.transfer, r.election.transferIndex = new(message), r.log.Commit
+		r.election.transfer = &pendingTransfer{request: message, commitIndex: r.log.Commit, ticksLeft: transferWaitTicks}
 		r.acceptTransfer()
 	case raft.MsgAppendResponse, raft.MsgHeartbeatResponse, raft.MsgPreVoteResponse, raft.MsgVoteResponse:
 		if r.leader != nil {
@@ -157,6 +156,7 @@ func (r *replica) receiveVoteRequest(message *raft.Message) {
 	if message.IsTransfer && message.Term > r.log.Term {
 		r.election.isTransferVote = true
 	}
+	r.election.isLeaderQuiescent = false
 	r.wake() // a leader answers with heartbeats, and a follower starts to expect them
 	if r.isVoteFenced(message) {
 		return
@@ -181,19 +181,22 @@ func (r *replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 		r.isolateDivergedLog(message.Term)
 		return
 	}
-	if len(message.Entries) > 0 {
-		r.election.transfer = nil // A campaign would depose the leader, and then lose for lack of its entries.
-	}
 	r.step(message)
 	if replicatedIndex > r.replicatedIndex {
 		r.replicatedIndex = replicatedIndex
 		r.truncateLog()
 	}
 	r.resetLeaderTimeout()
-	r.wake()
-	if message.IsQuiescing && r.log.GetLastIndex() == message.Commit && len(r.waitingReads) == 0 {
-		r.isAwake = false
+	// An append without entries says nothing, because the last heartbeat may have overtaken it.
+	if message.Type == raft.MsgHeartbeat || len(message.Entries) > 0 {
+		r.election.isLeaderQuiescent = message.IsQuiescing && r.log.GetLastIndex() == message.Commit
 	}
+	if r.canSleep() {
+		r.isAwake = false
+	} else {
+		r.wake()
+	}
+	r.acceptTransfer()
 }
 
 // hasForgottenAcknowledgement catches a rollback that no mark has revealed, at which Raft would

@@ -172,3 +172,22 @@ func TestAbandonedTransferStartsNoElection(t *testing.T) {
 	require.False(t, votes.hasMatched())
 	require.Equal(t, leader, s.getLeader(leftKey))
 }
+
+func TestReadsThatWaitedAtFollowersStartNoCampaign(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, first, second := s.getReplicas(leftKey)
+	d := s.getRoute(leftKey).Range
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+
+	preVotes := s.observeRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgPreVote) })
+	for _, follower := range []*node{first, second} {
+		request := &wire.ReadRequest{
+			RangeId: d.RangeId, WitnessEpoch: d.WitnessEpoch, MinPosition: s.getAppliedPosition(leader, leftKey) + 1,
+			Keys: [][]byte{encodeKey(leftKey)}, Accounts: []uint32{1},
+		}
+		s.startCall(follower, &wire.Message{Body: &wire.Message_ReadRequest{ReadRequest: request}}, 250*time.Millisecond)
+	}
+	s.RunFor(5 * time.Second)
+	require.False(t, preVotes.hasMatched())
+}

@@ -26,6 +26,7 @@ var raftMutants = []mutant{
 	{"heartbeat-commits-unmatched-entry", raftPackage, replace("store/raft/leader.go", "min(follower.matchIndex, n.log.Commit)", "min(follower.sentIndex, n.log.Commit)")},
 	{"unapplied-configuration-is-ignored", "internal/store", replace("store/configuration.go", "isCommitted && !hasSameRaftMembers", "!isCommitted && !hasSameRaftMembers")},
 	{"loss-does-not-advance-commit", scenariosPackage, replace("store/absence.go", "r.log.Commit < r.log.GetLastIndex()", "r.index.hasAbsentVoter")},
-	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/raftmessage.go", "r.election.transfer = nil // A", "// A")},
+	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/election.go", "transfer.ticksLeft == 0", "false")},
+	{"follower-stays-awake-after-read", scenariosPackage, replace("store/election.go", "\tif r.canSleep() {", "if false {")},
 	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/peerset.go", "\toutbox := &p.control\n", "outbox := &p.control\nisBulk = false\n")},
 }

@@ -161,7 +161,7 @@ func (n *Node) IsReadRoundConfirmed() bool {
 }
 
 // TransferLeadership makes a voter campaign as soon as the whole log is committed and the voter has it.
-// The node proposes nothing until then, or for QuorumTicks.
+// The node proposes nothing meanwhile. It gives each of the two steps QuorumTicks.
 func (n *Node) TransferLeadership(successorID uint32) {
 	if successorID != n.id && n.isVoter(successorID) {
 		n.successorID, n.quorumTicks = successorID, 0
@@ -174,12 +174,15 @@ func (n *Node) continueTransfer() {
 		return
 	}
 	if successor := n.members.find(n.successorID); successor.matchIndex == n.log.Commit {
-		n.sendEmptyAppend(successor) // The commit index may make it a voter.
+		n.quorumTicks = 0
 		n.SendTimeoutNow(successor.ID)
 	}
 }
 
-// SendTimeoutNow makes a voter campaign at once. The node remains the leader if it fails to.
+// SendTimeoutNow asks a voter to campaign. The node remains the leader if it does not.
 func (n *Node) SendTimeoutNow(to uint32) {
-	n.host.Send(Message{Type: MsgTimeoutNow, From: n.id, To: to, Term: n.log.Term})
+	if successor := n.members.find(to); successor != nil && to != n.id {
+		n.sendHeartbeat(successor, false) // The commit index may make it a voter.
+		n.host.Send(Message{Type: MsgTimeoutNow, From: n.id, To: to, Term: n.log.Term, Position: n.log.GetLastPosition()})
+	}
 }

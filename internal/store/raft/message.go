@@ -22,7 +22,7 @@ const (
 	// MsgVote has the candidate's last Position.
 	MsgVote
 	MsgVoteResponse
-	// MsgTimeoutNow asks its receiver to campaign without a pre-vote.
+	// MsgTimeoutNow asks its receiver to campaign without a pre-vote. It can win once it has Position.
 	MsgTimeoutNow
 	// MsgSynced tells a node that its own log is durable up to Index. Term is the log's overwrite count.
 	// It never leaves the store.
