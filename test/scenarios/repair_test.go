@@ -101,12 +101,41 @@ func TestRepairNeverMovesTheStateBack(t *testing.T) {
 	}
 }
 
-func TestDamagedReplicaVotesWhileAnotherVoterIsDown(t *testing.T) {
+// Only the leader and the damaged replica have a write, which the latter has not applied when it stops.
+func TestRepairKeepsAcknowledgedEntries(t *testing.T) {
 	s := newRepairScenario(t)
-	chunks := s.holdSnapshotChunks(s.damaged)
+	d, appends := s.getRoute(leftKey).Range, s.holdAppends(leftKey, s.other)
+	s.observeRaftMessages(func(m raftMessage) bool {
+		if m.RangeId == d.RangeId && m.isFrom(s.leader) {
+			m.Commit, m.IsQuiescing = 0, false
+		}
+		return false
+	})
+	requests := s.holdRaftMessages(func(m raftMessage) bool { return m.IsMissing })
 	s.damaged.Start()
-	s.waitUntil("the repair has started", chunks.hasMatched)
-	s.other.Kill()
-	s.putValue(leftKey + "2")
-	require.Equal(t, s.id, s.damaged.GetID())
+	s.waitUntil("the first attempt has started", requests.hasMatched)
+	latest := s.putValue(leftKey + "2")
+	requestCount := len(requests.raftMessages)
+	s.waitUntil("the next attempt has started", func() bool { return len(requests.raftMessages) > requestCount })
+
+	s.leader.Kill()
+	appends.stop()
+	s.RunFor(5 * time.Second)
+	s.requireValue(s.startRead(s.other, d, leftKey+"2", 0), latest)
+}
+
+func TestDamagedReplicaVotesWhileAnotherVoterIsDown(t *testing.T) {
+	for _, isLeaderKilled := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLeaderKilled=", isLeaderKilled), func(t *testing.T) {
+			s := newRepairScenario(t)
+			chunks := s.holdSnapshotChunks(s.damaged)
+			s.damaged.Start()
+			s.waitUntil("the repair has started", chunks.hasMatched)
+			map[bool]*node{false: s.other, true: s.leader}[isLeaderKilled].Kill()
+			killedAt := s.Now()
+			s.putValue(leftKey + "2")
+			require.Less(t, s.Now()-killedAt, 2*time.Second)
+			require.Equal(t, s.id, s.damaged.GetID())
+		})
+	}
 }
