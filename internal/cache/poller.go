@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 const (
@@ -78,19 +79,21 @@ func (p *poller) remove(o *operation) {
 	p.entries = p.entries[:last]
 }
 
+func (o *operation) prefetch() { prefetch.ForWrite(o) }
+
 func (p *poller) pollOperations() {
 	now := p.loop.Now()
 	p.isScheduled, p.lateness = false, now-p.scheduledAt-tickInterval
 	p.onTick(p.scheduledAt, now)
 	for i := range p.entries {
 		if entry := &p.entries[i]; entry.dueAt <= now {
-			o := entry.operation
-			entry.dueAt = getNextPollAt(o, now)
-			p.due = append(p.due, o)
+			p.due = append(p.due, entry.operation)
 		}
 	}
 	// A poll can end only its own operation, so the others in due stay in flight.
-	for _, o := range p.due {
+	for i, o := range p.due {
+		prefetchAhead(p.due, i)
+		p.entries[o.pollIndex].dueAt = getNextPollAt(o, now)
 		o.poll(now)
 	}
 	p.due = resetSlice(p.due)

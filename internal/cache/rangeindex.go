@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 // maxIndexedRanges bounds the cost of an insertion. Further ranges are found in the routing table.
@@ -23,6 +25,8 @@ type rangeIndex struct {
 type rangeIndexEntry struct {
 	start, end []byte
 	state      *rangeState
+	// isAdjacent means that the previous entry ends at start, so a search has already compared it.
+	isAdjacent bool
 }
 
 // keyPrefix is the first 16 bytes of a key, padded with zeros. Keys with different prefixes have the same order.
@@ -59,7 +63,8 @@ func (x *rangeIndex) findEntry(key []byte) int {
 
 // findRange returns the state that was added for key, or nil.
 func (x *rangeIndex) findRange(key []byte) *rangeState {
-	if index := x.findEntry(key); index < len(x.entries) && bytes.Compare(x.entries[index].start, key) <= 0 {
+	if index := x.findEntry(key); index < len(x.entries) && (x.entries[index].isAdjacent || bytes.Compare(x.entries[index].start, key) <= 0) {
+		prefetch.ForWrite(x.entries[index].state)
 		return x.entries[index].state
 	}
 	return nil
@@ -70,7 +75,10 @@ func (x *rangeIndex) addRange(start, end []byte, state *rangeState) {
 	if len(x.entries) < maxIndexedRanges {
 		index := x.findEntry(start)
 		x.endPrefixes = slices.Insert(x.endPrefixes, index, getKeyPrefix(end))
-		x.entries = slices.Insert(x.entries, index, rangeIndexEntry{x.copyBound(start), x.copyBound(end), state})
+		x.entries = slices.Insert(x.entries, index, rangeIndexEntry{start: x.copyBound(start), end: x.copyBound(end), state: state})
+		for i := max(index, 1); i <= min(index+1, len(x.entries)-1); i++ {
+			x.entries[i].isAdjacent = bytes.Equal(x.entries[i-1].end, x.entries[i].start)
+		}
 	}
 }
 

@@ -37,10 +37,15 @@ type rangeState struct {
 	// The batches that this iteration is filling.
 	openReads []*readBatch
 	openWrite *writeBatch
+
+	// These back the slices, if they are large enough, so that one prefetch covers them.
+	witnessStorage  [routing.WitnessCount]*witnessClient
+	replicaStorage  [3]*storeClient
+	openReadStorage [2]*readBatch
 }
 
 func (s *rangeState) setRoute(route *wire.Route, r *router) {
-	s.route, s.cell, s.replicas, s.witnesses, s.leaderIndex = route, route.Range.Cell, nil, nil, 0
+	s.route, s.cell, s.replicas, s.witnesses, s.leaderIndex = route, route.Range.Cell, s.replicaStorage[:0], s.witnessStorage[:0], 0
 	s.lineage = routing.GetLineage(route.Range)
 	for _, replica := range route.Range.Replicas {
 		if replica.Role == wire.ReplicaRole_REPLICA_ROLE_LEARNER {

@@ -39,6 +39,10 @@ type readBatch struct {
 	request wire.ReadRequest
 	message wire.Message
 	onReply func(reply *wire.Message)
+	// These back fetches and the lists of request, if they are large enough.
+	fetchStorage   [2]*fetch
+	keyStorage     [2][]byte
+	accountStorage [2]uint32
 }
 
 func (b *readBatch) canJoin(pending *fetch, store *storeClient) bool {
@@ -51,6 +55,8 @@ func (b *readBatch) canJoin(pending *fetch, store *storeClient) bool {
 func (b *readBatch) isImmediate() bool { return b.request.MinPosition == 0 && !b.request.UseReadIndex }
 
 func (b *readBatch) prefetchFetches() {
+	prefetch.ForWrite(b)
+	prefetch.ForWrite(b.target)
 	for _, pending := range b.fetches {
 		prefetch.ForWrite(pending)
 	}
@@ -82,6 +88,7 @@ func (f *fetcher) findBatch(pending *fetch, store *storeClient) *readBatch {
 	}
 	batch := f.batchPool.take()
 	if batch.onReply == nil {
+		batch.fetches, batch.request.Keys, batch.request.Accounts = batch.fetchStorage[:0], batch.keyStorage[:0], batch.accountStorage[:0]
 		batch.message.Body = &wire.Message_ReadRequest{ReadRequest: &batch.request}
 		batch.onReply = func(reply *wire.Message) { f.handleReply(batch, reply) }
 	}

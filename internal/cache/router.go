@@ -69,6 +69,7 @@ func (r *router) findRange(key []byte) *rangeState {
 	state := r.ranges[tag]
 	if state == nil {
 		state = &rangeState{tag: tag}
+		state.openReads = state.openReadStorage[:0]
 		r.ranges[tag] = state
 		r.sweeper.ScheduleAfter(rangeSweepInterval)
 	}

@@ -37,6 +37,9 @@ type writeBatch struct {
 	request wire.WriteRequest
 	message wire.Message
 	onReply func(reply *wire.Message)
+	// These back waiters and the writes of request, if they are large enough.
+	waiterStorage [2]writeHandle
+	writeStorage  [2]*wire.Write
 }
 
 // writeHandle refers to one attempt of a write.
@@ -71,6 +74,7 @@ func (w *writer) enqueueWrite(pending *write) {
 func (w *writer) openBatch(target *rangeState, store *storeClient) *writeBatch {
 	batch := w.pool.take()
 	if batch.onReply == nil {
+		batch.waiters, batch.request.Writes = batch.waiterStorage[:0], batch.writeStorage[:0]
 		batch.message.Body = &wire.Message_WriteRequest{WriteRequest: &batch.request}
 		batch.onReply = func(reply *wire.Message) { w.handleReply(batch, reply) }
 	}
@@ -83,7 +87,10 @@ func (w *writer) openBatch(target *rangeState, store *storeClient) *writeBatch {
 }
 
 func (w *writer) flushBatches() {
-	for _, batch := range w.open {
+	for i, batch := range w.open {
+		if i+1 < len(w.open) {
+			w.open[i+1].waiters[0].prefetch()
+		}
 		batch.target.openWrite = nil
 		w.sendBatch(batch)
 	}
@@ -112,6 +119,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 }
 
 func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
+	prefetch.ForWrite(batch)
 	response, failure := reply.GetWriteResponse(), reply.GetError()
 	if failure == nil && len(response.GetResults()) != len(batch.waiters) {
 		failure = errMalformedResponse

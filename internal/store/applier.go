@@ -8,7 +8,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
@@ -204,11 +203,11 @@ func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
 			if isAdminEntry(entry) {
 				break
 			}
-			var command *wire.Command
+			added := jobEntry{Entry: entry}
 			if r.leader != nil {
-				command = r.leader.writes.findCommand(entry.Position.Index())
+				added.proposal = r.leader.writes.findProposal(entry.Position.Index())
 			}
-			job.entries = append(job.entries, jobEntry{Entry: entry, command: command})
+			job.entries = append(job.entries, added)
 			dataBytes += len(entry.Data)
 		}
 	}
@@ -221,6 +220,7 @@ func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
 func (a *applier) finishJob(job *applyJob) {
 	a.jobCount--
 	a.stallTicks = 0
+	job.prefetchProposals()
 	for index, entries := range job.listTasks {
 		prefetchReplicas(job.tasks, index, func(task *applyTask) *replica { return task.replica })
 		task := &job.tasks[index]

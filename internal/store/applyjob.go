@@ -39,9 +39,10 @@ type applyTask struct {
 
 type jobEntry struct {
 	raft.Entry
-	// command is set for an admin entry, and for writes whose callers wait on this store.
-	command *wire.Command
-	outcome apply.Outcome
+	// command is set for an admin entry, and proposal for writes whose callers wait on this store.
+	command  *wire.Command
+	proposal *proposal
+	outcome  apply.Outcome
 }
 
 // listTasks yields the index of each task with its entries.
@@ -60,12 +61,11 @@ func (j *applyJob) listTasks(yield func(int, []jobEntry) bool) {
 func (j *applyJob) prefetchInputs() {
 	const maxBytesPerEntry = 384
 	for index := range j.entries {
-		if entry := &j.entries[index]; entry.command == nil {
+		if entry := &j.entries[index]; entry.proposal == nil {
 			prefetch.BytesForRead(unsafe.SliceData(entry.Data), min(len(entry.Data), maxBytesPerEntry))
-		} else {
-			prefetch.ForRead(entry.command)
 		}
 	}
+	j.prefetchProposals()
 	for index := range j.tasks {
 		prefetch.ForRead(j.tasks[index].initial)
 	}
@@ -76,6 +76,24 @@ func (j *applyJob) prefetchInputs() {
 		d := j.tasks[index].initial.Range
 		prefetch.ForRead(unsafe.SliceData(d.StartKey))
 		prefetch.ForRead(unsafe.SliceData(d.EndKey))
+	}
+}
+
+// prefetchProposals serves the worker, and then the loop that answers the writes.
+func (j *applyJob) prefetchProposals() {
+	const maxBatchesPerProposal = 4
+	for index := range j.entries {
+		if entry := &j.entries[index]; entry.proposal != nil {
+			prefetch.ForRead(entry.proposal)
+			prefetch.ForRead(unsafe.SliceData(entry.outcome.Results))
+		}
+	}
+	for index := range j.entries {
+		if p := j.entries[index].proposal; p != nil {
+			for _, batch := range p.batches[:min(len(p.batches), maxBatchesPerProposal)] {
+				prefetch.ForRead(batch)
+			}
+		}
 	}
 }
 
@@ -110,13 +128,15 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 	for index := range entries {
 		entry := &entries[index]
 		command := entry.command
-		if command == nil {
+		if entry.proposal != nil {
+			command = &entry.proposal.command
+		} else if command == nil {
 			decoded.ResetVT()
 			if command, err = decodeCommandInto(decoded, entry.Entry); err != nil {
 				return fmt.Errorf("decode entry %s: %w", entry.Position, err)
 			}
 		}
-		if entry.outcome, err = batch.Apply(current, entry.Position, command, absorbed, entry.command != nil); err != nil {
+		if entry.outcome, err = batch.Apply(current, entry.Position, command, absorbed, entry.proposal != nil); err != nil {
 			return fmt.Errorf("entry %s: %w", entry.Position, err)
 		}
 		current = entry.outcome.State
@@ -156,7 +176,7 @@ func (t *applyTask) finish(entries []jobEntry) {
 func (t *applyTask) answerWrites(entries []jobEntry) {
 	for index := range entries {
 		entry := &entries[index]
-		if entry.command == nil || t.leader.hasEnded {
+		if entry.proposal == nil || t.leader.hasEnded {
 			continue
 		}
 		if entry.outcome.IsRejected {

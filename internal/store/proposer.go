@@ -50,6 +50,8 @@ type proposer struct {
 	// every attempt that can still take effect: a leader has applied all earlier terms.
 	inFlight intmap.Map[bool]
 
+	// nextBatch is taken one request early, so that it is in the CPU's cache.
+	nextBatch *writeBatch
 	// prefetched and response are memory for prefetchWrites and reply.
 	prefetched []*wire.Write
 	response   wire.Message
@@ -61,6 +63,7 @@ type proposer struct {
 
 func newProposer(s *Store) *proposer {
 	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity), throttle: newWriteThrottle(s.config.MemoryBytes)}
+	p.nextBatch = takeWriteBatch()
 	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
 	p.delayLimiter = admission.NewFairLimiter(delayCapacity)
 	p.trigger = event.NewTrigger(s.loop, p.runRound)
@@ -80,7 +83,9 @@ func getWriteCost(write *wire.Write) int {
 // handleRequest delays a request that has only throttled writes. In any other they are refused,
 // because all writes of a request share its reply. It retains no part of request.
 func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
-	batch := newWriteBatch(c, request.Writes)
+	batch := p.nextBatch
+	p.nextBatch = takeWriteBatch()
+	batch.fill(c, request.Writes)
 	isAdmissible := func(write *wire.Write) bool { return !p.throttle.isThrottled(write) }
 	if len(request.Writes) > 0 && !slices.ContainsFunc(request.Writes, isAdmissible) {
 		delayed := delayedRequest{writeBatch: batch, rangeID: request.RangeId}

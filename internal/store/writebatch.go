@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 // maxPooledBytes bounds the keys and bodies for which a pooled request keeps memory.
@@ -38,9 +39,16 @@ var writeBatchPool = sync.Pool{New: func() any {
 	return b
 }}
 
-// newWriteBatch copies writes, so that their message can be recycled.
-func newWriteBatch(c call, writes []*wire.Write) *writeBatch {
-	b, byteCount := writeBatchPool.Get().(*writeBatch), 0
+// takeWriteBatch returns an empty batch, which is on its way into the CPU's cache.
+func takeWriteBatch() *writeBatch {
+	b := writeBatchPool.Get().(*writeBatch)
+	prefetch.ForWrite(b)
+	return b
+}
+
+// fill copies writes, so that their message can be recycled.
+func (b *writeBatch) fill(c call, writes []*wire.Write) {
+	byteCount := 0
 	for _, write := range writes {
 		byteCount += len(write.Key) + len(write.Body)
 	}
@@ -54,7 +62,6 @@ func newWriteBatch(c call, writes []*wire.Write) *writeBatch {
 		}
 		b.writes, b.results = append(b.writes, &b.values[index]), append(b.results, nil)
 	}
-	return b
 }
 
 // copyInto appends data to buffer and returns the copy.
@@ -76,7 +83,6 @@ func (b *writeBatch) recycle() {
 
 // proposal is an entry with writes, from when it is proposed until it is applied.
 type proposal struct {
-	index   uint64
 	command wire.Command
 	batches []*writeBatch
 	// These back the slices, if they are large enough.

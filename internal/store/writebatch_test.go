@@ -37,7 +37,8 @@ func TestWriteBatchCopiesEveryField(t *testing.T) {
 		write, data := &wire.Write{}, make([]byte, size)
 		fillFields(write, data)
 		expected := write.CloneVT()
-		batch := newWriteBatch(call{}, []*wire.Write{write, write})
+		batch := takeWriteBatch()
+		batch.fill(call{}, []*wire.Write{write, write})
 		data[0]++
 		require.Len(t, batch.writes, 2)
 		require.True(t, expected.EqualVT(batch.writes[0]) && expected.EqualVT(batch.writes[1]))

@@ -14,29 +14,42 @@ const (
 	maxProposedEntries = 32
 )
 
+type indexedProposal struct {
+	*proposal
+	index uint64
+}
+
 // writeQueue holds a leader's writes from admission until they are applied.
 type writeQueue struct {
 	pending []*writeBatch
 	// proposals is in log order.
-	proposals   []*proposal
+	proposals   []indexedProposal
 	isScheduled bool
 	// These back the slices, if they are large enough.
 	pendingStorage  [2]*writeBatch
-	proposalStorage [2]*proposal
+	proposalStorage [2]indexedProposal
 }
 
 // releaseMemory requires that the queue is empty.
 func (q *writeQueue) releaseMemory() {
-	q.pendingStorage, q.proposalStorage = [2]*writeBatch{}, [2]*proposal{}
+	q.pendingStorage, q.proposalStorage = [2]*writeBatch{}, [2]indexedProposal{}
 	q.pending, q.proposals = q.pendingStorage[:0], q.proposalStorage[:0]
 }
 
-// findCommand returns the command that this leader proposed at index, or nil.
-func (q *writeQueue) findCommand(index uint64) *wire.Command {
+// findProposal returns the writes that this leader proposed at index, or nil.
+func (q *writeQueue) findProposal(index uint64) *proposal {
 	for _, p := range q.proposals {
 		if p.index == index {
-			return &p.command
+			return p.proposal
 		}
+	}
+	return nil
+}
+
+// findCommand is findProposal for its command.
+func (q *writeQueue) findCommand(index uint64) *wire.Command {
+	if p := q.findProposal(index); p != nil {
+		return &p.command
 	}
 	return nil
 }
@@ -51,7 +64,6 @@ func (l *leadership) proposeWrites() {
 	q, r := &l.writes, l.replica
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.canPropose() {
 		p := proposalPool.Get().(*proposal)
-		p.index = r.log.GetLastIndex() + 1
 		l.stampCommand(&p.command)
 		batchCount := 0
 		for byteCount := 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
@@ -62,7 +74,7 @@ func (l *leadership) proposeWrites() {
 			p.recycle()
 			continue
 		}
-		q.proposals = append(q.proposals, p)
+		q.proposals = append(q.proposals, indexedProposal{p, r.log.GetLastIndex() + 1})
 		l.propose(&p.command)
 	}
 }
