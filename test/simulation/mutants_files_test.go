@@ -15,7 +15,7 @@ var fileMutants = []mutant{
 	{"unstamped-state-may-be-empty", scenariosPackage, replace("store/damage.go", "d.IsEmpty() && group.Base > routing.InitialPosition", "group == nil")},
 	{"old-identity-keeps-incarnation", scenariosPackage, replace("store/quarantine.go", "NodeId == 0 && len(names) > 0", "NodeId == 0 && len(names) < 0")},
 	{"damaged-state-is-opened-for-writing", "internal/store/apply", replace("store/apply/summary.go", "options.Metrics = true, nil", "options.Metrics = false, nil")},
-	{"access-failure-is-damage", "internal/store", replace("storage/diskerror/diskerror.go", "hasErrno && errno != syscall.ENOENT", "hasErrno && errno == 0")},
+	{"access-failure-is-damage", "internal/store/upgrade", replace("storage/diskerror/diskerror.go", "hasErrno && errno != syscall.ENOENT", "hasErrno && errno == 0")},
 	{"lack-of-descriptors-is-fatal", scenariosPackage, replace("storage/diskerror/diskerror.go", "errors.Is(err, syscall.EMFILE) || ", "")},
 	{"recovery-trusts-page-cache", "internal/store/raftlog", replace("store/raftlog/segment_reader.go", "\tframeOffset := ", "\tr.lastFrame = nil\n\tframeOffset := ")},
 }

@@ -1,6 +1,6 @@
 // Package memtable holds recent writes in memory, with lookups by hash and iteration in key order.
 //
-// It stands in for Pebble's memtable, whose skiplist costs about 20 dependent cache misses per
+// A skiplist, the usual choice, costs about 20 dependent cache misses per
 // insertion or lookup. Here a lookup costs one or two, and the insertion of a new key about six,
 // which overlap with those of the other keys in its batch.
 package memtable

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -102,18 +103,18 @@ func TestPowerLossAtEveryFileOperationLosesNothing(t *testing.T) {
 
 func TestFailureAtEveryFileOperationIsNoDamage(t *testing.T) {
 	original, expected := writeFormat1(t)
-	for failingIndex, hasFailed := 0, true; hasFailed; failingIndex++ {
-		fs, operationCount := original.CrashClone(vfs.CrashCloneCfg{}), 0
-		hasFailed = false
+	for failingIndex, hasFailed := int64(0), true; hasFailed; failingIndex++ {
+		fs := original.CrashClone(vfs.CrashCloneCfg{})
+		var operationCount atomic.Int64
 		err := runUpgrade(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
-				if operationCount++; operationCount-1 == failingIndex {
-					hasFailed = true
+			if op.Kind != errorfs.OpFileClose {
+				if operationCount.Add(1)-1 == failingIndex {
 					return syscall.ENOSPC
 				}
 			}
 			return nil
 		})))
+		hasFailed = operationCount.Load() > failingIndex
 		require.NotErrorIs(t, err, storage.ErrCorrupt, "operation %d", failingIndex)
 		require.NoError(t, runUpgrade(fs))
 		require.NoError(t, syncParent(fs, stateDirectory))
