@@ -1,5 +1,7 @@
 # Pebble tuning for the miss path
 
+[storage-engine.md](storage-engine.md) replaces the engine of this entry.
+
 [state-engine.md](state-engine.md) continues this entry. It replaces the bypass, the block size and the
 level 0 threshold that are chosen here.
 

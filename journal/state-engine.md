@@ -1,5 +1,7 @@
 # Reads and writes around Pebble
 
+[storage-engine.md](storage-engine.md) replaces the engine of this entry.
+
 ## Problem
 At 300,000 ops/s of `main.json`, each of 3 stores serves about 40,000 point reads and 1,400 LIST pages
 per second, and applies 48,000 writes. That must fit in one core, compactions included. It took 2.5 to 3.2.

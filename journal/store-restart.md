@@ -1,5 +1,7 @@
 # A store that returns under load
 
+The table index is gone, and with it the steering of reads that this entry chose ([storage-engine.md](storage-engine.md)).
+
 ## Problem
 At 231,000 arrivals/s the death of a store failed no request, but its return 10 s later shed up to 551,000. The guess was that it served reads through
 Pebble before it had indexed its SSTs. That was one of two causes.
