@@ -169,7 +169,7 @@ func (c *conn) sendDatagram(frames []byte) {
 		c.fail(errDatagramKeyExhausted)
 		return
 	}
-	source := set.datagramSocket
+	source := set.replySocket
 	if !c.isInbound {
 		source = path.socket
 	}
