@@ -44,3 +44,17 @@ datagram to its receiver, and the pacer spends part of any saving on smaller bat
 
 Prefetching the connection and cipher state for each batch of received datagrams gained nothing, and was dropped.
 [design-review.md](design-review.md) has the faults that a review found.
+
+## Measured again
+`main.json` without LIST, on 12 cores of a machine of its own, with the clients switching between the paths within one run:
+
+| Arrivals/s | Cores of the caches' 6: datagrams, TCP | Get p50, ms | Get p99, ms |
+| --- | --- | --- | --- |
+| 600,000 | 5.05, 5.71 | 1.8, 3.7 | 4.1, 8.0 |
+| 850,000 | 5.58, 5.90 | 3.1, 5.9 | 11, 13 |
+
+TCP saturates the loops, which then form larger batches. So it costs 13% more CPU in the caches although it takes twice as long, and misses the
+latency limit at a rate that datagrams meet. The protocol stays.
+
+At 100,000 requests/s per loop, `sendmmsg` is 40% of a cache's time, `recvmmsg` 9% and TCP to other nodes 11%. The budgets for clients are 1.6%,
+the check of frames 0.7% and the sampling of names 0.3%, which is 1.3% of all servers' CPU together.
