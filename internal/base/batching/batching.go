@@ -28,7 +28,7 @@ const (
 	// FollowerApplyDelay lets a follower that nobody waits for apply several entries at once, which
 	// share a job, a sort and the record of the applied position.
 	FollowerApplyDelay = 20 * time.Millisecond
-	// A client delays a call by at most its mean latency over LatencyPerClientDelay, or by MinClientDelay.
+	// LatencyPerClientDelay divides the mean latency of a client's calls to give the delay of one, at least MinClientDelay.
 	// So a saturated cache gets large batches, which are cheaper to serve and to refuse.
 	LatencyPerClientDelay = 8
 	MinClientDelay        = 250 * time.Microsecond

@@ -11,9 +11,9 @@ import (
 // 1 s on its loop and 2 ms after a multiple of the longest interval on the wall clock.
 func newBusyRounds() *Rounds {
 	rounds := &Rounds{}
-	for tick := range time.Duration(10) {
+	for now := time.Duration(0); now < time.Second; now += 50 * time.Millisecond {
 		rounds.RecordApplied(10_000)
-		rounds.UpdateInterval(tick * 50 * time.Millisecond)
+		rounds.UpdateInterval(now)
 	}
 	rounds.StartRound(time.Second, time.Unix(1000, int64(2*time.Millisecond)))
 	return rounds
