@@ -79,7 +79,7 @@ func (n *Node) AdoptTerm(term uint64) {
 
 // SetMembers switches to the configuration of an applied entry.
 func (n *Node) SetMembers(members []Member) {
-	previous := memberSet(slices.Clone(n.members))
+	previous := slices.Clone(n.members)
 	n.members = n.memberStorage[:0]
 	for _, member := range members {
 		added := progress{sentIndex: n.log.GetLastIndex(), isActive: true}
