@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -306,7 +307,8 @@ func (r *reader) startJob(job []*read) {
 	now := r.store.loop.Now()
 	for _, item := range job {
 		if scan := item.request.Scan; scan != nil {
-			item.pageBuffer = r.store.loop.TakeBuffer(int(scan.MaxItems) * typicalItemBytes)
+			byteCount := int(min(scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
+			item.pageBuffer = slices.Grow(r.store.loop.TakeBuffer(byteCount), byteCount)
 		}
 	}
 	r.store.runOnWorker(func() error {
