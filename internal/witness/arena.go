@@ -53,3 +53,5 @@ func (a *arena) allocatePage() uint32 {
 }
 
 func (a *arena) freePage(index uint32) { a.freePages = append(a.freePages, index) }
+
+func (a *arena) isHalfFull() bool { return 2*a.getUsedPageCount() >= len(a.pages) }

@@ -20,6 +20,9 @@ const (
 	sweepStepCount = 10
 	// stealInterval is the number of evictions per attempt to take a page from another table.
 	stealInterval = 16
+	// A table starts with initialPageCount pages while memory is plentiful. An eviction from a table of
+	// one page raises the bound of 3% of all keys, also after the table has grown.
+	initialPageCount = 16
 )
 
 // tagState is what a witness knows about one tag.
@@ -150,6 +153,9 @@ func (s *tagSet) record(announcement *wire.Announcement) {
 	state.recentWrites += float64(len(announcement.KeyHashes))
 	if state.bucketCount == 0 && len(announcement.KeyHashes) > 0 {
 		s.growTable(state)
+		for count := 1; count < initialPageCount && !s.arena.isHalfFull(); count++ {
+			s.growTable(state)
+		}
 	}
 	for _, keyHash := range announcement.KeyHashes {
 		if state.recordWrite(keyHash, position) {
