@@ -67,6 +67,7 @@ func (r *replica) startLeadership() {
 // establish runs once the first entry of the term is applied.
 func (l *leadership) establish() {
 	l.isEstablished = true
+	l.replica.store.announcer.OfferHistory(l.replica.descriptor())
 	l.replica.store.scheduler.scheduleReadRound(l)
 	l.replica.store.load.startTracking(l)
 	l.replica.store.controllers.start(l)

@@ -126,6 +126,7 @@ func (r *replica) startChildren(children []*wire.RangeState) {
 		s.metrics.splits.Inc()
 		s.logger.Info("split a range", "range", r.getRangeID(), "at", keys.Format(r.descriptor().EndKey), "new_ranges", len(children))
 		s.load.divide(r.leader, children)
+		s.announcer.OfferHistory(r.descriptor())
 	}
 	for _, childState := range children {
 		child := s.addReplica(childState, nil, s.getFenceOfNewReplica(childState.Range))

@@ -64,6 +64,17 @@ func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcem
 	}
 }
 
+// OfferHistory invites the witnesses of d to initialize its tag, if this store has its history. They
+// would otherwise wait for a check, by when the range may have another leader.
+func (a *Announcer) OfferHistory(d *wire.Descriptor) {
+	if a.isClosed || len(routing.GetLineage(d)) == 1 || a.histories.find(routing.GetTag(d)) == nil {
+		return
+	}
+	for _, witness := range d.Witnesses {
+		a.getStream(witness).enqueueInitReply(&wire.TagInit{RangeId: d.RangeId, WitnessEpoch: d.WitnessEpoch})
+	}
+}
+
 // Retain keeps a connection to each of witnesses until the matching call of Release.
 func (a *Announcer) Retain(witnesses []*wire.Member) { a.addReferences(witnesses, 1) }
 

@@ -99,6 +99,11 @@ func (s *server) HandleMessage(conn event.Conn, message *wire.Message) {
 		}
 		s.loop.RecycleMessage(message)
 	case *wire.Message_InitResponse:
+		for _, answer := range body.InitResponse.Tags {
+			if answer.Position == 0 {
+				s.findInitialized(routing.Tag{RangeID: answer.RangeId, WitnessEpoch: answer.WitnessEpoch})
+			}
+		}
 		s.initializer.handleResponse(body.InitResponse)
 	default:
 		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a witness does not serve %T", body))

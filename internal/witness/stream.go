@@ -191,8 +191,12 @@ func (s *stream) handleInitRequest(message *wire.Message) {
 				reply.HasHistory, reply.KeyHashes = true, history.keyHashes
 				s.historyBytes += 8 * len(reply.KeyHashes)
 			}
-			s.initReplies = append(s.initReplies, reply)
-			s.sender.Schedule()
+			s.enqueueInitReply(reply)
 		})
 	}
+}
+
+func (s *stream) enqueueInitReply(reply *wire.TagInit) {
+	s.initReplies = append(s.initReplies, reply)
+	s.sender.Schedule()
 }

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +46,20 @@ func TestUninitializedWitnessHasNoBoundForAnEndedTag(t *testing.T) {
 	check := newCheck(1, 1, 7)
 	check.EndedIndexes = []uint32{0}
 	require.Equal(t, []uint64{0}, f.sendCheck(check).GetCheckResponse().Bounds)
+}
+
+func TestSplitRaisesOnlyTheBoundsOfOrdinaryChecks(t *testing.T) {
+	f, gate := newFixture(t), NewGate(4)
+	f.initialize(4)
+	f.announce(gate, 5, 7)
+	split := &wire.Announcement{RangeId: testRangeID, WitnessEpoch: 1, Position: uint64(routing.NewPosition(1, 6)), RaisesFloor: true, IsSplit: true}
+	f.announcer.Announce(testRangeID, gate, 6, split, f.members)
+	f.RunFor(5 * time.Millisecond)
+	require.Equal(t, []uint64{6, 6, 6}, f.getBoundIndexes(7, 8, 0))
+
+	f.sendCheck(newCheck(1, 2, 7)) // supersedes epoch 1
+	check := newCheck(1, 1, 7, 8)
+	check.EndedIndexes = []uint32{0, 1}
+	expected := []uint64{uint64(routing.NewPosition(1, 5)), uint64(routing.NewPosition(1, 4))}
+	require.Equal(t, expected, f.sendCheck(check).GetCheckResponse().Bounds)
 }

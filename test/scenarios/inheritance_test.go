@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,13 @@ func (s *scenario) splitAndInformCaches(key string) {
 	s.RunFor(settleDelay)
 }
 
+// holdInvitations leaves the initialization of a new tag to its first check.
+func (s *scenario) holdInvitations() {
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return slices.ContainsFunc(p.Message.GetInitResponse().GetTags(), func(tag *wire.TagInit) bool { return tag.Position == 0 })
+	})
+}
+
 func (s *scenario) countHits(keys ...string) (hitCount int) {
 	for _, key := range keys {
 		if _, isHit := s.getObject(s.readerCache, key); isHit {
@@ -61,8 +69,8 @@ func TestEntriesSurviveSplitsUnlessTheirKeysWereWritten(t *testing.T) {
 	writeBothSides("before")
 	s.splitAndInformCaches("m")
 	writeBothSides("between")
-	s.initializeWitnesses("a")
-	s.initializeWitnesses("z")
+	_, successor, _ := s.getReplicas("z")
+	s.transferLeadership(s.getRoute("z"), successor)
 	s.splitAndInformCaches("f")
 	s.splitAndInformCaches("t")
 	writeBothSides("after")
@@ -78,6 +86,7 @@ func TestEntriesSurviveSplitsUnlessTheirKeysWereWritten(t *testing.T) {
 func TestInheritanceNeedsAWitnessQuorum(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.warmKeys(rightKey)
+	s.holdInvitations()
 	witnesses := s.GetNodes(1, simulation.RoleWitness)
 	for _, store := range s.GetNodes(1, simulation.RoleStore) {
 		s.holdMessages(func(p *simloop.Packet) bool {
@@ -111,6 +120,7 @@ func TestWitnessChangeEndsInheritance(t *testing.T) {
 func TestHistoryEndsWithItsTerm(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.warmKeys(rightKey)
+	s.holdInvitations()
 	s.splitAndInformCaches(splitKey)
 	first, second, _ := s.getReplicas(rightKey)
 	s.transferLeadership(s.getRoute(rightKey), second)
@@ -123,6 +133,7 @@ func TestHistoryEndsWithItsTerm(t *testing.T) {
 func TestHistoryEndsWithItsTag(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.warmKeys(rightKey)
+	s.holdInvitations()
 	s.splitAndInformCaches(splitKey)
 	s.holdRoutingUpdates(s.readerCache)
 	s.finishChange(s.startReconfiguration(s.getRoute(rightKey), &wire.Reconfigure{Witnesses: s.getSpareWitnesses(rightKey)}, callTimeout))

@@ -10,7 +10,7 @@ var inheritanceMutants = []mutant{
 	{"inheritance-skips-tags", scenariosPackage, replace("cache/inheritance.go", "lineage[index+1]", "r.target.tag")},
 	{"lineage-outlasts-other-changes", "internal/base/routing", replace("base/routing/lineage.go", "return []Tag{GetTag(d)}",
 		"return append(lineage[:max(0, len(lineage)-1)], GetTag(d))")},
-	{"split-raises-no-barrier", simulationPackage, replace("witness/tagset.go", "max(s.splitPosition, s.getBound(keyHash))", "s.getBound(keyHash)")},
+	{"split-raises-no-barrier", "internal/witness", replace("witness/tagset.go", "max(s.splitPosition, s.getBound(keyHash))", "s.getBound(keyHash)")},
 	{"uninitialized-ended-tag-answers", "internal/witness", replace("witness/server.go", "state == nil || !state.isInitialized", "state == nil")},
 	{"history-omits-keys", simulationPackage, replace("witness/stream.go", "true, history.keyHashes", "true, nil")},
 	{"history-outlasts-its-term", scenariosPackage, replace("witness/writehistory.go", " && !history.gate.isClosed", "")},

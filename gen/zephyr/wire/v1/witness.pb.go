@@ -387,7 +387,7 @@ type TagInit struct {
 	RangeId      uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	WitnessEpoch uint32                 `protobuf:"varint,2,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
 	Nonce        uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// Set in the response.
+	// Set in the response. Without it, a leader invites the witness to initialize the tag now.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Set in the response if key_hashes has every key that the log writes under the tag.
 	HasHistory    bool     `protobuf:"varint,5,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
