@@ -220,6 +220,23 @@ func TestDeletesFreeSpaceOnAFullDisk(t *testing.T) {
 	e.requireKeyCount(keyCount-deletedCount, userKeys)
 }
 
+func TestSparseRemainderOfADeltaFileRewritesNoBaseFile(t *testing.T) {
+	const keyCount = 100_000
+	fs := vfs.NewMem()
+	e := mustOpenLarge(t, fs)
+	e.putKeys(listIndexes(0, keyCount))
+	require.NoError(t, e.Compact(userKeys))
+	baseBytes := measureDirectory(fs)
+	e.putKeys(append(listIndexes(0, 900), keyCount-1))
+	e.mustFlush()
+	e.counters.baseMergedBytes.Store(0)
+	require.NoError(t, e.Commit(storage.Batch{DeletedSpans: []storage.Span{{Start: formatKey(0), End: formatKey(900)}}}))
+	e.mustFlush()
+	require.Less(t, e.counters.baseMergedBytes.Load(), baseBytes/50)
+	require.Less(t, sumFileBytes(e.treeWriter.getTree().getDelta()), int64(8*pageBytes))
+	e.requireKeyCount(keyCount-900, userKeys)
+}
+
 func TestRepeatedSparseMergesKeepPagesFull(t *testing.T) {
 	const keyCount = 20_000
 	fs := vfs.NewMem()

@@ -32,8 +32,8 @@ func getFileSpan(metadata *table.Metadata) storage.Span {
 
 func newWholeExtent(f *file) *extent { return &extent{Span: f.span, file: f, isWhole: true} }
 
-// estimateSize returns about how many bytes e has in span, which overlaps it. The result is positive.
-// It may read the file's index.
+// estimateSize returns about how many bytes e has in span, which overlaps it. A page counts only for
+// the span that has its last key, so the sizes of adjacent spans add up. It may read the file's index.
 func estimateSize(e *extent, span storage.Span) (int64, error) {
 	if bytes.Compare(e.Start, span.Start) < 0 || bytes.Compare(span.End, e.End) < 0 {
 		return e.file.estimateSize(e.Intersect(span))
@@ -46,7 +46,7 @@ func estimateSize(e *extent, span storage.Span) (int64, error) {
 	}
 	size, err := e.file.estimateSize(e.Span)
 	if err == nil {
-		e.measuredBytes.Store(size)
+		e.measuredBytes.Store(max(size, 1))
 	}
 	return size, err
 }
@@ -57,5 +57,5 @@ func (f *file) estimateSize(span storage.Span) (int64, error) {
 		return 0, err
 	}
 	end, err := f.EstimateOffset(span.End)
-	return max(end-start, pageBytes/2), err
+	return end - start, err
 }

@@ -176,15 +176,10 @@ func (e *Engine) Compact(span storage.Span) error {
 	m := &e.merger
 	m.waiterCount.Add(1)
 	defer m.waiterCount.Add(-1)
-	fileBytes := m.fileBytes.Load()
 	err := e.Flush(storage.Urgent)
-	if err == nil {
-		err = m.runJobs(func(t tree) []mergeJob {
-			return planCompaction(listRegions(t, fileBytes, e.getExtentSize), span, fileBytes)
-		})
-	}
-	if err == nil {
-		err = m.runJobs(func(t tree) []mergeJob { return planRewrites(t, span, fileBytes, e.getExtentSize) })
+	// The second pass rewrites the files that the first has left mostly dead.
+	for pass := 0; pass < 2 && err == nil; pass++ {
+		err = m.compactRegions(span, pass == 0)
 	}
 	if e.removeUnusedFiles(); err != nil {
 		return fmt.Errorf("compact from key %q: %w", span.Start, err)
@@ -192,17 +187,18 @@ func (e *Engine) Compact(span storage.Span) error {
 	return nil
 }
 
-// runJobs lets background merges take turns with its steps.
-func (m *merger) runJobs(plan func(tree) []mergeJob) (err error) {
-	var jobs []mergeJob
-	err = m.runLocked(func() error {
+// compactRegions lets background merges take turns with its steps.
+func (m *merger) compactRegions(span storage.Span, mergesDelta bool) error {
+	var regions []region
+	fileBytes := m.fileBytes.Load()
+	err := m.runLocked(func() error {
 		v := m.engine.versions.pin()
 		defer m.engine.versions.unpin(v)
-		jobs = plan(v.tree)
+		regions = selectCompacted(listRegions(v.tree, fileBytes, m.engine.getExtentSize), span, mergesDelta)
 		return nil
 	})
-	for _, job := range jobs {
-		for err == nil && !job.span.IsEmpty() {
+	for _, r := range regions {
+		for job := r.planMerge(fileBytes); err == nil && !job.span.IsEmpty(); {
 			err = m.runLocked(func() error { return m.runStep(&job) })
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -18,6 +19,9 @@ const (
 	fullDiskDebtShare = 1.0 / 256
 	// cheapDebtShare is the share from which a merge writes at most two bytes for each byte of debt.
 	cheapDebtShare = 1.0
+	// A file is mostly dead below this share of live bytes. Its last extents may lie above any number
+	// of base files, so copying them out is cheaper than merging them.
+	minLiveShare = 0.25
 
 	// Files grow with the tree, so that a step of a merge needs little of a small disk, and a large
 	// tree has few files.
@@ -33,13 +37,14 @@ type mergeJob struct {
 	fileBytes int64
 }
 
-// sizeFunc returns about how many bytes an extent has in a span.
+// sizeFunc returns about how many bytes an extent has in a span, and at least 1.
 type sizeFunc func(*extent, storage.Span) int64
 
 // region is what one merge into the base rewrites: adjacent base extents, usually one, the gap after
-// them, and all delta above.
+// them, and all delta above. A file that is mostly dead is a region too, of its own run alone.
 type region struct {
 	span      storage.Span
+	runs      runRange
 	baseBytes int64
 	// deltaBytes is the size of the delta, and debtBytes estimates the disk space that the region takes
 	// beyond its base: the delta, the records that it deletes, and a share of the parts of files
@@ -54,7 +59,7 @@ func (r region) getDebtShare() float64 { return float64(r.debtBytes) / float64(r
 func (r region) planMerge(fileBytes int64) mergeJob {
 	outputBytes := r.baseBytes + r.deltaBytes
 	fileCount := max((outputBytes+fileBytes/2)/fileBytes, 1)
-	return mergeJob{span: r.span, runs: allRuns, fileBytes: max(outputBytes/fileCount, fileBytes/2) * 9 / 8}
+	return mergeJob{span: r.span, runs: r.runs, fileBytes: max(outputBytes/fileCount, fileBytes/2) * 9 / 8}
 }
 
 // chooseFileBytes returns the size of the new files of a tree with totalBytes.
@@ -94,47 +99,97 @@ func findNextZone(t tree, key []byte) storage.Span {
 	return getZone(first)
 }
 
-// measureLiveBytes returns the size of the extents of each file that has been cut.
-func measureLiveBytes(t tree, getSize sizeFunc) map[*file]int64 {
-	liveBytes := map[*file]int64{}
-	for _, e := range t.selectExtents(storage.AllKeys) {
-		if !e.isWhole {
-			liveBytes[e.file] += getSize(e, e.Span)
-		}
-	}
-	return liveBytes
+// cutFile is a file that has lost some of its keys.
+type cutFile struct {
+	*file
+	runID     runID
+	liveBytes int64
+	// spans covers the file's extents and no others, so rewriting them cuts no further file.
+	spans []storage.Span
 }
 
-// listRegions returns the regions of t in key order.
+func (f *cutFile) getDeadBytes() int64 { return max(f.GetDataSize()-f.liveBytes, 0) }
+
+func (f *cutFile) isMostlyDead() bool {
+	return float64(f.liveBytes) < minLiveShare*float64(f.GetDataSize())
+}
+
+// listCutFiles omits files of local records, whose rest is about to expire too.
+func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]*cutFile) {
+	byFile = map[*file]*cutFile{}
+	var previous *file
+	for id, e := range t.selectExtents(storage.AllKeys) {
+		isAdjacent := e.file == previous
+		if previous = e.file; e.isWhole || e.Start[0] == keys.LocalPrefix {
+			continue
+		}
+		f := byFile[e.file]
+		if f == nil {
+			f = &cutFile{file: e.file, runID: id}
+			files, byFile[e.file] = append(files, f), f
+		}
+		if f.liveBytes += getSize(e, e.Span); isAdjacent {
+			f.spans[len(f.spans)-1].End = e.End
+		} else {
+			f.spans = append(f.spans, e.Span)
+		}
+	}
+	return files, byFile
+}
+
+// listRegions returns the regions that tile t, and then the mostly dead files.
 func listRegions(t tree, fileBytes int64, getSize sizeFunc) []region {
-	liveBytes, starts := measureLiveBytes(t, getSize), listRegionStarts(t, fileBytes, getSize)
+	cutFiles, cutFilesByFile := listCutFiles(t, getSize)
+	starts := listRegionStarts(t, fileBytes, getSize)
 	regions := make([]region, len(starts))
 	for index, start := range starts {
 		span := storage.Span{Start: start, End: getZone(start).End}
 		if index+1 < len(starts) {
 			span.End = storage.GetMinKey(span.End, starts[index+1])
 		}
-		regions[index] = measureRegion(t, span, liveBytes, getSize)
+		regions[index] = measureRegion(t, span, starts, cutFilesByFile, getSize)
+	}
+	for _, f := range cutFiles {
+		if !f.isMostlyDead() {
+			continue
+		}
+		for _, span := range f.spans {
+			count := int64(len(f.spans))
+			regions = append(regions, region{
+				span: span, runs: runRange{f.runID, f.runID}, isDamaged: f.isDamaged.Load(),
+				baseBytes: f.liveBytes / count, debtBytes: f.getDeadBytes() / count,
+			})
+		}
 	}
 	return regions
 }
 
-func measureRegion(t tree, span storage.Span, liveBytes map[*file]int64, getSize sizeFunc) region {
-	r := region{span: span}
+// countRegions returns about how many regions span overlaps, and at least 1.
+func countRegions(starts [][]byte, span storage.Span) int {
+	first, _ := slices.BinarySearchFunc(starts, span.Start, bytes.Compare)
+	last, _ := slices.BinarySearchFunc(starts, span.End, bytes.Compare)
+	return last - first + 1
+}
+
+func measureRegion(t tree, span storage.Span, starts [][]byte, cutFiles map[*file]*cutFile, getSize sizeFunc) region {
+	r := region{span: span, runs: allRuns}
 	var deadBytes, deletionCount, baseRecordCount float64
 	for id, e := range t.selectExtents(span) {
-		size, fileBytes := getSize(e, span), e.file.GetSize()
-		shareOfFile := float64(size) / float64(fileBytes+1)
+		size := getSize(e, span)
+		shareOfFile := min(float64(size)/float64(e.file.GetDataSize()+1), 1)
 		r.isDamaged = r.isDamaged || e.file.isDamaged.Load()
-		// The rest of a cut file of local records is about to expire too.
-		if !e.isWhole && (id != baseID || !isBelowUserKeys(span.Start)) {
-			deadBytes += float64(max(fileBytes-liveBytes[e.file], 0)) * float64(size) / float64(liveBytes[e.file]+1)
+		if f := cutFiles[e.file]; f != nil && !f.isMostlyDead() {
+			deadBytes += float64(f.getDeadBytes()) * float64(size) / float64(f.liveBytes)
 		}
 		if id == baseID {
 			r.baseBytes += size
 			baseRecordCount += shareOfFile * float64(e.file.RecordCount)
 		} else {
 			r.deltaBytes += size
+			// A page counts for one region, but its deletions may be spread over many.
+			if size < pageBytes {
+				shareOfFile = min(pageBytes/float64(e.file.GetDataSize()+1), 1/float64(countRegions(starts, e.file.span)))
+			}
 			deletionCount += shareOfFile * float64(e.file.DeletionCount)
 		}
 	}
@@ -206,26 +261,15 @@ func chooseAdjacentRuns(runBytes []int64, flushBytes int64) (first, last int) {
 	return first, last
 }
 
-// planCompaction returns the merges that leave no delta in span.
-func planCompaction(regions []region, span storage.Span, fileBytes int64) (jobs []mergeJob) {
-	for _, r := range regions {
-		if r.span.Overlaps(span) && r.deltaBytes > 0 {
-			jobs = append(jobs, r.planMerge(fileBytes))
+// selectCompacted returns the regions with delta in span if mergesDelta is set, and otherwise those of
+// all mostly dead files.
+func selectCompacted(regions []region, span storage.Span, mergesDelta bool) []region {
+	return slices.DeleteFunc(regions, func(r region) bool {
+		if mergesDelta {
+			return r.deltaBytes == 0 || !r.span.Overlaps(span)
 		}
-	}
-	return jobs
-}
-
-// planRewrites returns the jobs that copy the remaining extents out of the files that had keys in span
-// and are mostly dead.
-func planRewrites(t tree, span storage.Span, fileBytes int64, getSize sizeFunc) (jobs []mergeJob) {
-	liveBytes := measureLiveBytes(t, getSize)
-	for id, e := range t.selectExtents(storage.AllKeys) {
-		if !e.isWhole && e.file.span.Overlaps(span) && 2*liveBytes[e.file] < e.file.GetSize() {
-			jobs = append(jobs, mergeJob{span: e.Span, runs: runRange{id, id}, fileBytes: fileBytes})
-		}
-	}
-	return jobs
+		return r.runs == allRuns || r.isDamaged
+	})
 }
 
 // canSkipDelta reports whether a new file goes straight to the base of t. That holds for appended local
