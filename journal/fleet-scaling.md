@@ -2,7 +2,7 @@
 
 ## Problem
 6 million operations/s on 600 cores allows 100 µs per operation, the network included.
-[docs/fleet-performance.md](../docs/fleet-performance.md) has the results. They reach that rate per core only far outside
+[first-release-fleet.md](first-release-fleet.md) has the results. They reach that rate per core only far outside
 the latency limits, so the 6-million run was not started. The sections below are in the order of the work.
 
 ## Where the time goes
@@ -87,3 +87,25 @@ An idle node's CPU is twice the earlier figure for the same traffic. The cause w
 - The 6-million run has two more unknowns: 2,000 clients put fewer requests in a packet than 512, and 25 cells of 3 stores would hold 80 million keys on each store instead of 5 million.
 - Latency grows with the number of machines at equal load per cell, and so does that of the echo. How much of it a real network would have is unknown.
 - [fleet-preload.md](fleet-preload.md) and [fleet-overload.md](fleet-overload.md) have their own lists.
+
+## One cell against the first release
+
+The question was whether halving the bytes into the caches, from about 1,000 to 500 per operation, brings one cell of six 4-core machines to 300,000
+operations per second within `loaded-fleet`. It does not. Both builds ran on the same machines, alternately, for 15 s per row.
+[docs/fleet-performance.md](../docs/fleet-performance.md) has the method. The latencies are those of the class `web`.
+
+| Build | Arrivals/s | Errors | Get p50 / p99, ms | Write p99, ms | Server µs per op | Echo p50 of the cache machines, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `29de412` | 80,000 | 0 | 14 / 34 | 47 | 64 | 3.7 to 4.4 |
+| `f7d0421` | 80,000 | 0 | 16 / 53 | 111 | 60 | 3.6 to 5.1 |
+| `29de412` | 300,000 | 270 | 53 / 213 | 238 | 21 | 5.4 to 10.8 |
+| `f7d0421` | 300,000 | 0 | 53 / 126 | 154 | 22 | 7.2 to 11.0 |
+
+The medians of the new build are over all classes. Its tail at 80,000 is worse than the old one's, and one run cannot tell whether the build or a store's busy host is the cause.
+The median get is about twice two echoes, and the target is 1.3 times.
+
+On busier hosts, where a guest waited for up to 1.7 of its 4 cores, `c919e7f` had a get p50 / p99 of 25 / 101 ms at 80,000 arrivals/s, 50 / 141 at 240,000,
+80 / 426 at 300,000 with 25 errors, and 99 / 811 at 400,000 with 0.1% errors.
+
+The echo's own median doubles under load, so packets still queue outside the processes. At 300,000 the servers make 0.49 socket writes per operation, against 0.37 before.
+The next step is to measure the wait of each hop, on quiet hosts.

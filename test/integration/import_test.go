@@ -44,7 +44,7 @@ func TestImportKeepsFieldsAndReachesCachedMisses(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, object.Version, deleted.Object.Version)
 	require.True(t, object.ModifiedAt.Equal(time.Date(2019, 5, 6, 7, 8, 9, 5e8, time.UTC)))
-	require.Equal(t, "7 [1 2] [3] map[n:é]", fmt.Sprint(object.Size, object.Checksum, object.Location, object.UserMetadata))
+	require.Equal(t, "7 [1 2] [3] map[n:é]", fmt.Sprintf("%d %v %v %v", object.Size, object.Checksum, object.Location, object.UserMetadata))
 
 	require.Contains(t, cluster.runClientCommand("import", path).requireSuccess(t), "an earlier run had loaded 2")
 	overwritten, err := c.Put(ctx, client.PutRequest{Bucket: "old", Key: "b"})
