@@ -37,3 +37,26 @@ At first an arrival was dropped only when it was a whole timeout late. A starved
 requests with almost no time left, and goodput fell from 237,000 to 39,000 per second within 5 s.
 Arrivals are now dropped, as `unsent`, at a fifth of the timeout, and a starved generator keeps a
 steady rate.
+
+## A second pass, with `main.json`
+The generator took 19 to 21 µs per operation at 250,000 per second with 256 clients, on 9 or 10 cores of a shared machine. Its profile was
+flat, and made of cache and TLB misses. Runs of one binary differ by 20% there, so the table gives shares of one profile before and after.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The checker's states are in open-addressed shards, with neighbouring keys in adjacent slots | Go maps and the filter, about 11% | 4 to 6% |
+| A peer's pending calls are in a table indexed by the call ID | about 4% | 1 to 2% |
+| A get reuses its operation, its reply and its callback, and a page its buffer | `mallocgc` 7%, with the preload | 450 bytes of garbage per operation |
+| The heap has huge pages | not measured alone | |
+
+Together, in alternating runs: 21.3, 19.5, 19.6 before, and 19.7, 16.8, 18.7 after, with a send delay p99 of 0.3 ms in most runs. The quietest
+run took 15.7. The later runs include the decoding of columnar pages, which is 5%.
+
+That is less than I expected. A saturated generator fell from 18.9 to 15.1, but one with idle time spends 55% in the kernel: 31% sends
+datagrams, which on loopback includes their delivery and the server's wake-up, 9% sleeps, and 10% polls and receives. With a packet for each
+request, about 8 µs is the floor. The checking of pages is another 13 to 15%.
+
+What failed:
+- Sleeping for the whole poll interval instead of until the next arrival saved 6%, and raised the send delay p99 from 0.18 to 0.32 ms. It is not used.
+- A fixed headroom of 2 GiB made short runs worse. The first touch of memory is slow in a virtual machine, so a generator on a fresh heap started with a
+  backlog of up to a second. The headroom follows the rate, and is touched before the run.

@@ -25,7 +25,7 @@ of 300 calls, on a busy machine. The page has 100 objects with 64 bytes of metad
 | And with the page left encoded | | | 26 | 124 |
 
 The binary codec copies the page as the unknown fields of a `ListResponse`. For JSON,
-`internal/httpapi/page.go` transcodes it in place of `protojson`, and a property test compares the two.
+`httpapi/transcode.go` transcodes it in place of `protojson`, and a property test compares the two.
 
 Whole cluster, `workloads/operations.json`, one run each, server CPU per call in µs:
 
@@ -55,10 +55,43 @@ alternating microbenchmarks. A page of 100 small objects stayed at 50 to 75 µs.
 The remaining gap has no single cause. In a cache that serves gRPC Gets, the event loops have 25% of the samples, the handler 19%, the Go scheduler and its monitor thread
 21%, and the goroutines of `net/http`'s HTTP/2 server the rest. Closing it needs an HTTP/2 server on the event loop.
 
+## A third pass: 1,024 callers
+
+Server CPU per small Get in µs, with 1,024 callers in a closed loop over TLS, on a shared machine. HTTP/2 has 16 connections unless stated, and HTTP/1.1
+one for each caller. Each row is a comparison of its own, because other changes landed in between.
+
+| Change | gRPC | JSON over HTTP/2 | JSON over HTTP/1.1 |
+| --- | --- | --- | --- |
+| Objects stay encoded in all responses | within the noise | | 94.5 to 95.7; the encoding fell from 12 to 6% of the profile |
+| `net/h2server` instead of the HTTP/2 server of `net/http` | 95 to 49; with 256 connections 123 to 62; with 1,024, 117 to 98 | 67 after | |
+| Runnable handlers post their requests to the loop together | 60.5 to 44.1; no gain with 256 connections | 86 to 62 | 109 to 88 |
+| All, in alternating runs on 8 CPUs | 119, 115 to 56, 47 | | 102, 85 to 83, 68 |
+
+**HTTP/2.** `net/http` passes each of a call's five frames through the connection's goroutine, waits for the result, and starts a goroutine for each write.
+- Yielding before a socket write, or buffering writes below TLS, gained nothing with 16 connections (95, 97, 102) and lost with 1,024.
+- grpc-go would need whole connections. But one connection may carry gRPC, JSON and admin calls, as a proxy's does, so the first request cannot choose the server.
+  It was not measured.
+- Chosen: the state of streams and flow control on top of the framer and HPACK of `golang.org/x/net`. The handlers, Connect and the budgets are unchanged. The price is 900 lines
+  of protocol code. `h2spec` passed 138 of 145 cases, against 137 for `net/http`. The limit on open streams has been fixed since. Of the other six, three send frames on closed
+  streams, which are ignored, two are about priorities, and one has a bad preface. Without the call of `h2server.Install`, `net/http` serves HTTP/2 again.
+
+**Posting together.** A loop has priority over the handlers, so each request woke it and had its own round of witness checks: 12 to 19 µs in other nodes, and now 5 to 7.
+
+After the second row, on 6 CPUs with one for each cache, in µs of all servers, one run each. Pages have 32 callers, and large puts 256. The large objects compress well, and large puts
+are throttled by the stores.
+
+| | Go client | gRPC | JSON over HTTP/2 | JSON over HTTP/1.1 |
+| --- | --- | --- | --- | --- |
+| Get, small | 3.8 | 73 | 84 | 88 |
+| Get, 8 KiB | 12 | 87 | 96 | 103 |
+| Put, small | 18 | 106 | 137 | 118 |
+| Put, 8 KiB | 740 | 446 | 480 | 393 |
+| List, small | 278 | 437 | 612 | 655 |
+| List, 8 KiB | 381 | 1,260 | 1,220 | 1,206 |
+
 ## Not done
 
 - Compression above a size threshold: the largest pages are where it costs most. A deployment whose
   clients are behind a slow link would need a proxy that compresses.
-- A transcoder for Get, Put and Delete. A profile of gRPC Gets had 19% of the cache's samples in
-  the Connect handler, and no single large item: system calls had 25%, and the goroutines of
-  `net/http`'s HTTP/2 server much of the rest.
+- A connection for each call. Its reads and writes alone take about 25 µs in the kernel and 5 in TLS, so even a server without `net/http` would be near 55.
+- A handler that bypasses Connect for well-formed calls. It would save about 8 µs, and repeat Connect's protocol rules.

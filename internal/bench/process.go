@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -45,6 +47,27 @@ func tuneHeap(operationsPerSecond float64, isNative bool) error {
 	heapTuning.Do(func() {
 		goheap.UseHugePages(int(heapHeadroomFactor * headroomBytes))
 		goheap.KeepHeadroom(uint64(headroomBytes))
+		touchHeap(headroomBytes)
 	})
 	return nil
+}
+
+// touchHeap faults in the next byteCount bytes of the heap. In a virtual machine that is slower than a
+// generator allocates, which would start its run with a backlog.
+func touchHeap(byteCount int64) {
+	const chunkBytes = 4 << 20
+	var group sync.WaitGroup
+	threadCount := int64(runtime.GOMAXPROCS(0))
+	for range threadCount {
+		group.Go(func() {
+			for range byteCount / chunkBytes / threadCount {
+				garbage := make([]byte, chunkBytes)
+				for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+					garbage[offset] = 1
+				}
+				runtime.KeepAlive(garbage)
+			}
+		})
+	}
+	group.Wait()
 }
