@@ -38,6 +38,8 @@ All together, in alternating runs at 250,000 per second on 10 cores: 28.9 and 29
 more, because each waiting call is a goroutine with a cold stack. The remainder is flat. Each call switches goroutines four times, `context.WithTimeout` is 4%,
 and pages are a quarter, with a map for each object.
 
+With a touched heap, at 300,000 per second on 10 cores, one run took 24.9 µs, with a send delay p99 of 7.7 ms. A second, on a busier machine, fell behind and took 42.8.
+
 How the loop sleeps during a tick, at 250,000 per second:
 
 | Sleep | µs per operation | Send delay p99 |
