@@ -141,13 +141,13 @@ func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]
 func listRegions(t tree, fileBytes int64, getSize sizeFunc) []region {
 	cutFiles, cutFilesByFile := listCutFiles(t, getSize)
 	starts := listRegionStarts(t, fileBytes, getSize)
-	regions := make([]region, len(starts))
+	regions := make([]region, 0, len(starts))
 	for index, start := range starts {
 		span := storage.Span{Start: start, End: getZone(start).End}
 		if index+1 < len(starts) {
 			span.End = storage.GetMinKey(span.End, starts[index+1])
 		}
-		regions[index] = measureRegion(t, span, starts, cutFilesByFile, getSize)
+		regions = append(regions, measureRegion(t, span, starts, cutFilesByFile, getSize))
 	}
 	for _, f := range cutFiles {
 		if !f.isMostlyDead() {

@@ -127,7 +127,8 @@ func (t tree) addExtents(id runID, extents ...*extent) tree {
 		count := searchExtents(older, e.Start)
 		merged, older = append(append(merged, older[:count]...), e), older[count:]
 	}
-	t[index].extents = append(merged, older...)
+	merged = append(merged, older...)
+	t[index].extents = merged
 	return t
 }
 
