@@ -202,6 +202,34 @@ func BenchmarkBulkLoad(b *testing.B) {
 	}
 }
 
+// BenchmarkCopy exports all keys after a load, and ingests them into another engine.
+func BenchmarkCopy(b *testing.B) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	source, target := newHarness(b, true), newHarness(b, true)
+	source.commitWrites(*keyCountFlag, func() (key, value []byte) {
+		return source.drawPut(source.drawAccount(func(t *tenant) float64 { return t.keyShare }))
+	})
+	require.NoError(b, source.engine.Compact(storage.AllKeys))
+	for _, state := range []string{"compacted", "written"} {
+		v, ingestion := source.engine.openView(storage.AllKeys), target.engine.NewIngestion(storage.AllKeys)
+		var byteCount, exportCPU, ingestCPU float64
+		for span := storage.AllKeys; span.Start != nil; {
+			var chunk []byte
+			var err error
+			exportCPU += measureCPU(func() { chunk, span.Start, err = v.Export(span, 256<<10) })
+			require.NoError(b, err)
+			ingestCPU += measureCPU(func() { require.NoError(b, ingestion.AddChunk(chunk)) })
+			byteCount += float64(len(chunk))
+		}
+		v.Close()
+		ingestion.Abort()
+		b.ReportMetric(byteCount/exportCPU, state+"-export-MB/s")
+		b.ReportMetric(byteCount/ingestCPU, state+"-ingest-MB/s")
+		source.commitWrites(*keyCountFlag/10, source.drawWrite)
+	}
+}
+
 // BenchmarkManifest has the 50,000 files of a store of 6 TB.
 func BenchmarkManifest(b *testing.B) {
 	const fileCount = 50_000

@@ -17,10 +17,3 @@ func HashKey(key []byte) HashedKey { return HashedKey{key, maphash.Bytes(hashSee
 
 // PrefetchSlot starts to load the slot of key into the CPU's cache.
 func (t *Table) PrefetchSlot(key HashedKey) { prefetch.ForRead(&t.slots[t.getHomeSlot(key.hash)]) }
-
-// Prefetch calls PrefetchSlot for each of keys.
-func (t *Table) Prefetch(keys [][]byte) {
-	for _, key := range keys {
-		t.PrefetchSlot(HashKey(key))
-	}
-}
