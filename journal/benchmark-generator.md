@@ -52,7 +52,10 @@ flat, and made of cache and TLB misses. Runs of one binary differ by 20% there, 
 Together, in alternating runs: 21.3, 19.5, 19.6 before, and 19.7, 16.8, 18.7 after, with a send delay p99 of 0.3 ms in most runs. The quietest
 run took 15.7. The later runs include the decoding of columnar pages, which is 5%.
 
-That is less than I expected. A saturated generator fell from 18.9 to 15.1, but one with idle time spends 55% in the kernel: 31% sends
+On 8 cores, at the rates per core of 600,000 and 900,000 per second on 20, it took 19.0 µs with a send delay p99 of 0.8 ms, and 16.0 and 15.3 µs with 1.5 and 17 ms.
+So near 900,000 it adds to the tail. It has not been measured on 20 idle cores.
+
+The gain is less than I expected. A saturated generator fell from 18.9 to 15.1, but one with idle time spends 55% in the kernel: 31% sends
 datagrams, which on loopback includes their delivery and the server's wake-up, 9% sleeps, and 10% polls and receives. With a packet for each
 request, about 8 µs is the floor. The checking of pages is another 13 to 15%.
 
