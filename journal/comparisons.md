@@ -40,7 +40,7 @@ A longer sweep on an ordinary guest, one run of 2 + 6 s per rate:
 
 ## Repeated on idle machines, on commit `de4dc6c`
 
-The next tables of `docs/comparisons.md` came from 8-core virtual machines that ran nothing else. The machine and the
+The next tables of [first-release-comparisons.md](first-release-comparisons.md) came from 8-core virtual machines that ran nothing else. The machine and the
 code both changed, so the differences are not the gain of any commit.
 
 | Figure | 6 shared cores | Idle machine |

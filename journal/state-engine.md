@@ -108,7 +108,7 @@ and every stop-the-world pause would wait for it. Not tried.
 
 ## Flood of ascending keys
 With 200,000 keys/s for 14 s, the longest commit took 31 ms before and 49 ms after these changes (the very first; then 17 ms). So this did not
-reproduce the stalls of 300 to 500 ms in [docs/scaling.md](../docs/scaling.md). In the mixed runs, single reads of the old
+reproduce the stalls of 300 to 500 ms in [first-release-scaling.md](first-release-scaling.md). In the mixed runs, single reads of the old
 version took 260 to 400 ms in every run. The new one showed 90 ms once in three. The cause is not established.
 
 ## Snapshots

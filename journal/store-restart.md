@@ -31,7 +31,7 @@ Withholding acknowledgements at the follower would also close the window, but a 
 The cost: a follower may hold one window more per range, and has no limit under a leader of an older release. With the limit at 3 entries, 1,000 simulation seeds passed.
 
 ## Measurements
-The workload is in [failure-behaviour.md](../docs/failure-behaviour.md#a-store-dies-and-returns). These are local runs with 1 to 7% steal and other jobs on the machine, whose get p99 was 17 to
+The workload is in [first-release-failures.md](first-release-failures.md#a-store-dies-and-returns). These are local runs with 1 to 7% steal and other jobs on the machine, whose get p99 was 17 to
 215 ms before the fault. So only the counts mean much. The last two of the first and last columns alternated.
 
 | | Before | Caches avoid the store | And the leader holds entries back |
