@@ -42,6 +42,22 @@ The second half of the table is not a fair run in memory. The copy had left Pebb
 cache, while direct reads start with an empty cache and fill it one page at a time. **A restarted store is ready at
 once, but reads from its disk until its cache is warm.** Nothing warms it ahead of the requests.
 
+In memory, the engine to beat was the table index (`9ea489e`). These runs preloaded 3 million keys themselves, so
+their caches were warm, and offered 200,000 operations/s to 8 cores. They took turns on a shared machine, whose
+latencies say little.
+
+| | Table index | Base and delta |
+| --- | --- | --- |
+| The stores' µs per operation | 11.5, 10.6, 10.5 | 12.5, 10.8, 11.0 |
+| Get p99, ms | 17, 22, 28 | 101, 45, 9.0 |
+| Shed operations | 0, 0, 0 | 392, 0, 0 |
+
+So the stores need about 5% more CPU in memory, which is 2% of all servers' and near the noise.
+
+Beyond memory, a later build served 75,000 arrivals/s without an error at 53 µs each, in one run on the shared machine.
+Its get p99 was 13 ms, so **12,500 per core within the limits was not shown**. A store's profile was flat: 42% in system
+calls, and 19% in the batched disk reads.
+
 Single runs of base and delta, with 20 million keys and `--memory 256MiB`:
 
 | | |
