@@ -13,7 +13,7 @@ const (
 
 // GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap.
 func GetHeapBytes(memoryBytes int64) int64 {
-	return getMaxRecordBytes(memoryBytes) + getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes)
+	return getMaxRecordBytes(memoryBytes) + getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes)
 }
 
 // getMaxRecordBytes limits the deduplication records.
@@ -26,6 +26,9 @@ func getMaxLogBytes(memoryBytes int64) int64 { return min(max(memoryBytes/16, 1<
 
 // getMaxPageBytes limits the LIST pages that workers are building.
 func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<20) }
+
+// getPageCacheBytes limits the encoded LIST pages that are kept for the next scan.
+func getPageCacheBytes(memoryBytes int64) int64 { return min(memoryBytes/128, 64<<20) }
 
 func (c Config) getMemTableBytes() int64 {
 	if c.IsDeterministic {

@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // The unit of read cost is one point lookup.
@@ -62,6 +63,7 @@ type reader struct {
 	limiter      *admission.FairLimiter
 	trigger      *event.Trigger
 	scans        *scanGate
+	pageCache    *listing.PageCache
 	scanCosts    scanCostTable
 	queue        []*read
 	jobCount     int
@@ -80,6 +82,7 @@ func newReader(s *Store) *reader {
 		reader.runLoopReads()
 		reader.startJobs()
 	})
+	reader.pageCache = listing.NewPageCache(getPageCacheBytes(s.config.MemoryBytes))
 	reader.scans = newScanGate(s.loop, s.config.MemoryBytes, reader.trigger.Schedule)
 	return reader
 }
@@ -318,7 +321,7 @@ func (r *reader) startJob(job []*read) {
 			case item.call.deadline <= now:
 				item.err = errReadExpired
 			case item.request.Scan != nil:
-				item.response.Page, item.err = r.store.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer)
+				item.response.Page, item.err = r.store.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, r.pageCache)
 			default:
 				lookups = append(lookups, item)
 			}

@@ -31,29 +31,30 @@ const targetPageBytes = 32 << 10
 // Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
 type Writer struct {
 	items []byte
-	// builder has the objects that follow those in items.
-	builder      page.Builder
-	builderBytes int
-	encodedPage  []byte
+	cache *PageCache
+	// records has the objects that follow those in items, as keys and values after their lengths.
+	records     []byte
+	recordCount int
+	builder     page.Builder
+	encodedPage []byte
 }
 
-// Reset starts an empty list of items, which overwrites buffer if it fits.
-func (w *Writer) Reset(buffer []byte) {
-	w.items = buffer[:0]
-	w.resetBuilder()
+// Reset starts an empty list of items, which overwrites buffer if it fits. cache may be nil.
+func (w *Writer) Reset(buffer []byte, cache *PageCache) {
+	w.items, w.cache, w.records, w.recordCount = buffer[:0], cache, w.records[:0], 0
 }
 
 // AddObject adds a stored record, whose key is above those of all earlier objects.
 func (w *Writer) AddObject(storageKey, value []byte) {
-	w.builder.Add(storageKey, value, false)
-	if w.builderBytes += len(storageKey) + len(value); w.builderBytes >= targetPageBytes || w.builder.Len() == page.MaxRecords {
-		w.flushBuilder()
+	w.records = protowire.AppendBytes(protowire.AppendBytes(w.records, storageKey), value)
+	if w.recordCount++; len(w.records) >= targetPageBytes || w.recordCount == page.MaxRecords {
+		w.flushRecords()
 	}
 }
 
 // AddPage is like AddObject for each record of encodedPage, which has no deletion.
 func (w *Writer) AddPage(encodedPage []byte) {
-	w.flushBuilder()
+	w.flushRecords()
 	w.items = appendBytesField(w.items, pagesField, encodedPage)
 }
 
@@ -64,23 +65,30 @@ func (w *Writer) AddCommonPrefix(prefix []byte) {
 
 // Finish returns the items, to which the writer keeps no reference.
 func (w *Writer) Finish() []byte {
-	w.flushBuilder()
+	w.flushRecords()
 	items := w.items
 	w.items = nil
 	return items
 }
 
-func (w *Writer) flushBuilder() {
-	if w.builder.Len() > 0 {
-		w.encodedPage = w.builder.Finish(w.encodedPage[:0])
-		w.items = appendBytesField(w.items, pagesField, w.encodedPage)
-		w.resetBuilder()
+func (w *Writer) flushRecords() {
+	if w.recordCount > 0 {
+		firstKey, _ := protowire.ConsumeBytes(w.records)
+		w.items = appendBytesField(w.items, pagesField, w.cache.findOrEncode(firstKey, w.records, w.encodeRecords))
+		w.records, w.recordCount = w.records[:0], 0
 	}
 }
 
-func (w *Writer) resetBuilder() {
+func (w *Writer) encodeRecords() []byte {
 	w.builder.Reset(math.MaxInt)
-	w.builderBytes = 0
+	for rest := w.records; len(rest) > 0; {
+		key, keyBytes := protowire.ConsumeBytes(rest)
+		value, valueBytes := protowire.ConsumeBytes(rest[keyBytes:])
+		w.builder.Add(key, value, false)
+		rest = rest[keyBytes+valueBytes:]
+	}
+	w.encodedPage = w.builder.Finish(w.encodedPage[:0])
+	return w.encodedPage
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {

@@ -129,7 +129,7 @@ func BenchmarkEngine(b *testing.B) {
 		return err
 	}
 	scanFromKey := func(key []byte) error {
-		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd), nil)
+		_, err := w.Scan(&wire.Scan{StartKey: key, Prefix: key[:len("tenant-00000\x00")], MaxItems: 100}, []byte(keys.UserEnd), nil, nil)
 		return err
 	}
 	sums, writeCount := map[string]float64{}, *benchmarkKeyCount/16
@@ -161,7 +161,7 @@ func BenchmarkScanTombstones(b *testing.B) {
 	s.writeSequence(keyCount, false)
 	s.writeSequence(keyCount, true)
 	for b.Loop() {
-		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil)
+		page, err := s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil, nil)
 		require.NoError(b, err)
 		require.NotEmpty(b, page.ResumeKey)
 	}

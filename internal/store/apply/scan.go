@@ -54,8 +54,8 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 // Scan returns one page of a listing, from the range that ends at rangeEnd. The page's items,
 // bytes and work are bounded, so it may be short or empty. Its resume key is empty if the prefix
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
-// The items overwrite buffer, which may be nil, if they fit.
-func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.ScanPage, error) {
+// The items overwrite buffer, which may be nil, if they fit. cache may be nil.
+func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}
@@ -63,7 +63,7 @@ func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte) (*wire.Sca
 	s := scanners.Get().(*scanner)
 	defer scanners.Put(s)
 	s.scanProgress = scanProgress{scan: scan, keyOffset: bytes.IndexByte(scan.Prefix, 0) + 1}
-	s.writer.Reset(buffer)
+	s.writer.Reset(buffer, cache)
 	span := storage.Span{Start: storage.GetMaxKey(scan.StartKey, scan.Prefix), End: storage.GetMinKey(prefixEnd, rangeEnd)}
 	s.nextKey = append(s.nextKey[:0], span.Start...)
 	if !span.IsEmpty() {

@@ -69,7 +69,7 @@ func TestScanCopiesOnlyPagesThatItWouldListWhole(t *testing.T) {
 				expectedKeys = append(expectedKeys, name)
 			}
 		}
-		page, err := s.Scan(scan, keys.Encode("bucket", formatCopyTestName(end)), nil)
+		page, err := s.Scan(scan, keys.Encode("bucket", formatCopyTestName(end)), nil, nil)
 		require.NoError(t, err)
 		var response zephyrv1.ListResponse
 		require.NoError(t, listing.Unmarshal(page.Items, &response))

@@ -25,7 +25,7 @@ func (s *testStore) scanPages(scan *wire.Scan, rangeEnds []string) (pages []*wir
 	response = &zephyrv1.ListResponse{}
 	for scan = scan.CloneVT(); len(scan.StartKey) > 0; {
 		rangeEnd := rangeEnds[slices.IndexFunc(rangeEnds, func(end string) bool { return end > string(scan.StartKey) })]
-		page, err := s.Scan(scan, []byte(rangeEnd), nil)
+		page, err := s.Scan(scan, []byte(rangeEnd), nil, nil)
 		require.NoError(s.t, err)
 		require.LessOrEqual(s.t, page.ItemCount, scan.MaxItems)
 		if len(page.ResumeKey) > 0 {
@@ -193,7 +193,7 @@ func TestScanBoundsCommonPrefixes(t *testing.T) {
 func TestScanRefusesPrefixWithoutBucket(t *testing.T) {
 	s := newStore(t)
 	for _, prefix := range []string{"", "bucket", "\x00", "\x01\x00", "\xff\x00"} {
-		_, err := s.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd), nil)
+		_, err := s.Scan(&wire.Scan{StartKey: []byte(prefix), Prefix: []byte(prefix)}, []byte(keys.UserEnd), nil, nil)
 		require.ErrorContains(t, err, "does not start with a bucket")
 	}
 }

@@ -114,7 +114,7 @@ func TestCorruptBlockIsAnError(t *testing.T) {
 	require.NotNil(t, damagedKey)
 	require.NotEmpty(t, s.engine.GetStatus().DamagedSpans)
 
-	_, err = s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil)
+	_, err = s.Scan(newBucketScan(1000), []byte(keys.UserEnd), nil, nil)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 	snapshot := s.takeSnapshot(1)
 	defer snapshot.Close()

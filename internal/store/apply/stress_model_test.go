@@ -133,7 +133,7 @@ func (m *rangeModel) readContent(reader *Reader) (matches func(*modelState) bool
 // encodeResponse returns the objects and common prefixes that scan must return in state.
 func (m *rangeModel) encodeResponse(state *modelState, scan *wire.Scan) [2][]byte {
 	s := scanner{scanProgress: scanProgress{scan: scan, keyOffset: len(m.prefix)}, nextKey: bytes.Clone(scan.StartKey)}
-	s.writer.Reset(nil)
+	s.writer.Reset(nil, nil)
 	for index, key := range m.keys {
 		switch commonPrefix := findCommonPrefix(key, scan); {
 		case state.values[index] == nil || bytes.Compare(key, s.nextKey) < 0 || s.itemCount == int(scan.MaxItems) || s.decodedBytes >= maxPageBytes:
