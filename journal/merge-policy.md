@@ -90,3 +90,25 @@ written once and expire by a cut. Applied positions are merged on their own, at 
 ## The manifest
 `-bench Manifest`, with 50,000 files on a tmpfs: the manifest has 10 MB, a change takes 1.7 ms of CPU, and opening takes 0.3 s. The committed
 length is in the file's name, because a log alone cannot tell a truncation from a torn write. That costs two syncs of the directory per change.
+
+## Result
+The final policy in the harness, one run each:
+
+| Setting | Into the base | Within the delta | µs per write | Disk bytes per key: under load, idle | Index and filter bytes per key | Disk reads per get |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 million keys in memory, 16 MiB memtables | 2.1 | 1.3 | 1.4 | 121, 111 | 0.77 | 0 |
+| 10 million keys, 100 times the engine's 11.5 MB | 5.9 | 3.8 | 4.7 | 116, 113 | 0.46 | 1.009 |
+
+A store with memory to spare exceeds half a byte per key on purpose. `-bench Copy` exports 1,080 MB per CPU second from a compacted base and 210 after
+a tenth of the keys were written, and ingests 320 to 480 on a tmpfs. An ingestion decodes the keys of each page twice, which could be once.
+
+In the main job with 3 million keys at 400,000 operations per second on 12 cores, two builds that differed only in the engine ran alternately.
+They had the first version of the policy and of the page encoding, and did not copy stored pages into listings yet. The host was overloaded.
+
+| Engine | Stores' µs per operation | Get p99, ms |
+| --- | --- | --- |
+| Pebble with the table index | 8.7, 8.8 | 279, 19 |
+| This one | 9.0, 8.9 | 22, 14 |
+
+So the CPU was equal, not lower. In a profile with 5 million keys, one store spent 0.17 cores on gets, 0.13 on the engine's part of listings, 0.10 on commits,
+0.06 on flushes and 0.04 on merges. Whether the pacing keeps a p99 of 5 ms could not be seen on that host.
