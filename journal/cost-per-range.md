@@ -54,6 +54,17 @@ With 5,000 ranges, ticks were 7% of the stores' CPU, nearly all of it to look fo
 searching the routing table again for each waiting write. It now skips that while the table is unchanged, which does not help during
 a series of transfers.
 
+## The result
+Three alternating runs on a machine of their own, with 4 million keys, 8 CPUs and 650,000 arrivals/s for 8 + 15 s. That is overload, in which
+the caches shed reads and most LISTs, so the figures are no score.
+
+| Ranges | Goodput, thousand ops/s | Store µs per op | Cache µs per op | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| 8 to 14 | 528, 543, 568 | 5.9, 5.8, 5.8 | 7.5, 7.3, 7.0 | 231, 266, 193 |
+| 500 | 441, 458, 475 | 7.5, 7.3, 7.1 | 9.0, 8.6, 8.3 | 1,507, 3,015, 590 |
+
+So 500 ranges keep 84% of the goodput. In profiles of shorter runs, the largest remaining difference in the stores was the engine's merging.
+
 ## Elections under load
 Admission charges an entry as three more writes, and a round yields after 512 ranges. Overload then no longer made a store suspect
 its peers, but runs still had 1 to 9 elections, from two causes:
