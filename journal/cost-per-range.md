@@ -79,6 +79,8 @@ its peers, but runs still had 1 to 9 elections, from two causes:
 | 5,000 ranges, after both fixes | Offered per second | Goodput | Elections |
 | --- | --- | --- | --- |
 | `main.json`, 4 CPUs | 450,000 | 143,000 | 0 |
+| The same, a later build | 150,000 | 135,000 | 0 |
+| The same, a later build | 450,000 | 174,000 | 0 |
 | Only puts, 8 CPUs | 400,000 | 78,000 | 0 |
 
 Before the fixes, the first setup served 130,000 and 136,000 of 150,000, and 181,000 and 206,000 of 450,000.
