@@ -30,10 +30,10 @@ type connSet struct {
 	pool             bufferPool
 	messages         rpc.Decoder
 
-	// The inbound connections share these datagram sockets, which are noSocket if they have no datagram paths.
-	requestSocket, replySocket socket
-	incoming, outgoing         *datagramBatch
-	nonce                      datagramNonce
+	// datagramSocket is shared by the inbound connections. It is noSocket if they have no datagram paths.
+	datagramSocket     socket
+	incoming, outgoing *datagramBatch
+	nonce              datagramNonce
 
 	partition Partition
 	// lingering holds the sockets of closed connections whose FIN partition would have dropped.
@@ -48,7 +48,7 @@ type lingeringSocket struct {
 func newConnSet(loop *Loop) *connSet {
 	return &connSet{
 		loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes),
-		requestSocket: noSocket, replySocket: noSocket, incoming: newDatagramBatch(), outgoing: newDatagramBatch(),
+		datagramSocket: noSocket, incoming: newDatagramBatch(), outgoing: newDatagramBatch(),
 	}
 }
 
@@ -118,7 +118,7 @@ func (s *connSet) scheduleFlush(c *conn, delay time.Duration) {
 func (s *connSet) handleEvent(socketEvent unix.EpollEvent) {
 	source := socket(socketEvent.Fd)
 	switch c := s.findConn(source); {
-	case source == s.requestSocket:
+	case source == s.datagramSocket:
 		s.receiveDatagrams(source, nil)
 	case c == nil:
 	case source != c.socket:
@@ -158,10 +158,9 @@ func (s *connSet) closeAll() {
 	for _, lingering := range s.lingering {
 		lingering.socket.close()
 	}
-	if s.requestSocket != noSocket {
+	if s.datagramSocket != noSocket {
 		s.outgoing.send()
-		s.requestSocket.close()
-		s.replySocket.close()
+		s.datagramSocket.close()
 	}
 }
 

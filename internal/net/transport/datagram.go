@@ -169,7 +169,7 @@ func (c *conn) sendDatagram(frames []byte) {
 		c.fail(errDatagramKeyExhausted)
 		return
 	}
-	source := set.replySocket
+	source := set.datagramSocket
 	if !c.isInbound {
 		source = path.socket
 	}

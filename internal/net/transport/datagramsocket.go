@@ -128,14 +128,10 @@ func (s socket) dialDatagrams() (socket, error) {
 	return socket(fd), nil
 }
 
-// listenForDatagrams binds loopCount sockets that receive to address, followed by loopCount that send.
-// A datagram arrives at the socket whose index is its first byte, modulo loopCount. After an error the
-// caller still closes the returned sockets.
-//
-// A socket that an epoll instance watches would notify it for each datagram that it has sent, and share
-// its counters with the CPUs that deliver requests.
-func listenForDatagrams(address string, loopCount int) (sockets []socket, err error) {
-	for index := range 2 * loopCount {
+// listenForDatagrams binds count sockets to address. A datagram arrives at the socket whose index
+// is its first byte. After an error the caller still closes the returned sockets.
+func listenForDatagrams(address string, count int) (sockets []socket, err error) {
+	for index := range count {
 		// The first socket allows others only once it is bound, so that it cannot join those of
 		// another process.
 		bound, err := bindDatagramSocket(address, index > 0)
@@ -150,16 +146,13 @@ func listenForDatagrams(address string, loopCount int) (sockets []socket, err er
 		); err != nil {
 			return sockets, err
 		}
-		// A datagram that cannot be fragmented needs no IPv4 ID, which is a hash and a shared counter.
-		_ = unix.SetsockoptInt(int(bound), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	}
-	selectSocket := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
-		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(loopCount)},
-		{Code: unix.BPF_RET | unix.BPF_A},
+	if count == 1 {
+		return sockets, nil
 	}
+	returnFirstByte := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS}, {Code: unix.BPF_RET | unix.BPF_A}}
 	return sockets, os.NewSyscallError("setsockopt", unix.SetsockoptSockFprog(int(sockets[0]), unix.SOL_SOCKET,
-		unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(selectSocket)), Filter: &selectSocket[0]}))
+		unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(returnFirstByte)), Filter: &returnFirstByte[0]}))
 }
 
 func bindDatagramSocket(address string, isShared bool) (socket, error) {

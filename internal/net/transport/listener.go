@@ -71,16 +71,11 @@ func (l *Listener) OfferDatagrams(loops []*Loop) error {
 		return nil
 	}
 	sockets, err := listenForDatagrams(l.Addr().String(), len(loops))
-	if err != nil {
-		for _, bound := range sockets {
-			bound.close()
-		}
-		return err
-	}
-	for index, loop := range loops {
+	for index, shared := range sockets {
+		loop := loops[index]
 		loop.Run(func() {
-			loop.conns.requestSocket, loop.conns.replySocket = sockets[index], sockets[len(loops)+index] // The loop closes them.
-			err = cmp.Or(err, loop.poller.inbound.changeInterest(int(sockets[index]), 0, unix.EPOLLIN))
+			loop.conns.datagramSocket = shared // The loop closes it.
+			err = cmp.Or(err, loop.poller.inbound.changeInterest(int(shared), 0, unix.EPOLLIN))
 		})
 	}
 	l.tlsConfig.NextProtos = []string{datagramProtocol}
