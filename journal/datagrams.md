@@ -58,3 +58,6 @@ latency limit at a rate that datagrams meet. The protocol stays.
 
 At 100,000 requests/s per loop, `sendmmsg` is 40% of a cache's time, `recvmmsg` 9% and TCP to other nodes 11%. The budgets for clients are 1.6%,
 the check of frames 0.7% and the sampling of names 0.3%, which is 1.3% of all servers' CPU together.
+
+Sending the replies from sockets that no poller watches, and without IPv4 IDs, should have saved 3% of a cache by its profile. In three runs that
+switched between both ways it saved 0.5%, 2.6% and nothing, which is within the noise. It was reverted.

@@ -93,3 +93,32 @@ A backlog can carry into the next second, which blurs the rows. But with 10.6 of
 ## Left
 The first touch of memory that the host has not backed stalls a CPU in the kernel for milliseconds, whatever the priority. During a
 flush that was 3.5% of all CPU time, for page cache and the entry table, and the get p99 doubled for several seconds.
+
+## Without a flag
+No deployment set `--loop-cpus`, so it is gone. A node cannot know whether it owns its CPUs, and stores that each pinned their loop would choose the
+same one. A cache with one loop per CPU has no such choice, so it pins by default. A local cluster gives each node its own CPUs.
+
+`main.json` at 500,000 arrivals/s on 12 cores, with the Pebble engine and 2 million keys. A script changed the layout every second, 4 s each.
+The order was fixed, so flushes favour the upper rows:
+
+| Layout | Get p99 of the median second, ms |
+| --- | --- |
+| `--loop-cpus`: every loop pinned, workers anywhere | 4.8 |
+| Nothing pinned or prioritized | 8.1 |
+| Caches pinned, stores and witnesses share the other 6 CPUs | 6.4 |
+| **Caches pinned, each store and one witness on 2 CPUs** | 5.6 |
+| The same with unpinned caches | 11.1 |
+
+The loops of stores and witnesses first kept a locked thread and their priority. The runtime preempts such a loop every 10 ms and hands it back
+through a thread of low priority, which waits behind merges. With unlocked loops, equal priorities and 9 processors, the p99 of a check was 1.6 ms against 2.5 and
+3.4, in single runs at 260,000 arrivals/s on a busy machine. Two runs that alternated the variants gave a get p99 of 7.2 against 6.7 ms, and on a starved host 37 against 82. That is
+weak evidence, but it is also the simpler design. A store gets at least 8 processors by reasoning alone: no run separated that gain from the noise.
+
+Unlocking a pinned loop just to yield gained nothing, because about a fifth of the yields moved it to another thread.
+
+**What sets the tail.** At 330,000 arrivals/s on 9 cores, a get spent 0.5 ms in the cache at the median and 2.9 ms at the p99. Checks had a p99 of 1.4 ms and fetches of 3.3 to 4.2,
+although 99.9% of a store's iterations took under 0.8 ms. So the store's loop was waiting for a CPU. In the first half minute the first touch of huge pages took 0.7 cores, in
+a kernel without preemption, which makes short runs pessimistic.
+
+With the base-and-delta engine and 4 million keys, 12 cores saturated at 535,000 to 600,000 operations/s. The caches used 5.9 cores, of which 38% were socket calls. The stores
+used 4.9: 2.2 in the loops, 1.4 for scans and 1.2 for flushes and merges. **No run of that build met the latency limits,** and the one below saturation had a starved host.

@@ -19,26 +19,26 @@ const (
 	backgroundNiceness = 4
 )
 
-// DedicateThreads gives each loop a thread of its own, and lowers the priority of the process's other
-// threads. If the process has one CPU for each loop, it also pins the loops. A process calls it at most
-// once, and not on a loop. After an error the loops still work, with a longer tail latency.
+// PinLoops pins each loop to a CPU, and lowers the priority of the process's other threads, if the
+// process has exactly one CPU per loop. It must not be called on a loop. After an error the loops still
+// work, with a longer tail latency.
 //
-// A loop preempts workers, compactions and the garbage collector by its priority and short time slice.
-// That gives it no advantage over another loop, behind which the kernel often queues it for a whole
-// iteration while some CPU is idle. Fewer loops than CPUs stay unpinned, because other processes would
-// choose the same CPUs. journal/scheduling.md has the measurements.
-func DedicateThreads(loops []*Loop) error {
+// On a busy machine the kernel often queues one loop behind another while some CPU is idle, for a
+// whole iteration. Loops on different CPUs meet only workers and the garbage collector, which they
+// preempt by their priority and short time slice. Fewer loops than CPUs stay unpinned, because other
+// processes would choose the same CPUs. journal/scheduling.md has the measurements.
+func PinLoops(loops []*Loop) error {
 	cpus, err := cpuset.GetAllowed()
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(loops)) // Such a loop keeps its processor while it waits.
+	if len(cpus) != len(loops) {
+		return err
+	}
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(loops)) // A pinned loop keeps its processor.
 	threadIDs := make([]int, len(loops))
 	for index, loop := range loops {
 		loop.Run(func() {
 			runtime.LockOSThread() // never unlocked, so the thread ends with the loop
 			loop.poller.hasOwnThread, threadIDs[index] = true, unix.Gettid()
-			if len(cpus) == len(loops) {
-				err = cmp.Or(err, cpuset.PinThread(cpus[index]))
-			}
-			err = cmp.Or(err, requestShortTimeSlice())
+			err = cmp.Or(err, cpuset.PinThread(cpus[index]), requestShortTimeSlice())
 		})
 	}
 	return cmp.Or(err, cpuset.LowerPriority(backgroundNiceness, threadIDs))

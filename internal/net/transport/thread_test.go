@@ -24,7 +24,7 @@ func getThreadSettings(t *testing.T) (settings threadSettings) {
 	return settings
 }
 
-func TestDedicatedLoopsKeepTheirPriorityAndArePinnedOnlyIfTheyFillTheCPUs(t *testing.T) {
+func TestLoopsArePinnedAndPrioritizedOnlyIfTheyFillTheCPUs(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	cpus, err := cpuset.GetAllowed()
 	require.NoError(t, err)
@@ -33,7 +33,7 @@ func TestDedicatedLoopsKeepTheirPriorityAndArePinnedOnlyIfTheyFillTheCPUs(t *tes
 		for index := range loops {
 			loops[index] = startLoop(t, LoopConfig{})
 		}
-		require.NoError(t, DedicateThreads(loops))
+		require.NoError(t, PinLoops(loops))
 
 		for index, loop := range loops {
 			expected := original
@@ -43,7 +43,11 @@ func TestDedicatedLoopsKeepTheirPriorityAndArePinnedOnlyIfTheyFillTheCPUs(t *tes
 			}
 			loop.Run(func() { assert.Equal(t, expected, getThreadSettings(t)) })
 		}
-		require.Equal(t, threadSettings{original.cpus, min(original.niceness+backgroundNiceness, 19)}, getThreadSettings(t))
+		background := original
+		if loopCount == len(cpus) {
+			background.niceness = min(original.niceness+backgroundNiceness, 19)
+		}
+		require.Equal(t, background, getThreadSettings(t))
 		for range 20 { // A loop that waits in a raw system call must let a collection run.
 			loops[0].Run(func() {})
 			runtime.GC()

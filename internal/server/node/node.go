@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,9 @@ import (
 
 const (
 	maxThreadCount = 256
+	// The Go scheduler would leave a store's loop behind a flush or a merge for up to 10 ms. With a
+	// processor for each of them the kernel decides, and it prefers a thread that has slept.
+	minStoreProcessorCount = 8
 	// drainTimeout bounds the hand-off of work at shutdown, and closeTimeout the closing of files.
 	drainTimeout = 10 * time.Second
 	closeTimeout = 10 * time.Second
@@ -187,8 +192,16 @@ func (n *Node) startLoops() error {
 		}
 		n.loops = append(n.loops, loop)
 	}
-	if err := transport.DedicateThreads(n.loops); err != nil {
-		n.logger.Warn("cannot prioritize or pin the event loops, which raises the tail latency", "error", err)
+	switch n.config.Role {
+	case wire.NodeRole_NODE_ROLE_CACHE:
+		if err := transport.PinLoops(n.loops); err != nil {
+			n.logger.Warn("cannot pin the event loops, which raises the tail latency", "error", err)
+		}
+	case wire.NodeRole_NODE_ROLE_STORE:
+		if runtime.GOMAXPROCS(0) < minStoreProcessorCount && os.Getenv("GOMAXPROCS") == "" {
+			runtime.GOMAXPROCS(minStoreProcessorCount)
+		}
+	default:
 	}
 	return nil
 }
