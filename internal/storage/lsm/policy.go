@@ -117,10 +117,10 @@ func (f *cutFile) isMostlyDead() bool {
 // listCutFiles omits files of local records, whose rest is about to expire too.
 func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]*cutFile) {
 	byFile = map[*file]*cutFile{}
-	var previous *file
+	var previous *cutFile
 	for id, e := range t.selectExtents(storage.AllKeys) {
-		isAdjacent := e.file == previous
-		if previous = e.file; e.isWhole || e.Start[0] == keys.LocalPrefix {
+		if e.isWhole || e.Start[0] == keys.LocalPrefix {
+			previous = nil
 			continue
 		}
 		f := byFile[e.file]
@@ -128,11 +128,12 @@ func listCutFiles(t tree, getSize sizeFunc) (files []*cutFile, byFile map[*file]
 			f = &cutFile{file: e.file, runID: id}
 			files, byFile[e.file] = append(files, f), f
 		}
-		if f.liveBytes += getSize(e, e.Span); isAdjacent {
+		if f.liveBytes += getSize(e, e.Span); f == previous {
 			f.spans[len(f.spans)-1].End = e.End
 		} else {
 			f.spans = append(f.spans, e.Span)
 		}
+		previous = f
 	}
 	return files, byFile
 }

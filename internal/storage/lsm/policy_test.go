@@ -41,6 +41,13 @@ func TestMergeResultOmitsSpansReplacedDuringTheStep(t *testing.T) {
 	}, formatTree(merged))
 }
 
+func TestCutFileMayStartWithLocalRecords(t *testing.T) {
+	cut := tree{}.addExtents(baseID, newWholeExtent(newTestFile(1, "\x00a", "z"))).cutSpan(newSpan("\x00b", "k"), allRuns)
+	files, _ := listCutFiles(cut, func(*extent, storage.Span) int64 { return 1 })
+	require.Len(t, files, 1)
+	require.Equal(t, []storage.Span{newSpan("k", "z")}, files[0].spans)
+}
+
 func TestBaseMergesTakeTheHighestSharesUntilTheDebtIsWithinItsLimit(t *testing.T) {
 	plan := func(debtShare float64, regions ...region) (debts []int64) {
 		for _, r := range planBaseMerges(regions, 80, limits{maxDebtShare: debtShare, minDebtShare: debtShare}, environment{availableBytes: 1e6}).regions {
