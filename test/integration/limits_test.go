@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -144,7 +145,9 @@ func (c *limitedCluster) runBesideHealthyClient(load func()) {
 	}
 	peakBytes := readPeakResidentBytes(c.t, c.cache.PID)
 	c.t.Logf("the cache's peak resident memory: %d MiB", peakBytes>>20)
-	assert.Less(c.t, peakBytes, limitedMemoryBytes)
+	if !hasRaceDetector() { // Its shadow memory is several times the heap.
+		assert.Less(c.t, peakBytes, limitedMemoryBytes)
+	}
 	for name, initial := range initialBytes {
 		assert.Less(c.t, int(c.readMetric(name, runtimeBytesMetric)-initial), maxGrowthBytes, name)
 	}
@@ -152,6 +155,11 @@ func (c *limitedCluster) runBesideHealthyClient(load func()) {
 		_, err := c.client.List(newContext(c.t), client.ListRequest{Bucket: "large"})
 		return err
 	})
+}
+
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func readPeakResidentBytes(t *testing.T, pid int) int {
