@@ -32,7 +32,7 @@ were not tried on etcd. The checker found no violation.
 Only etcd's highest rate was recorded; 60,000 arrivals/s cannot yield more than 5,100 per core. In [an earlier sweep](comparisons.md#the-etcd-target) it
 met the limits at no rate: its get p99 was 6 ms at 1,000 arrivals/s.
 
-**The target of 10 times etcd is missed.** Zephyr's [rate within the limits](../docs/performance.md) is 5.4 times etcd's best at any latency. With both at any latency
+**The target of 10 times etcd is missed.** Zephyr's [rate within the limits](first-release-performance.md) is 5.4 times etcd's best at any latency. With both at any latency
 it is 9.8 times, and Zephyr was not saturated.
 
 | Aspect | Setting |
@@ -78,7 +78,7 @@ Three medians miss their p99 limit: **the large Get through gRPC and JSON** (5 m
 The small gRPC Get is at its limit. The worst rounds had 13 ms for a Get, 17 ms for a write and 25 ms for a page.
 
 At these rates each request pays for its own wake-ups and system calls in every node that it
-touches, so the CPU figures are far above those of [a loaded cluster](../docs/performance.md), which batches.
+touches, so the CPU figures are far above those of [a loaded cluster](first-release-performance.md), which batches.
 gRPC and JSON cost 1.2 to 2.4 times as much as the Go client.
 
 ### 1 million and 100 million keys

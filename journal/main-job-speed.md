@@ -1,7 +1,7 @@
 # Speed of the main job
 
 The target is 25,000 operations per second per core within the latency limits, and the goal 50,000. The first round of work
-reached 3,400, the second 10,200, and the third the target. [docs/performance.md](../docs/performance.md) has the current figures.
+reached 3,400, the second 10,200, and the third the target. [first-release-performance.md](first-release-performance.md) has those runs, and [docs/performance.md](../docs/performance.md) the current figures.
 
 ## The first roofline was wrong for this machine
 
@@ -201,3 +201,22 @@ at 240,000 arrivals/s for 20 + 30 s.
 
 That excludes a steady regression and a cause in the seed alone. It does not exclude a rare stall: one of the six alternating runs of `b22805c` missed.
 A run on an ordinary guest, whose steal was not recorded, also missed, with 7.2 ms.
+
+## The second release does not raise the score
+
+Both builds ran `--find-max` with trials of 10 + 12 s, one after the other on a quiet host, with 20 million keys. The first release had its `--loop-cpus` and a preload by puts.
+
+| Build | Best rate within the limits, per core | Server µs per op | Generator µs per op | Get p99 at 360,000 arrivals/s, worst class |
+| --- | --- | --- | --- | --- |
+| `29de412` | 29,790 | 26.8 | 31.6 | 5.1 ms |
+| `a385d62` | 29,060 | 25.5 | 29.8 | 6.7 ms |
+
+The difference is one step of the search. Default settings now reach what needed a flag, on 40% less disk and half the bytes into the caches, but the tail is no better.
+The generator's 17 to 20 µs in [benchmark-generator.md](benchmark-generator.md) were measured on fewer CPUs, and did not recur here.
+
+**The tail sets the score, not the CPU.** At the best rate the servers use 8.9 of 12 cores, and they saturate at 535,000 to 600,000 operations per second
+([scheduling.md](scheduling.md), 4 million keys). That is 45,000 to 50,000 per core at any latency, so 50,000 within the limits needs less CPU as well. The next steps, in order:
+
+1. A fetch has a p99 of 3 to 4 ms while a store's iterations stay under 0.8 ms. Measure how long a store's loop waits for a CPU behind its own apply and merge workers.
+2. The caches take half of the CPU, and `sendmmsg` 40% of that. With 256 clients, nearly every reply is a packet of its own.
+3. Encoded LIST pages cost 0.8 µs per operation on loopback, and the new engine's stores are no cheaper in memory than Pebble with its own index.

@@ -149,3 +149,13 @@ The run on `c91b3aa` was stopped by hand for that fix, and its figures are from 
 On `b22805c`, seeds 13,000,001 to 13,100,000 pass, as do 12028387 and the unfinished 12,010,001 to 12,020,000. All 102 mutants of the simulation and all 5 of the promise check are detected.
 
 At their default sizes these checks may never spill a deduplication record or remember a span of deleted keys. So a build of `90fc01a` that spills every closed bucket and remembers every run of deleted keys also ran: 600 seeds and 3 minutes of the promise check (165,901 operations, 30 faults) passed.
+
+## After the new storage engine and consensus core
+
+| Commit | Check | Result |
+| --- | --- | --- |
+| `4088772` | 19,200 seeds | 15 never recovered. An uncommitted absence of one voter stayed uncommitted after another voter was lost, because the new core counts acknowledgements only when they change. |
+| `f906713` | Seed 23033345 | A store kept a peer's address inside a recycled frame, and dialed the overwritten bytes for good. The simulation now panics at such a dial. |
+| `a385d62` | Seeds 25,000,001 to 25,100,000, and 254 mutants | All seeds pass, and all mutants are detected. |
+| `a385d62` | The promise check with seeds 3366090896039328383 and 3382916050173398149, 14 minutes each | No finding in 2,024,715 and 2,273,469 operations, under 146 and 144 faults. |
+| `a385d62` | The race detector on the engine's tests | The merger panicked on a cut file that began with local records. |

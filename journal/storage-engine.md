@@ -113,3 +113,16 @@ The conversion copies the whole state beside the old one, so it needs that much 
 would need less, but the first release could then no longer open a directory whose upgrade had run out of space.
 A cluster of the first release was killed under load, and killed again during its conversion. It kept its IDs, all 341
 recorded writes were there, and `verify` found all ranges consistent.
+
+## 80 million keys on three machines
+
+Commit `a385d62`, three stores with 8 cores and `--memory 512MiB` each. [docs/performance.md](../docs/performance.md#a-large-store) has the figures.
+
+The run had an unplanned outage of 4 minutes. The script restarted a killed store before the kernel had released its port, so that store exited, and
+then wiped a second one. When the first store returned, it waited 25 s until the wiped store's old ID counted as lost, and the cell then recovered
+without an operator. The checker found no violation in 8.9 million operations, and read 1.75 million keys back.
+
+- **A flood on small stores is mostly shed.** They acknowledged 64,000 of 200,000 puts per second. The other tenants had no error.
+- **The three restarts in a row raised the get p99 from about 25 to 115 ms for 20 s.** The likely cause is that a restarted store takes its leaderships back with an empty page cache.
+- **A cold page cache also costs the in-memory score.** On one machine with 20 million keys, 12 s after a start, the get p99 at 330,000 arrivals/s was 19 ms, and at
+  420,000, 2% of the requests were shed. Pebble's files stayed in the kernel's cache across a restart. The next step is to read files into free cache memory after a boot.
