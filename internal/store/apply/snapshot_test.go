@@ -53,8 +53,9 @@ func exportChunk(t require.TestingT, writes ...storage.Write) []byte {
 	view, err := engine.NewView(storage.AllKeys)
 	require.NoError(t, err)
 	defer view.Close()
-	chunk, _, err := view.Export(storage.AllKeys, math.MaxInt32)
+	chunk, resumeKey, err := view.Export(storage.AllKeys, 16<<20) // Export allocates its target size.
 	require.NoError(t, err)
+	require.Nil(t, resumeKey)
 	return chunk
 }
 
