@@ -35,13 +35,14 @@ type benchFlags struct {
 	local   localcluster.Options
 	output  benchOutput
 
-	workloadPath, limitsName, startAt, profilePath string
-	rate, rateScale, keyScale                      float64
-	seed                                           uint64
-	warmup, duration                               time.Duration
-	clientCount                                    int
-	isLocal                                        bool
-	nodeFlags                                      []string
+	workloadPath, faultsPath, profilePath string
+	limitsName, startAt                   string
+	rate, rateScale, keyScale             float64
+	seed                                  uint64
+	warmup, duration                      time.Duration
+	clientCount                           int
+	isLocal                               bool
+	nodeFlags                             []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -70,6 +71,7 @@ overwrites and deletes keys in the workload's buckets, and writes to the bucket 
 func (f *benchFlags) addWorkloadFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.workloadPath, "workload", "", "workload `FILE` (required)")
+	flags.StringVar(&f.faultsPath, "faults", "", "override the workload's faults with the JSON array in `FILE`")
 	flags.Float64Var(&f.rate, "rate", 0, "override the workload's rate_ops")
 	flags.Float64Var(&f.rateScale, "rate-scale", 1, "multiply every rate")
 	flags.Float64Var(&f.keyScale, "key-scale", 1, "multiply every count of preloaded keys and accounts")
@@ -173,6 +175,11 @@ func (f *benchFlags) loadWorkload(command *cobra.Command) (*workload.Workload, e
 	isPositive := func(value float64) bool { return value > 0 && !math.IsInf(value, 1) }
 	if !isPositive(f.rateScale) || !isPositive(f.keyScale) {
 		return nil, fmt.Errorf("--rate-scale is %v and --key-scale is %v, expected positive numbers", f.rateScale, f.keyScale)
+	}
+	if isSet("faults") {
+		if load.Faults, err = workload.LoadFaults(f.faultsPath); err != nil {
+			return nil, err
+		}
 	}
 	if isSet("rate") {
 		load.Rate = f.rate

@@ -36,6 +36,12 @@ func (c *Checker) EndRead(read Read, value []byte) (version uint64) {
 	return seen.version
 }
 
+// HasConcurrentWrite reports whether a write of the key has been in flight since read began.
+func (c *Checker) HasConcurrentWrite(read Read) bool {
+	before, after := read.before, c.table.get(read.Key.GetID())
+	return before.pendingPuts > 0 || before.pendingDeletes > 0 || after.putCount != before.putCount || after.deleteCount != before.deleteCount
+}
+
 // CheckNeverWritten checks the answer to a Get of a key that no workload writes.
 func (c *Checker) CheckNeverWritten(bucket, key string, value []byte) {
 	if len(value) > 0 {

@@ -30,6 +30,7 @@ func (g *generator) allocateGet() (get *pendingGet) {
 	get = &pendingGet{}
 	get.done = func(reply *wire.GetReply, failure *wire.Error) {
 		if g.endRequest(get.operation, report.KindGet, failure, reply.GetIsCacheHit()) {
+			g.recorder.recordUncontendedGet(get.operation, func() bool { return !g.checker.HasConcurrentWrite(get.read) })
 			if version := g.checker.EndRead(get.read, reply.GetValue()); get.then != nil {
 				get.then(get.read, version)
 			}

@@ -45,6 +45,8 @@ type recorder struct {
 	// row counts what has completed in second.
 	row    report.Row
 	second int
+	// lastSuccessAt is when the operation of the last recordSuccess completed.
+	lastSuccessAt time.Duration
 }
 
 // advanceTo hands the current second to the collector if it is over.
@@ -68,6 +70,7 @@ func (r *recorder) flushSecond() {
 
 // recordSuccess counts an operation that completed at now.
 func (r *recorder) recordSuccess(o operation, kind report.Kind, now time.Duration, isCacheHit bool) {
+	r.lastSuccessAt = now
 	r.updateTallies(o, now, func(tally *report.ClassTally) {
 		tally.Kinds[kind].OK++
 		tally.Kinds[kind].Latency.Record(now - o.scheduledAt)
@@ -75,6 +78,14 @@ func (r *recorder) recordSuccess(o operation, kind report.Kind, now time.Duratio
 			tally.CacheHitCount++
 		}
 	})
+}
+
+// recordUncontendedGet follows the recordSuccess of a get. It calls isUncontended only for a new maximum.
+func (r *recorder) recordUncontendedGet(o operation, isUncontended func() bool) {
+	longest := &r.row[o.class.index].LongestUncontendedGet
+	if latency := r.lastSuccessAt - o.scheduledAt; latency > *longest && isUncontended() {
+		*longest = latency
+	}
 }
 
 // recordError counts an operation that failed at now.

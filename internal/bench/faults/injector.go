@@ -28,6 +28,7 @@ type Cluster interface {
 	Restart(ctx context.Context, name string) error
 	Pause(name string) error
 	Resume(name string) error
+	SlowDown(ctx context.Context, name string, duration time.Duration) error
 	Isolate(name string) error
 	Heal(name string) error
 	Wipe(name string) error
@@ -111,6 +112,9 @@ func (i *Injector) runFault(ctx context.Context, event *report.FaultEvent, origi
 	var group errgroup.Group
 	for _, name := range event.Nodes {
 		group.Go(func() error {
+			if event.Action == workload.ActionSlow {
+				return i.Cluster.SlowDown(ctx, name, time.Until(origin.Add(end.ToDuration())))
+			}
 			if err := i.beginAction(event.Action, name); err != nil {
 				return err
 			}

@@ -50,6 +50,10 @@ func (c *recordingCluster) Restart(_ context.Context, name string) error {
 	return c.record("restart", name)
 }
 
+func (c *recordingCluster) SlowDown(_ context.Context, name string, duration time.Duration) error {
+	return c.record("slow for "+duration.String(), name)
+}
+
 func listRanges(context.Context) ([]*zephyrv1.RangeStatus, error) {
 	return []*zephyrv1.RangeStatus{
 		{StartKey: []byte("a"), EndKey: []byte("web-0\x00"), Cell: 1, Leader: "s1", ReadsPerSecond: 900},
@@ -84,10 +88,11 @@ func newFault(at workload.Seconds, action, target string, duration workload.Seco
 func TestTargetsFollowTheBusiestRangeOfTheClass(t *testing.T) {
 	require.Equal(t, []string{
 		"1s wipe s2", "2s restart s2", "3s pause s3", "4s resume s3",
-		"5s isolate w2", "6s heal w2", "7s kill c2", "8s restart c2",
+		"5s isolate w2", "6s heal w2", "7s kill c2", "8s restart c2", "9s slow for 2s c2",
 	}, runSchedule(t,
 		newFault(1, "wipe", "leader:web", 1), newFault(3, "pause", "follower:web", 1),
-		newFault(5, "isolate", "witness:web", 1), newFault(7, "kill", "cache:web", 1), newFault(61, "kill", "any:store", 1)))
+		newFault(5, "isolate", "witness:web", 1), newFault(7, "kill", "cache:web", 1),
+		newFault(9, "slow", "cache:web", 2), newFault(61, "kill", "any:store", 1)))
 }
 
 func TestRollbackRestoresTheDiskFromTheStart(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/transport"
@@ -70,6 +71,24 @@ func (c *Cluster) Resume(name string) error {
 		m.process.sendSignal(syscall.SIGCONT)
 		return c.sendPartition(m)
 	})
+}
+
+// SlowDown lets the named node run for a tenth of the time, and returns after duration or when ctx ends.
+func (c *Cluster) SlowDown(ctx context.Context, name string, duration time.Duration) (err error) {
+	const runTime, stopTime = time.Millisecond, 9 * time.Millisecond
+	signalAndSleep := func(signal syscall.Signal, delay time.Duration) error {
+		m, err := c.copyMember(name)
+		if err == nil && !m.isPaused {
+			m.process.sendSignal(signal)
+		}
+		// time.Sleep could take twice as long as runTime.
+		_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(delay))), nil)
+		return err
+	}
+	for end := time.Now().Add(duration); err == nil && time.Now().Before(end); {
+		err = errors.Join(signalAndSleep(syscall.SIGSTOP, stopTime), signalAndSleep(syscall.SIGCONT, runTime), ctx.Err())
+	}
+	return err
 }
 
 // Isolate drops all native traffic to and from the named node.

@@ -120,6 +120,11 @@ type FaultResult struct {
 	// the lengths of the outages, up to the timeout.
 	MaxReadMilliseconds  float64 `json:"max_get_ms"`
 	MaxWriteMilliseconds float64 `json:"max_write_ms"`
+	// MaxUncontendedGetMilliseconds leaves out the gets that overlapped a write of their key.
+	MaxUncontendedGetMilliseconds float64 `json:"max_uncontended_get_ms"`
+	// The p99 of the worst second from the end of the fault on.
+	ReturnGetP99   float64 `json:"return_get_p99_ms"`
+	ReturnWriteP99 float64 `json:"return_write_p99_ms"`
 	// RecoverySeconds ends with the last second that missed the limits. It is nil if no second
 	// after that one met them.
 	RecoverySeconds *float64 `json:"recovery_s"`
@@ -260,7 +265,12 @@ func (m *Measurement) summarizeFault(event FaultEvent, classNames []string) Faul
 	recoveredAt := first
 	for second := max(first, 0); second < end; second++ {
 		row := m.Traffic.Seconds[second]
-		sum.Add(row.Sum())
+		total := row.Sum()
+		sum.Add(total)
+		if event.For != nil && second >= int(event.InjectedAt+*event.For) {
+			result.ReturnGetP99 = max(result.ReturnGetP99, total.Kinds[KindGet].Latency.GetMilliseconds(0.99))
+			result.ReturnWriteP99 = max(result.ReturnWriteP99, total.Kinds[KindWrite].Latency.GetMilliseconds(0.99))
+		}
 		if len(m.Limits.findMisses(classNames, row)) > 0 {
 			recoveredAt = second + 1
 		}
@@ -270,6 +280,7 @@ func (m *Measurement) summarizeFault(event FaultEvent, classNames []string) Faul
 	}
 	_, result.ErrorCount = sum.CountOperations()
 	result.MaxReadMilliseconds = sum.Kinds[KindGet].Latency.GetMilliseconds(1)
+	result.MaxUncontendedGetMilliseconds = round(1e3 * sum.LongestUncontendedGet.Seconds())
 	result.MaxWriteMilliseconds = sum.Kinds[KindWrite].Latency.GetMilliseconds(1)
 	return result
 }

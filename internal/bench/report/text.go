@@ -82,9 +82,10 @@ func (r *Result) getFigures() []figure {
 		if fault.RecoverySeconds != nil {
 			recovery = fmt.Sprintf("within the limits after %.1f s", *fault.RecoverySeconds)
 		}
-		add("fault", "%s %s (%s) at %.1f s: slowest get %.0f ms, slowest write %.0f ms, %d errors, %s",
-			fault.Action, fault.Target, strings.Join(fault.Nodes, ", "), fault.InjectedAt,
-			fault.MaxReadMilliseconds, fault.MaxWriteMilliseconds, fault.ErrorCount, recovery)
+		add("fault", "%s %s (%s) at %.1f s: %d errors, %s",
+			fault.Action, fault.Target, strings.Join(fault.Nodes, ", "), fault.InjectedAt, fault.ErrorCount, recovery)
+		add("", "slowest get %.0f ms (uncontended %.0f), write %.0f ms; worst p99 after its end: get %.1f, write %.1f ms",
+			fault.MaxReadMilliseconds, fault.MaxUncontendedGetMilliseconds, fault.MaxWriteMilliseconds, fault.ReturnGetP99, fault.ReturnWriteP99)
 	}
 	for _, trial := range r.Trials {
 		add("trial", "%s", trial)

@@ -27,11 +27,14 @@ type Tally struct {
 type ClassTally struct {
 	Kinds         [KindCount]Tally `json:"kinds"`
 	CacheHitCount uint64           `json:"cache_hits"`
+	// LongestUncontendedGet is among the gets that overlapped no write of their key. Only seconds have it.
+	LongestUncontendedGet time.Duration `json:"longest_uncontended_get_ns,omitempty"`
 }
 
 // Add adds the counts of other.
 func (c *ClassTally) Add(other *ClassTally) {
 	c.CacheHitCount += other.CacheHitCount
+	c.LongestUncontendedGet = max(c.LongestUncontendedGet, other.LongestUncontendedGet)
 	for kind := range KindCount {
 		c.Kinds[kind].OK += other.Kinds[kind].OK
 		c.Kinds[kind].Errors += other.Kinds[kind].Errors
@@ -41,7 +44,7 @@ func (c *ClassTally) Add(other *ClassTally) {
 
 // Reset zeroes the counts and keeps the memory.
 func (c *ClassTally) Reset() {
-	c.CacheHitCount = 0
+	c.CacheHitCount, c.LongestUncontendedGet = 0, 0
 	for kind := range KindCount {
 		c.Kinds[kind].OK, c.Kinds[kind].Errors = 0, 0
 		c.Kinds[kind].Latency.Reset()

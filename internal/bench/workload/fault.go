@@ -1,12 +1,17 @@
 package workload
 
-import "strings"
+import (
+	"fmt"
+	"os"
+	"strings"
+)
 
 // The actions of a fault.
 const (
 	ActionKill     = "kill"
 	ActionPause    = "pause"
 	ActionIsolate  = "isolate"
+	ActionSlow     = "slow"
 	ActionWipe     = "wipe"
 	ActionRollback = "rollback"
 )
@@ -35,4 +40,16 @@ type Fault struct {
 func (f *Fault) ParseTarget() (selector, argument string) {
 	selector, argument, _ = strings.Cut(f.Target, ":")
 	return selector, argument
+}
+
+// LoadFaults reads a JSON array of faults. Workload.Validate checks them.
+func LoadFaults(path string) (faults []Fault, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := decodeJSON(data, &faults); err != nil {
+		return nil, fmt.Errorf("faults %s: %w", path, err)
+	}
+	return faults, nil
 }
