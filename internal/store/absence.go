@@ -57,10 +57,10 @@ func (l *leadership) updateAbsences() {
 	d := r.descriptor()
 	// One change never both ends an absence and starts another. Until it is applied, both voters would
 	// be ignored, and it could not commit.
-	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.isLive(member.Store.Id) }
+	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.IsLive(member.Store.Id) }
 	if !slices.ContainsFunc(d.Replicas, isOutdated) {
 		isOutdated = func(member *wire.Replica) bool {
-			return routing.IsVoter(member) && !member.IsAbsent && peers.isLongDown(member.Store.Id)
+			return routing.IsVoter(member) && !member.IsAbsent && peers.IsLongDown(member.Store.Id)
 		}
 	}
 	// A frozen range must stay in the generation that its merge names.
@@ -77,7 +77,7 @@ func (l *leadership) updateAbsences() {
 // listBlockingVoters returns, once per range, the stores that are down while their range has a
 // live quorum only if it counts absent voters.
 func (s *Store) listBlockingVoters() (stores []*wire.Member) {
-	isLive := func(member *wire.Replica) bool { return s.peers.isLive(member.Store.Id) }
+	isLive := func(member *wire.Replica) bool { return s.peers.IsLive(member.Store.Id) }
 	for _, r := range s.scheduler.ticking {
 		if !r.mayHaveAbsentVoter() {
 			continue

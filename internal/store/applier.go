@@ -163,7 +163,7 @@ func (a *applier) startJobs() {
 			continue
 		}
 		a.jobCount++
-		a.store.mustRunOnWorker("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() { a.finishJob(job) })
+		a.store.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() { a.finishJob(job) })
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
 }
@@ -247,7 +247,7 @@ func (a *applier) returnTask(r *replica, entries []jobEntry, damage *storage.Spa
 		r.apply.byteCount += countEntryBytes([]raft.Entry{entry.Entry})
 	}
 	switch s := a.store; {
-	case s.isHalted || r.isStopped:
+	case s.workers.IsHalted() || r.isStopped:
 	case !damage.Span.Overlaps(apply.GetSpan(r.descriptor())):
 		a.schedule(r)
 	case s.repairer.stopped != nil:

@@ -18,7 +18,7 @@ const minReplicaCount = 3
 
 func (s *Store) handleProbe(c call) {
 	identity := s.config.Identity.Get()
-	c.reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
+	c.Reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
 		Address: s.self.Address, Cell: identity.Cell, Incarnation: identity.Incarnation,
 		ClusterId: identity.ClusterId, Bootstrap: identity.Bootstrap,
 	}}})
@@ -29,23 +29,23 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 	index := slices.Index(bootstrap.GetIncarnations(), identity.Incarnation)
 	switch {
 	case identity.Bootstrap != nil && identity.Bootstrap.EqualVT(bootstrap):
-		c.reply(&wire.Message{})
+		c.Reply(&wire.Message{})
 		return
 	case identity.NodeId != 0:
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s already belongs to cluster %016x", s.self.Address, identity.ClusterId)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s already belongs to cluster %016x", s.self.Address, identity.ClusterId)
 		return
 	case s.config.ClusterID != 0 && s.config.ClusterID != bootstrap.GetClusterId():
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s has --cluster-id %016x, and the cell would belong to cluster %016x",
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %s has --cluster-id %016x, and the cell would belong to cluster %016x",
 			s.self.Address, s.config.ClusterID, bootstrap.GetClusterId())
 		return
 	case index < 0:
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the data directory of store %s is not the one that was probed", s.self.Address)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "the data directory of store %s is not the one that was probed", s.self.Address)
 		return
 	case len(bootstrap.Stores) < minReplicaCount || len(bootstrap.Stores) != len(bootstrap.Incarnations):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell needs at least %d founding stores, got %d", minReplicaCount, len(bootstrap.Stores))
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell needs at least %d founding stores, got %d", minReplicaCount, len(bootstrap.Stores))
 		return
 	case bootstrap.Cell != identity.Cell:
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "store %s is in cell %d, not %d", s.self.Address, identity.Cell, bootstrap.Cell)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "store %s is in cell %d, not %d", s.self.Address, identity.Cell, bootstrap.Cell)
 		return
 	}
 	identity.ClusterId, identity.NodeId, identity.Bootstrap = bootstrap.ClusterId, bootstrap.Stores[index].Id, bootstrap
@@ -53,12 +53,12 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 		identity.ControllerAddresses = append(identity.ControllerAddresses, founder.Address)
 	}
 	if err := s.config.Identity.Save(identity); err != nil {
-		c.fail(wire.Code_CODE_UNAVAILABLE, "save the identity of store %s: %v", s.self.Address, err)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "save the identity of store %s: %v", s.self.Address, err)
 		return
 	}
 	s.adoptIdentity()
 	s.createFoundingRanges()
-	c.reply(&wire.Message{})
+	c.Reply(&wire.Message{})
 }
 
 // openReplicas starts the replicas that were found on disk.

@@ -9,38 +9,14 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// call is the return address of a request. The zero value discards its reply.
-type call struct {
-	conn     event.Conn
-	id       uint64
-	deadline time.Duration
-}
+type call = rpc.IncomingCall
 
 func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
-	return call{conn: conn, id: request.CallId, deadline: s.loop.Now() + rpc.GetTimeout(request)}
+	return rpc.NewIncomingCall(conn, request, s.loop.Now())
 }
 
-func (c call) reply(message *wire.Message) {
-	if c.id != 0 {
-		message.CallId = c.id
-		c.conn.Send(message)
-	}
-}
-
-func (c call) fail(code wire.Code, format string, arguments ...any) {
-	c.reply(rpc.NewError(code, format, arguments...))
-}
-
-func (c call) replyWithRoute(r *replica) {
-	c.reply(&wire.Message{Body: &wire.Message_Route{Route: r.getRoute()}})
-}
-
-// shed refuses the call because of load.
-func (c call) shed(message string) {
-	const retryAfterMilliseconds = 20
-	c.reply(rpc.WrapError(&wire.Error{
-		Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: retryAfterMilliseconds,
-	}))
+func replyWithRoute(c call, r *replica) {
+	c.Reply(&wire.Message{Body: &wire.Message_Route{Route: r.getRoute()}})
 }
 
 // redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.
@@ -68,7 +44,7 @@ func (s *Store) redirect(c call, code wire.Code, rangeID uint64, storageKeys ...
 			addRoute(r)
 		}
 	}
-	c.reply(rpc.WrapError(failure))
+	c.Reply(rpc.WrapError(failure))
 }
 
 // handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".
@@ -83,7 +59,7 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_DeclareLost:
 		s.handleDeclareLost(c, operation.DeclareLost.GetStoreId())
 	case *wire.StoreRequest_GetRecoveryStatus:
-		c.reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
+		c.Reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:
 		s.receiver.handleOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:
@@ -100,7 +76,7 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 func (r *replica) handleRequest(c call, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_InspectReplica:
-		c.reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.state}})
+		c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.state}})
 	case *wire.StoreRequest_GetChecksum:
 		r.handleGetChecksum(c, routing.Position(operation.GetChecksum.GetPosition()))
 	case *wire.StoreRequest_RemoveReplica:
@@ -114,7 +90,7 @@ func (r *replica) handleRequest(c call, request *wire.StoreRequest) {
 			return
 		}
 		// A new leader applies its first entry, and a change applies, within a round trip or two.
-		r.store.pollUntil(min(c.deadline, r.store.loop.Now()+time.Second), func() bool {
+		r.store.pollUntil(min(c.Deadline, r.store.loop.Now()+time.Second), func() bool {
 			switch {
 			case l.hasEnded:
 				r.store.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
@@ -124,7 +100,7 @@ func (r *replica) handleRequest(c call, request *wire.StoreRequest) {
 				return false
 			}
 			return true
-		}, func() { c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId) })
+		}, func() { c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId) })
 	}
 }
 
@@ -149,7 +125,7 @@ func (l *leadership) handleRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_Verify:
 		l.handleVerify(c)
 	default:
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "unknown store operation %T", request.Operation)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "unknown store operation %T", request.Operation)
 	}
 }
 

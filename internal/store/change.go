@@ -52,7 +52,7 @@ func (r *replica) finishAdminEntry(
 		if change.onApplied != nil {
 			change.onApplied()
 		} else {
-			change.call.replyWithRoute(r)
+			replyWithRoute(change.call, r)
 		}
 	}
 }

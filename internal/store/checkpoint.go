@@ -37,7 +37,7 @@ func (c *checkpointer) tick() {
 	}
 	c.isRunning, c.dirtyTicks = true, 0
 	s.log.startSegment(func() {
-		s.runOnWorker(func() error {
+		s.workers.Run(func() error {
 			checkpointIDs := s.log.file.ListCheckpointIDs()
 			if err := s.machine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
 				return err

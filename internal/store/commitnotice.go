@@ -11,7 +11,7 @@ import (
 func (r *replica) requestCommitNotice(index uint64) {
 	if r.leader == nil && r.leaderID != 0 && index > max(r.log.Commit, r.awaitedIndex) {
 		r.awaitedIndex = index
-		r.store.peers.sendNotice(r.getStoreID(r.leaderID), &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: r.leaderID, AwaitedIndex: index})
+		r.store.peers.SendNotice(r.getStoreID(r.leaderID), &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: r.leaderID, AwaitedIndex: index})
 	}
 }
 

@@ -91,7 +91,7 @@ func (c *compactor) collectMostDeletes() {
 func (c *compactor) compact() {
 	s, compactions := c.store, c.compactions
 	c.compactions, c.isCompacting = nil, true
-	s.runOnWorker(func() (err error) {
+	s.workers.Run(func() (err error) {
 		for _, job := range compactions {
 			err = errors.Join(err, job.run(s.engine, s.machine))
 		}

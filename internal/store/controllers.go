@@ -44,7 +44,7 @@ func (h *controllerHost) start(l *leadership) {
 	term := systemrange.Term{
 		Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
 	}
-	s.mustRunOnWorker("read a system range", func() error {
+	s.workers.MustRun("read a system range", func() error {
 		source, err := s.machine.NewReader(apply.GetSpan(d))
 		if err != nil {
 			return err

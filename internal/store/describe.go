@@ -29,7 +29,7 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 	for _, prefix := range query.GetRecordPrefixes() {
 		recordPrefixes = append(recordPrefixes, slices.Concat(systemStart, []byte(prefix)))
 	}
-	s.runOnWorker(func() error {
+	s.workers.Run(func() error {
 		source, err := s.machine.NewReader(storage.Span{Start: systemStart, End: systemEnd})
 		if err != nil {
 			return err
@@ -48,6 +48,6 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 		if err != nil {
 			s.logger.Warn("cannot read the records of the system range", "error", err)
 		}
-		c.reply(&wire.Message{Body: &wire.Message_StoreDescription{StoreDescription: description}})
+		c.Reply(&wire.Message{Body: &wire.Message_StoreDescription{StoreDescription: description}})
 	})
 }

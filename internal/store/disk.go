@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/store/upgrade"
+	"github.com/zephyrline/zephyr/internal/store/worker"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -16,9 +17,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
-
-// exhaustionRetryDelay separates two attempts at work that lacks disk space or file descriptors.
-const exhaustionRetryDelay = 250 * time.Millisecond
 
 // disk is what a store recovers at boot.
 type disk struct {
@@ -44,7 +42,7 @@ func openDisk(config Config, wallTime time.Time) (*disk, error) {
 		if attempt == 0 {
 			config.Logger.Error("waiting for disk space or file descriptors to open the data", "error", err)
 		}
-		time.Sleep(exhaustionRetryDelay)
+		time.Sleep(worker.ExhaustionRetryDelay)
 	}
 }
 

@@ -36,7 +36,7 @@ func (m *diskMonitor) refresh() {
 	now, wallTime := s.loop.Now(), s.loop.WallTime()
 	var capacity, available uint64
 	m.isRefreshing = true
-	s.runOnWorker(func() error {
+	s.workers.Run(func() error {
 		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil { // Some file systems do not report it.
 			capacity, available = usage.TotalBytes, usage.AvailBytes
 		}

@@ -142,7 +142,7 @@ func (r *replica) handlePeerUp() {
 func (r *replica) isFirstCandidate() bool {
 	var candidates []uint32
 	for _, member := range r.descriptor().Replicas {
-		if member.Role != roleLearner && r.store.peers.canLead(member.Store.Id) {
+		if member.Role != roleLearner && r.store.peers.CanLead(member.Store.Id) {
 			candidates = append(candidates, member.Id)
 		}
 	}
@@ -150,12 +150,12 @@ func (r *replica) isFirstCandidate() bool {
 }
 
 func (r *replica) areAllMembersLive() bool {
-	return !slices.ContainsFunc(r.index.addresses, func(member memberAddress) bool { return !r.store.peers.isLive(member.storeID) })
+	return !slices.ContainsFunc(r.index.addresses, func(member memberAddress) bool { return !r.store.peers.IsLive(member.storeID) })
 }
 
 func (r *replica) hasLiveQuorum() bool {
 	return r.areAllMembersLive() ||
-		routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.isLive(member.Store.Id) })
+		routing.HasQuorum(r.descriptor(), func(member *wire.Replica) bool { return r.store.peers.IsLive(member.Store.Id) })
 }
 
 // acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.

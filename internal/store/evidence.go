@@ -17,10 +17,7 @@ func (h recoveryHost) GetIdentity() *wire.Identity { return h.store.config.Ident
 func (h recoveryHost) GetMark() *wire.Mark         { return h.store.log.mark }
 
 func (h recoveryHost) CountSilentTicks(storeID uint32) int {
-	if p := h.store.peers.byID[storeID]; p != nil {
-		return p.silentTicks
-	}
-	return 0
+	return h.store.peers.CountSilentTicks(storeID)
 }
 
 func (h recoveryHost) CheckMark(mark *wire.Mark, holderAddress string) bool {
@@ -51,7 +48,7 @@ func (s *Store) tickRecovery() {
 
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	response := &wire.EvidenceResponse{
-		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.mark.BootEpoch, Mark: s.peers.marks[request.From.GetId()],
+		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.mark.BootEpoch, Mark: s.peers.GetMark(request.From.GetId()),
 	}
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
@@ -63,7 +60,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 			response.Replicas = append(response.Replicas, &wire.ReplicaEvidence{RangeId: rangeID, Tombstone: s.replicas.tombstones[rangeID]})
 		}
 	}
-	c.reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+	c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
 }
 
 // getFenceOfNewReplica admits the replica of d at once if its range is younger than the boot.
@@ -111,15 +108,15 @@ func (r *replica) isolateDivergedLog(leaderTerm uint64) {
 }
 
 func (s *Store) handleDeclareLost(c call, storeID uint32) {
-	if s.peers.isLive(storeID) {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
+	if s.peers.IsLive(storeID) {
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
 		return
 	}
 	s.saveDeclaredLoss(storeID, true, func(err error) {
 		if err != nil {
-			c.fail(wire.Code_CODE_UNAVAILABLE, "save the loss of store %d on %s: %v", storeID, s.self.Address, err)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "save the loss of store %d on %s: %v", storeID, s.self.Address, err)
 		} else {
-			c.reply(&wire.Message{})
+			c.Reply(&wire.Message{})
 		}
 	})
 }
@@ -134,7 +131,7 @@ func (s *Store) withdrawDeclaredLoss(storeID uint32) {
 }
 
 func (s *Store) saveDeclaredLoss(storeID uint32, isLost bool, done func(err error)) {
-	s.runOnWorker(func() error {
+	s.workers.Run(func() error {
 		return s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
 			identity.LostStoreIds = slices.DeleteFunc(identity.LostStoreIds, func(id uint32) bool { return id == storeID })
 			if isLost {

@@ -16,19 +16,19 @@ func (l *leadership) handleImport(c call, load *wire.Import) {
 	d := r.descriptor()
 	switch {
 	case d.FrozenFor != nil:
-		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being merged", d.RangeId)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being merged", d.RangeId)
 	case load.GetGeneration() == 0:
 		l.proposeChange(c, &wire.Change{Range: l.newDescriptor()})
 	case load.Generation != d.Generation:
-		c.replyWithRoute(r)
+		replyWithRoute(c, r)
 	case !routing.ContainsKey(d, load.LastKey):
 		r.store.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId, load.LastKey)
 	case r.store.disk.isFull:
-		c.shed("the store's disk is full")
+		c.Shed("the store's disk is full")
 	case slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool {
-		return l.hasApplyBacklog(member) && r.store.peers.isLive(member.Store.Id)
+		return l.hasApplyBacklog(member) && r.store.peers.IsLive(member.Store.Id)
 	}):
-		c.shed("a follower has yet to apply earlier entries")
+		c.Shed("a follower has yet to apply earlier entries")
 	default:
 		command := l.newCommand()
 		command.Import = load

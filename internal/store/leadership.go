@@ -83,7 +83,7 @@ func (l *leadership) end() {
 	l.failWrites()
 	l.failReadRounds()
 	if l.change != nil {
-		l.change.call.fail(wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.getRangeID())
+		l.change.call.Fail(wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.getRangeID())
 	}
 	if l.reconfiguration != nil {
 		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
@@ -180,7 +180,7 @@ func (l *leadership) isIdle() bool {
 	r := l.replica
 	isLagging := func(member memberAddress) bool {
 		hasBacklog := l.applyBacklogs[member.replicaID] > 0 // Only heartbeats reveal its end.
-		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.store.peers.isLive(member.storeID)
+		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.store.peers.IsLive(member.storeID)
 	}
 	return l.canPropose() && l.reconfiguration == nil && len(l.writes.pending) == 0 && l.readIndex.isEmpty() &&
 		r.getSummary().FrozenFor == nil && len(r.waitingReads) == 0 && r.getApplied().Index() == r.log.GetLastIndex() &&
@@ -202,7 +202,7 @@ func (l *leadership) transferIfGateIsBlocked() {
 	var successor *wire.Replica
 	if l.gate.IsBlocked() && l.gate.Witnessed() == l.blockedIndex {
 		successor = l.findBestFollower(func(member *wire.Replica) bool {
-			return r.store.peers.reachesWitnessQuorum(member.Store.Id, r.descriptor().Witnesses)
+			return r.store.peers.ReachesWitnessQuorum(member.Store.Id, r.descriptor().Witnesses)
 		})
 	}
 	l.blockedIndex = l.gate.Witnessed()
@@ -218,7 +218,7 @@ func (l *leadership) transferIfGateIsBlocked() {
 func (l *leadership) findBestFollower(isEligible func(member *wire.Replica) bool) (best *wire.Replica) {
 	r := l.replica
 	for _, member := range r.descriptor().Replicas {
-		if member.Id == r.id || member.Role == roleLearner || !r.store.peers.canLead(member.Store.Id) || !isEligible(member) {
+		if member.Id == r.id || member.Role == roleLearner || !r.store.peers.CanLead(member.Store.Id) || !isEligible(member) {
 			continue
 		}
 		if best == nil || r.raft.GetMatchIndex(member.Id) > r.raft.GetMatchIndex(best.Id) {
@@ -232,7 +232,7 @@ func (l *leadership) findBestFollower(isEligible func(member *wire.Replica) bool
 func (l *leadership) isCaughtUp(member *wire.Replica) bool {
 	const maxLagEntries = 16
 	index := l.replica.raft.GetMatchIndex(member.Id)
-	return index > 0 && index+maxLagEntries >= l.replica.log.Commit && l.replica.store.peers.isLive(member.Store.Id)
+	return index > 0 && index+maxLagEntries >= l.replica.log.Commit && l.replica.store.peers.IsLive(member.Store.Id)
 }
 
 func (l *leadership) recordApplyBacklog(replicaID uint32, unappliedCount uint64) {

@@ -176,7 +176,7 @@ func (m *loadMonitor) estimateSizes() {
 		descriptors[index], l.load.isSizeStale = l.replica.descriptor(), false
 	}
 	m.isEstimating = true
-	s.runOnWorker(func() (err error) {
+	s.workers.Run(func() (err error) {
 		for index := 0; index < count && err == nil; index++ {
 			sizes[index], err = s.engine.EstimateSize(apply.GetSpan(descriptors[index]))
 		}

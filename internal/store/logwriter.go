@@ -141,7 +141,7 @@ func (w *logWriter) deliverAfterSync(r *replica, message *raft.Message) {
 func (w *logWriter) tick() {
 	if w.isWriting {
 		w.writeTicks++
-	} else if w.store.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.store.peers.hasUnsavedMarks()) {
+	} else if w.store.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.store.peers.HasUnsavedMarks()) {
 		w.scheduleWrite()
 	}
 }
@@ -157,7 +157,7 @@ func (w *logWriter) write() {
 		return
 	}
 	batch := w.open
-	w.store.peers.saveMarks(&batch.Batch)
+	w.store.peers.SaveMarks(batch.SetPeerMark)
 	w.saveStateGeneration()
 	w.open, w.other, w.isWriting = w.other, batch, true
 	w.open.number = batch.number + 1
@@ -172,7 +172,7 @@ func (w *logWriter) write() {
 func (w *logWriter) writeBatch(batch *logBatch) {
 	s, startedAt := w.store, w.store.loop.Now()
 	var mark *wire.Mark
-	s.mustRunOnWorker("write the Raft log", func() (err error) {
+	s.workers.MustRun("write the Raft log", func() (err error) {
 		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
 	}, func() {

@@ -24,7 +24,7 @@ const (
 func (l *leadership) handleFreeze(c call, freeze *wire.Freeze) {
 	d := l.replica.descriptor()
 	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.reconfiguration != nil {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
 		return
 	}
 	next := l.newDescriptor()
@@ -36,7 +36,7 @@ func (l *leadership) handleFreeze(c call, freeze *wire.Freeze) {
 func (l *leadership) handleUnfreeze(c call, evidence *wire.Descriptor) {
 	d := l.replica.descriptor()
 	if evidence == nil || !routing.IsMergeAborted(d, evidence) {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is not frozen, or its merge can still apply", d.RangeId)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is not frozen, or its merge can still apply", d.RangeId)
 		return
 	}
 	next := l.newDescriptor()
@@ -77,7 +77,7 @@ func isAwaitedBy(left, right *wire.Descriptor) bool {
 func (l *leadership) handleCommitMerge(c call, right *wire.Descriptor) {
 	s, left := l.replica.store, l.replica.descriptor()
 	if !isAwaitedBy(left, right) {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d",
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d",
 			left.Generation, left.RangeId)
 		return
 	}
@@ -93,7 +93,7 @@ func (l *leadership) handleCommitMerge(c call, right *wire.Descriptor) {
 		canPropose := l.canPropose()
 		switch {
 		case l.hasEnded || l.replica.descriptor() != left:
-			c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d changed before the merge", left.RangeId)
+			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d changed before the merge", left.RangeId)
 		case canPropose && unconfirmedCount == 0:
 			l.proposeChange(c, l.newMerge(right))
 		case canPropose && s.loop.Now() >= deadline:
@@ -102,7 +102,7 @@ func (l *leadership) handleCommitMerge(c call, right *wire.Descriptor) {
 			return false
 		}
 		return true
-	}, func() { c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", left.RangeId) })
+	}, func() { c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", left.RangeId) })
 }
 
 func (l *leadership) newMerge(right *wire.Descriptor) *wire.Change {
@@ -115,7 +115,7 @@ func (l *leadership) newMerge(right *wire.Descriptor) *wire.Change {
 
 // awaitGeneration calls done if store shows before deadline that it has applied expected.
 func (s *Store) awaitGeneration(store *wire.Member, expected *wire.Descriptor, deadline time.Duration, done func()) {
-	if s.isHalted || s.loop.Now() >= deadline {
+	if s.workers.IsHalted() || s.loop.Now() >= deadline {
 		return
 	}
 	request := wrapStoreRequest(&wire.StoreRequest{

@@ -105,8 +105,8 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 func (p *proposer) resumeRequest(request delayedRequest) bool {
 	account := request.writes[0].Account
 	switch {
-	case request.call.deadline <= p.store.loop.Now():
-		request.call.shed("the account has used up its share of the deduplication records")
+	case request.call.Deadline <= p.store.loop.Now():
+		request.call.Shed("the account has used up its share of the deduplication records")
 	case p.throttle.isThrottled(request.writes[0]):
 		return false
 	default:
@@ -127,7 +127,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 		s.redirect(c, wire.Code_CODE_NOT_LEADER, rangeID, getWriteKeys(writes)...)
 		return
 	case !s.isHealthy():
-		c.fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", s.self.Address)
+		c.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", s.self.Address)
 		return
 	}
 	if len(r.leader.writes.pending) == 0 {
@@ -170,7 +170,7 @@ func (b *writeBatch) getCost(write *wire.Write, index int) int {
 func (p *proposer) reply(batch *writeBatch, witnessEpoch uint32, position routing.Position) {
 	response := p.response.GetWriteResponse()
 	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
-	batch.call.reply(&p.response)
+	batch.call.Reply(&p.response)
 	p.release(batch)
 }
 
@@ -209,7 +209,7 @@ func (p *proposer) runRound() {
 }
 
 func (p *proposer) continueRound() {
-	if p.store.isHalted {
+	if p.store.workers.IsHalted() {
 		return
 	}
 	count := min(len(p.round), maxRangesPerIteration)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/store/worker"
 )
 
 // quarantineSuffix marks the data directory of an earlier incarnation, so that an old copy of the
@@ -77,7 +78,7 @@ func quarantineDirectory(config Config, name string, existingNames []string) err
 // retire halts the store and gives up its ID. A new incarnation has a new data directory, so
 // resetting the identity abandons the old one atomically.
 func (s *Store) retire(reason string) {
-	if !s.isHalted {
+	if !s.workers.IsHalted() {
 		s.halt()
 		s.resetIdentity(reason)
 	}
@@ -89,8 +90,8 @@ func (s *Store) resetIdentity(reason string) {
 		s.config.OnFatal(fmt.Errorf("%w: %s", ErrRetired, reason))
 	case diskerror.IsExhaustion(err):
 		s.logger.Error("waiting for disk space or file descriptors to reset the identity", "reason", reason, "error", err)
-		s.loop.After(exhaustionRetryDelay, func() {
-			if isClosing := s.onIdle != nil; !isClosing {
+		s.loop.After(worker.ExhaustionRetryDelay, func() {
+			if !s.isClosed {
 				s.resetIdentity(reason)
 			}
 		})
@@ -102,7 +103,7 @@ func (s *Store) resetIdentity(reason string) {
 // removeQuarantinedData deletes the data directories of earlier incarnations.
 func (s *Store) removeQuarantinedData() {
 	fs := s.config.FS
-	s.runOnWorker(func() error {
+	s.workers.Run(func() error {
 		names, err := listDataDirectories(s.config)
 		for _, name := range names {
 			if strings.HasSuffix(name, quarantineSuffix) {

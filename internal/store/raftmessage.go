@@ -24,11 +24,11 @@ func (r *replica) send(message *raft.Message) (isSent bool) {
 		return false
 	}
 	isBulk := message.Type == raft.MsgAppend
-	outbox := r.store.peers.openOutbox(r.getStoreID(message.To), isBulk)
-	if outbox == nil {
+	storeID := r.getStoreID(message.To)
+	if !r.store.peers.CanSend(storeID, isBulk) {
 		return false
 	}
-	encoded := outbox.addMessage(message.Entries)
+	encoded := r.store.peers.AddMessage(storeID, isBulk, message.Entries)
 	encoded.RangeId, encoded.Type, encoded.From, encoded.To = r.getRangeID(), uint32(message.Type), message.From, message.To
 	encoded.Term, encoded.Position, encoded.Index = message.Term, uint64(message.Position), message.Index
 	encoded.Commit, encoded.ReadRound = message.Commit, message.ReadRound
@@ -68,7 +68,7 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 	default:
 		r.recordUnlistedSender(fromStoreID, message.From)
 		if !r.canCampaign() {
-			s.recovery.AddContact(message.RangeId, s.peers.byID[fromStoreID].member)
+			s.recovery.AddContact(message.RangeId, s.peers.GetMember(fromStoreID))
 		}
 		if r.isActive() || message.RemovedBy != nil {
 			r.receive(fromStoreID, message)
@@ -96,7 +96,7 @@ func (s *Store) answerForAbsentReplica(fromStoreID uint32, request *wire.RaftMes
 	if !isDestroyed {
 		s.preVotes.add(fromStoreID, request)
 	}
-	s.peers.sendNotice(fromStoreID, &wire.RaftMessage{
+	s.peers.SendNotice(fromStoreID, &wire.RaftMessage{
 		RangeId: request.RangeId, From: request.To, To: request.From, IsMissing: !isDestroyed, IsDestroyed: isDestroyed,
 		Type: uint32(responseType), Term: request.Term, ReadRound: request.ReadRound,
 		Index: routing.Position(request.Position).Index() + uint64(len(request.Entries)),

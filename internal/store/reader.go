@@ -91,11 +91,11 @@ func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
 	item := newRead(c, request, r.store.replicas.getAndPrefetch(request.RangeId))
 	switch {
 	case len(request.Accounts) != len(item.getKeys()) || request.Scan != nil && len(request.Keys) > 0:
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
 	case item.replica == nil:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case !item.replica.isActive():
-		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
 	case request.UseReadIndex:
 		r.confirmAndRead(item)
 	case r.tryStart(item):
@@ -124,7 +124,7 @@ func (r *reader) redirect(item *read, code wire.Code) {
 
 func (r *reader) shed(item *read) {
 	r.store.metrics.countShed(len(item.request.Accounts))
-	item.call.shed("the store's read queue is full")
+	item.call.Shed("the store's read queue is full")
 }
 
 func (r *reader) confirmAndRead(item *read) {
@@ -173,8 +173,8 @@ func (r *reader) tryStart(item *read) bool {
 	switch {
 	case replica.isStopped || d.WitnessEpoch > request.WitnessEpoch:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
-	case item.call.deadline <= r.store.loop.Now():
-		item.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)
+	case item.call.Deadline <= r.store.loop.Now():
+		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)
 	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.minIndex:
 		return false
 	case d.FrozenFor != nil || routing.IsSystem(d) ||
@@ -202,12 +202,12 @@ func (r *reader) tryStart(item *read) bool {
 // runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
 // others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
 func (r *reader) runLoopReads() {
-	if !r.store.isHalted {
+	if !r.store.workers.IsHalted() {
 		r.store.engine.TryGet(r.loopLookups, nil)
 	}
 	keyIndex := 0
 	for _, item := range r.loopReads {
-		if r.store.isHalted {
+		if r.store.workers.IsHalted() {
 			break
 		}
 		values := item.memory.values
@@ -302,7 +302,7 @@ func (r *reader) startJobs() {
 
 // canStart lets an expired scan pass a full connection, because it builds no page.
 func (r *reader) canStart(item *read) bool {
-	return item.request.Scan == nil || r.scans.canStart(item.call.conn) || item.call.deadline <= r.store.loop.Now()
+	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.store.loop.Now()
 }
 
 func (r *reader) startJob(job []*read) {
@@ -314,11 +314,11 @@ func (r *reader) startJob(job []*read) {
 			item.pageBuffer = slices.Grow(r.store.loop.TakeBuffer(byteCount), byteCount)
 		}
 	}
-	r.store.runOnWorker(func() error {
+	r.store.workers.Run(func() error {
 		var lookups []*read
 		for _, item := range job {
 			switch {
-			case item.call.deadline <= now:
+			case item.call.Deadline <= now:
 				item.err = errReadExpired
 			case item.request.Scan != nil:
 				item.response.Page, item.err = r.store.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, r.pageCache)
@@ -369,10 +369,10 @@ func (r *reader) finish(item *read, jobErr error) {
 		// happened by now, they were all there during the read.
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case errors.Is(err, errReadExpired):
-		item.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", err)
+		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", err)
 	case err != nil:
 		r.store.metrics.readErrors.Inc()
-		item.call.fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.store.self.Address, err)
+		item.call.Fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.store.self.Address, err)
 	default:
 		r.reply(item)
 	}
@@ -381,7 +381,7 @@ func (r *reader) finish(item *read, jobErr error) {
 func (r *reader) reply(item *read) {
 	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
 	r.responseBody.ReadResponse, r.response.Body = &item.response, &r.responseBody
-	item.call.reply(&r.response)
+	item.call.Reply(&r.response)
 	if page := item.response.Page; page != nil {
 		r.store.loop.RecycleBuffer(page.Items)
 		r.scanCosts.recordCost(item.request.Accounts[0], int(page.Cost))

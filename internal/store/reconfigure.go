@@ -35,11 +35,11 @@ func (l *leadership) handleReconfigure(c call, request *wire.Reconfigure) {
 	}
 	switch {
 	case request.GetGeneration() != d.Generation:
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
 	case l.reconfiguration != nil || !routing.IsSettled(d):
-		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case !isPlacementValid(d, target.stores, target.witnesses):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
 			d.RangeId, len(target.stores), len(target.witnesses))
 	default:
 		l.reconfiguration = target
@@ -66,14 +66,14 @@ func areDistinct(members []*wire.Member) bool {
 func (l *leadership) isRepairing() bool {
 	r := l.replica
 	return l.reconfiguration != nil && slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
-		return !r.store.peers.isLive(member.Store.Id)
+		return !r.store.peers.IsLive(member.Store.Id)
 	})
 }
 
 // advanceReconfiguration takes the next step toward the target, or toward a settled state.
 func (l *leadership) advanceReconfiguration() {
 	r := l.replica
-	if l.reconfiguration != nil && l.reconfiguration.call.deadline <= r.store.loop.Now() {
+	if l.reconfiguration != nil && l.reconfiguration.call.Deadline <= r.store.loop.Now() {
 		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
 	if l.reconfiguration == nil && (r.index.isSettled || r.getSummary().FrozenFor != nil) || !l.canPropose() {
@@ -167,7 +167,7 @@ func (l *leadership) finishReconfiguration() {
 	self, peers := l.replica.store.self, l.replica.store.peers
 	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != self.Id {
 		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
-			!l.hasApplyBacklog(successor) && (!peers.isDegraded(storeID) || peers.isDegraded(self.Id)) {
+			!l.hasApplyBacklog(successor) && (!peers.IsDegraded(storeID) || peers.IsDegraded(self.Id)) {
 			l.transferTo(successor)
 		}
 		l.replica.wake() // heartbeats renew applyBacklogs for the controller's next attempt
@@ -176,13 +176,13 @@ func (l *leadership) finishReconfiguration() {
 }
 
 func (l *leadership) abortReconfiguration(code wire.Code, reason string) {
-	l.reconfiguration.call.fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
+	l.reconfiguration.call.Fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
 	l.reconfiguration = nil
 }
 
 func (l *leadership) reportReconfigured() {
 	if l.reconfiguration != nil {
-		l.reconfiguration.call.replyWithRoute(l.replica)
+		replyWithRoute(l.reconfiguration.call, l.replica)
 		l.reconfiguration = nil
 	}
 }

@@ -19,14 +19,14 @@ const (
 // handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
 // leaderQuorumTicks for that, which can be longer than the controller's dead timeout.
 func (r *replica) handleRecover(c call, request *wire.Recover) {
-	r.store.pollUntil(c.deadline, func() bool {
+	r.store.pollUntil(c.Deadline, func() bool {
 		if r.leader != nil && !r.hasLiveQuorum() {
 			return false
 		}
 		r.recoverRange(c, request)
 		return true
 	}, func() {
-		c.fail(wire.Code_CODE_UNAVAILABLE, "the leader of range %d has yet to step down", r.getRangeID())
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the leader of range %d has yet to step down", r.getRangeID())
 	})
 }
 
@@ -37,13 +37,13 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 	stores := request.GetStores()
 	switch {
 	case !isPlacementValid(old, stores, request.GetWitnesses()) || !routing.ContainsMember(stores, s.self.Id):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", minReplicaCount)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", minReplicaCount)
 		return
 	case r.leaderID != 0 || r.hasLiveQuorum():
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", old.RangeId)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", old.RangeId)
 		return
 	case !r.isIdle() || !s.rangeIDs.canAllocate(1):
-		c.fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
 		return
 	}
 	d := old.CloneVT()
@@ -54,7 +54,7 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition), LastVersion: r.state.LastVersion + recoveryVersionGap,
 	}
 	r.stop()
-	s.mustRunOnWorker("recover a range", func() error {
+	s.workers.MustRun("recover a range", func() error {
 		batch := s.machine.NewBatch()
 		batch.DestroyRange(old, math.MaxUint32, false)
 		batch.CreateRange(recovered)
@@ -65,6 +65,6 @@ func (r *replica) recoverRange(c call, request *wire.Recover) {
 	}, func() {
 		s.logger.Warn("recovered a range without its majority", "range", old.RangeId, "new_range", d.RangeId, "applied", r.getApplied())
 		s.forgetReplica(r, math.MaxUint32)
-		c.replyWithRoute(s.addReplica(recovered, nil, recovery.Fence{IsAdmitted: true}))
+		replyWithRoute(c, s.addReplica(recovered, nil, recovery.Fence{IsAdmitted: true}))
 	})
 }

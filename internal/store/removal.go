@@ -12,17 +12,17 @@ import (
 const destroyTimeout = time.Second
 
 func (s *Store) sendRemovalNotice(storeID, replicaID uint32, d *wire.Descriptor) {
-	s.peers.sendNotice(storeID, &wire.RaftMessage{RangeId: d.RangeId, To: replicaID, RemovedBy: d})
+	s.peers.SendNotice(storeID, &wire.RaftMessage{RangeId: d.RangeId, To: replicaID, RemovedBy: d})
 }
 
 // handleRemove destroys the replica if evidence proves it obsolete.
 func (r *replica) handleRemove(c call, evidence *wire.Descriptor) {
 	if evidence == nil || !routing.IsReplicaObsolete(r.descriptor(), r.store.self.Id, evidence) {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.getRangeID())
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.getRangeID())
 		return
 	}
 	r.destroyWhenIdle(r.getTombstone(evidence))
-	c.reply(&wire.Message{})
+	c.Reply(&wire.Message{})
 }
 
 // getTombstone returns the highest replica ID that is dead once successor replaces r.
@@ -58,7 +58,7 @@ func (r *replica) destroyIfRemoved() {
 func (r *replica) destroy(tombstone uint32) {
 	s, d := r.store, r.descriptor()
 	r.stop()
-	s.mustRunOnWorker("destroy a replica", func() error {
+	s.workers.MustRun("destroy a replica", func() error {
 		batch := s.machine.NewBatch()
 		batch.DestroyRange(d, tombstone, true)
 		return batch.Commit()

@@ -68,7 +68,7 @@ func (p *repairer) startAttempt() {
 		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.receiver.isInstalling(d) {
 			// A file can cover the gap between two replicas.
 			p.clearing = d
-			s.mustRunOnWorker("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { p.clearing = nil })
+			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { p.clearing = nil })
 			return
 		}
 	}
@@ -89,7 +89,7 @@ func (p *repairer) tryRepair(r *replica) bool {
 	source := sources[p.failureCount%len(sources)]
 	s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
 	r.stop()
-	s.peers.sendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
+	s.peers.SendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
 	p.stopped, p.waitTicks = r, repairOfferTicks
 	return true
 }
@@ -100,7 +100,7 @@ func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
 		if member.Id == r.id || !routing.IsVoter(member) {
 			continue
 		}
-		if member.IsAbsent || !p.store.peers.isLive(member.Store.Id) {
+		if member.IsAbsent || !p.store.peers.IsLive(member.Store.Id) {
 			return nil
 		}
 		sources = append(sources, member)

@@ -101,12 +101,12 @@ func (s *Store) forgetReplica(r *replica, tombstone uint32) {
 }
 
 func (s *Store) retainMembers(d *wire.Descriptor) {
-	s.peers.retain(d)
+	s.peers.Retain(d)
 	s.announcer.Retain(d.Witnesses)
 }
 
 func (s *Store) releaseMembers(d *wire.Descriptor) {
-	s.peers.release(d)
+	s.peers.Release(d)
 	s.announcer.Release(d.Witnesses)
 }
 

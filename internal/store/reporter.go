@@ -99,7 +99,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 	if s.self.Id == 0 {
 		s.adoptIdentity()
 	}
-	s.peers.learnRoster(response.Roster)
+	s.peers.LearnRoster(response.Roster)
 	s.receiver.acceptsImports = !response.RefusesImports
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.

@@ -97,41 +97,41 @@ func (s *snapshotReceiver) handleOffer(c call, offer *wire.OfferSnapshot) {
 	store := s.store
 	switch {
 	case offer.GetState().GetRange() == nil || offer.ToStoreId != store.self.Id || offer.ClusterId != store.clusterID:
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "the snapshot is not addressed to store %d", store.self.Id)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "the snapshot is not addressed to store %d", store.self.Id)
 		return
 	case !s.acceptsImports && s.isImport(offer.State.Range):
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d accepts no range from another cell", store.self.Id)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d accepts no range from another cell", store.self.Id)
 		return
-	case len(s.transfers) >= maxIncomingSnapshots || store.disk.isFull || s.find(c.conn) != nil:
-		c.shed("the store has no capacity for another snapshot")
+	case len(s.transfers) >= maxIncomingSnapshots || store.disk.isFull || s.find(c.Conn) != nil:
+		c.Shed("the store has no capacity for another snapshot")
 		return
 	}
 	if _, err := s.checkInstall(offer.State); err != nil && !errors.Is(err, errReplicaBusy) {
 		refuseSnapshot(c, offer.State, err)
 		return
 	}
-	transfer := &incomingSnapshot{conn: c.conn, state: offer.State.CloneVT()}
+	transfer := &incomingSnapshot{conn: c.Conn, state: offer.State.CloneVT()}
 	s.transfers = append(s.transfers, transfer)
 	s.serve(c, transfer, func() (err error) {
 		transfer.writer, err = store.machine.NewSnapshotWriter(transfer.state)
 		return err
-	}, func() { c.reply(&wire.Message{}) })
+	}, func() { c.Reply(&wire.Message{}) })
 }
 
 // refuseSnapshot answers with the offered state if the transfer is unnecessary, which ends it as
 // a success.
 func refuseSnapshot(c call, offered *wire.RangeState, err error) {
 	if errors.Is(err, errSnapshotNotNeeded) {
-		c.reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: offered}})
+		c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: offered}})
 	} else {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
 	}
 }
 
 func (s *snapshotReceiver) handleChunk(c call, chunk *wire.SnapshotChunk) {
-	transfer := s.find(c.conn)
+	transfer := s.find(c.Conn)
 	if transfer == nil || len(transfer.waiting) >= snapshotWindow || chunk == nil {
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "no snapshot on this connection expects a chunk")
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "no snapshot on this connection expects a chunk")
 		return
 	}
 	if transfer.waiting = append(transfer.waiting, receivedChunk{c, chunk}); !transfer.isBusy {
@@ -147,7 +147,7 @@ func (s *snapshotReceiver) writeNextChunk(transfer *incomingSnapshot) {
 			s.installWhenIdle(c, transfer)
 			return
 		}
-		if c.reply(&wire.Message{}); len(transfer.waiting) > 0 {
+		if c.Reply(&wire.Message{}); len(transfer.waiting) > 0 {
 			s.writeNextChunk(transfer)
 		}
 	})
@@ -157,14 +157,14 @@ func (s *snapshotReceiver) writeNextChunk(transfer *incomingSnapshot) {
 func (s *snapshotReceiver) serve(c call, transfer *incomingSnapshot, work func() error, done func()) {
 	transfer.isBusy = true
 	transfer.requestCount++
-	s.store.runOnWorker(work, func(err error) {
+	s.store.workers.Run(work, func(err error) {
 		transfer.isBusy = false
 		if isDamage(err) { // The store would wait for a full replication that needs this snapshot.
 			s.store.retire(fmt.Sprintf("the data is damaged: %v", err))
 			return
 		}
 		if err != nil || transfer.isAborted {
-			c.fail(wire.Code_CODE_UNAVAILABLE, "write the snapshot: %v", err)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "write the snapshot: %v", err)
 			s.discard(transfer)
 			return
 		}
@@ -173,11 +173,11 @@ func (s *snapshotReceiver) serve(c call, transfer *incomingSnapshot, work func()
 	if transfer.requestCount == 1 {
 		seenCount := 0
 		event.Every(s.store.loop, snapshotIdleTimeout, func() bool {
-			if seenCount == transfer.requestCount && !s.store.isHalted {
+			if seenCount == transfer.requestCount && !s.store.workers.IsHalted() {
 				s.abortTransfer(transfer.conn)
 			}
 			seenCount = transfer.requestCount
-			return !s.store.isHalted && slices.Contains(s.transfers, transfer)
+			return !s.store.workers.IsHalted() && slices.Contains(s.transfers, transfer)
 		})
 	}
 }
@@ -216,7 +216,7 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 		}
 	}
 	// If the install has to wait for disk space, the replaced replicas stay stopped and all others carry on.
-	store.mustRunOnWorker("install a snapshot", func() error { return transfer.writer.Install(descriptors) }, func() {
+	store.workers.MustRun("install a snapshot", func() error { return transfer.writer.Install(descriptors) }, func() {
 		transfer.state, transfer.writer = transfer.writer.State(), nil
 		s.discard(transfer)
 		for _, r := range replaced {
@@ -232,7 +232,7 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 			store.addReplica(transfer.state, nil, fence).resetLeaderTimeout()
 		}
 		store.metrics.snapshots.Inc()
-		c.reply(&wire.Message{})
+		c.Reply(&wire.Message{})
 	})
 }
 
@@ -256,10 +256,10 @@ func (s *snapshotReceiver) abortTransfer(conn event.Conn) {
 func (s *snapshotReceiver) discard(transfer *incomingSnapshot) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(other *incomingSnapshot) bool { return other == transfer })
 	for _, waiting := range transfer.waiting {
-		waiting.call.fail(wire.Code_CODE_UNAVAILABLE, "the transfer of the snapshot has ended")
+		waiting.call.Fail(wire.Code_CODE_UNAVAILABLE, "the transfer of the snapshot has ended")
 	}
 	if transfer.writer != nil {
-		s.store.runOnWorker(func() error { transfer.writer.Abort(); return nil }, func(error) {})
+		s.store.workers.Run(func() error { transfer.writer.Abort(); return nil }, func(error) {})
 	}
 }
 

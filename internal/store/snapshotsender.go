@@ -125,14 +125,14 @@ func (s *snapshotSender) startTransfers() {
 	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.store.engine.GetStatus().RetainedMemTableCount) {
 		transfer := s.queued[0]
 		s.queued = slices.Delete(s.queued, 0, 1)
-		if transfer.replica.isStopped || !s.store.peers.isLive(transfer.target.Store.Id) {
+		if transfer.replica.isStopped || !s.store.peers.IsLive(transfer.target.Store.Id) {
 			transfer.replica.reportSnapshot(transfer.target.Id, false)
 			continue
 		}
 		s.running = append(s.running, transfer)
 		transfer.peer = rpc.NewPeer(s.store.loop, transfer.target.Store.Address)
 		rangeID := transfer.replica.getRangeID()
-		s.store.runOnWorker(func() (err error) {
+		s.store.workers.Run(func() (err error) {
 			transfer.snapshot, err = s.store.machine.NewSnapshot(rangeID)
 			return err
 		}, func(err error) {
@@ -159,7 +159,7 @@ func (s *snapshotSender) call(transfer *outgoingSnapshot, request *wire.StoreReq
 	transfer.peer.Call(wrapStoreRequest(request), snapshotCallTimeout, func(reply *wire.Message) {
 		transfer.unansweredCount--
 		switch {
-		case s.store.isHalted:
+		case s.store.workers.IsHalted():
 		case reply.GetError() != nil:
 			s.finish(transfer, errors.New(reply.GetError().Message))
 		case isLast || reply.GetRangeState() != nil:
@@ -177,7 +177,7 @@ func (s *snapshotSender) sendChunk(transfer *outgoingSnapshot) {
 	}
 	var chunk *wire.SnapshotChunk
 	transfer.isReading = true
-	s.store.runOnWorker(func() (err error) {
+	s.store.workers.Run(func() (err error) {
 		chunk, err = transfer.snapshot.NextChunk(s.store.config.SnapshotChunkBytes)
 		return err
 	}, func(err error) {

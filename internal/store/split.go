@@ -21,11 +21,11 @@ func (l *leadership) handleSplit(c call, splitKeys [][]byte) {
 	d := r.descriptor()
 	switch {
 	case routing.IsSystem(d):
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
 	case len(splitKeys) > maxSplitKeys:
-		c.fail(wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
 	case !routing.IsSettled(d) || l.reconfiguration != nil || !r.store.rangeIDs.canAllocate(len(splitKeys)):
-		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case len(splitKeys) == 0:
 		l.splitInMiddle(c)
 	case !areSplitKeysValid(d, splitKeys):
@@ -46,9 +46,9 @@ func (l *leadership) finishHalving(splitKeys [][]byte) {
 	c, rangeID := *l.load.halving, l.replica.getRangeID()
 	switch l.load.halving = nil; {
 	case len(splitKeys) == 0:
-		c.fail(wire.Code_CODE_FAILED_PRECONDITION, "no key divides the load of range %d", rangeID)
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "no key divides the load of range %d", rangeID)
 	case !l.canPropose():
-		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", rangeID)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", rangeID)
 	default:
 		l.handleSplit(c, splitKeys)
 	}
@@ -101,17 +101,17 @@ func (l *leadership) newSplit(splitKeys [][]byte) *wire.Change {
 func (l *leadership) splitInMiddle(c call) {
 	s, d := l.replica.store, l.replica.descriptor()
 	var key []byte
-	s.runOnWorker(func() (err error) {
+	s.workers.Run(func() (err error) {
 		key, err = s.engine.FindSplitKey(apply.GetSpan(d))
 		return err
 	}, func(err error) {
 		switch {
 		case err != nil:
-			c.fail(wire.Code_CODE_UNAVAILABLE, "find the middle of range %d: %v", d.RangeId, err)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "find the middle of range %d: %v", d.RangeId, err)
 		case key == nil:
-			c.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is too small to split by size", d.RangeId)
+			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is too small to split by size", d.RangeId)
 		case !l.canPropose() || l.replica.descriptor() != d:
-			c.fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", d.RangeId)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d changed during the split", d.RangeId)
 		default:
 			l.handleSplit(c, [][]byte{key})
 		}

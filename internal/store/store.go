@@ -12,11 +12,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
-	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/raft"
-	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/worker"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
 
@@ -34,6 +34,8 @@ type Store struct {
 	self      *wire.Member
 	clusterID uint64
 
+	// workers is halted by a fatal error or by Close. No callback of the store runs afterwards.
+	workers   *worker.Runner
 	engine    storage.Engine
 	machine   *apply.StateMachine
 	link      *member.Link
@@ -43,7 +45,7 @@ type Store struct {
 	recovery *recovery.Collector
 
 	replicas    *replicaSet
-	peers       *peerSet
+	peers       *liveness.Tracker
 	log         *logWriter
 	checkpoints *checkpointer
 	scheduler   *scheduler
@@ -56,7 +58,6 @@ type Store struct {
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
 	disk        *diskMonitor
-	degradation *degradationMonitor
 	compactor   *compactor
 	repairer    *repairer
 	reporter    *reporter
@@ -65,15 +66,12 @@ type Store struct {
 	// entryBuffer is memory for the entries of the Raft message that is being handled.
 	entryBuffer []raft.Entry
 
-	tickCount        int
-	runningWorkCount int // calls of runOnWorker that have not finished
-	onDrained        func()
-	isStopping       bool
+	tickCount  int
+	onDrained  func()
+	isStopping bool
 	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
 	hasRecovered bool
-	// isHalted is set by a fatal error or by Close. No callback of the store runs afterwards.
-	isHalted bool
-	onIdle   func()
+	isClosed     bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -88,8 +86,9 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics),
 		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, machine: disk.machine, calls: rpc.NewPool(loop),
 	}
+	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
 	s.replicas = newReplicaSet(disk.Tombstones, disk.groups)
-	s.peers = newPeerSet(s, disk.log.GetPeerMarks())
+	s.peers = s.newPeerTracker(disk.log.GetPeerMarks())
 	s.log = newLogWriter(s, disk.log, disk.bootMark)
 	s.checkpoints = &checkpointer{store: s}
 	s.scheduler = newScheduler(loop, s.metrics.awakeReplicas)
@@ -102,7 +101,6 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.rangeIDs = newRangeIDAllocator(s, disk.log.GetRangeIDEpoch())
 	s.load = newLoadMonitor(s)
 	s.disk = newDiskMonitor(s)
-	s.degradation = &degradationMonitor{store: s}
 	s.compactor = &compactor{store: s}
 	s.repairer = &repairer{store: s}
 	s.reporter = &reporter{store: s}
@@ -110,7 +108,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.announcer = witness.NewAnnouncer(loop, witness.AnnouncerConfig{
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
-		IsRevoked: s.peers.isWitnessRevoked,
+		IsRevoked: s.peers.IsWitnessRevoked,
 	})
 	s.adoptIdentity()
 	s.link = member.NewLink(loop, member.LinkConfig{
@@ -132,13 +130,13 @@ func (s *Store) adoptIdentity() {
 
 // HandleMessage implements event.Handler.
 func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
-	if s.isHalted {
+	if s.workers.IsHalted() {
 		conn.Close()
 		return
 	}
 	switch body := message.Body.(type) {
 	case *wire.Message_StoreBatch:
-		s.peers.handleBatch(conn, body.StoreBatch)
+		s.handleBatch(conn, body.StoreBatch)
 		if body.StoreBatch.Heartbeat == nil { // The peer keeps a heartbeat.
 			s.loop.RecycleMessage(message)
 		}
@@ -164,8 +162,8 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 
 // HandleClose implements event.Handler.
 func (s *Store) HandleClose(conn event.Conn, err error) {
-	if !s.isHalted {
-		s.peers.handleInboundClose(conn)
+	if !s.workers.IsHalted() {
+		s.peers.HandleClose(conn)
 		s.receiver.abortTransfer(conn)
 		s.controllers.handleClose(conn, err)
 	}
@@ -174,7 +172,7 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 // IsReady reports whether the store has joined, has reached its controller, has a working disk
 // and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.isHalted
+	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.workers.IsHalted()
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller
@@ -192,7 +190,7 @@ func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isSta
 // Drain transfers leadership and calls done when no range that this store leads has a successor.
 func (s *Store) Drain(done func()) {
 	s.isStopping, s.onDrained = true, done
-	s.peers.sendHeartbeats()
+	s.peers.AnnounceStop()
 	s.link.Expedite()
 }
 
@@ -216,9 +214,10 @@ func (s *Store) transferLeaderships() {
 
 // Close stops the store, waits for its workers, closes its files and then calls done.
 func (s *Store) Close(done func()) {
-	isClean := !s.isHalted
+	isClean := !s.workers.IsHalted()
 	s.halt()
-	s.onIdle = func() {
+	s.isClosed = true
+	s.workers.AwaitIdle(func() {
 		s.sender.releaseSnapshots()
 		s.receiver.releaseWriters()
 		var err error
@@ -233,17 +232,14 @@ func (s *Store) Close(done func()) {
 			}
 			done()
 		})
-	}
-	if s.runningWorkCount == 0 {
-		s.onIdle()
-	}
+	})
 }
 
 func (s *Store) halt() {
-	if s.isHalted {
+	if s.workers.IsHalted() {
 		return
 	}
-	s.isHalted = true
+	s.workers.Halt()
 	for _, r := range s.replicas.list() {
 		r.stop()
 	}
@@ -251,65 +247,32 @@ func (s *Store) halt() {
 	s.announcer.Close()
 	s.calls.Close()
 	s.recovery.Close()
-	s.peers.close()
+	s.peers.Close()
 }
 
 // fail halts the store after an error that it cannot recover from while it runs.
 func (s *Store) fail(err error) {
-	if !s.isHalted {
+	if !s.workers.IsHalted() {
 		s.halt()
 		s.config.OnFatal(err)
 	}
 }
 
-// runOnWorker runs work off the loop and then done on it, unless the store has halted.
-func (s *Store) runOnWorker(work func() error, done func(err error)) {
-	if s.isHalted {
-		return
+// handleWorkFailure retires the store if err proves damage, because a restart would replay the same
+// work and fail again. Any other error is fatal.
+func (s *Store) handleWorkFailure(err error) {
+	if isDamage(err) {
+		s.retire(fmt.Sprintf("the data is damaged: %v", err))
+	} else {
+		s.fail(err)
 	}
-	s.runningWorkCount++
-	var err error
-	s.loop.Go(func() { err = work() }, func() {
-		s.runningWorkCount--
-		switch {
-		case !s.isHalted:
-			done(err)
-		case s.runningWorkCount == 0 && s.onIdle != nil:
-			s.onIdle()
-		}
-	})
-}
-
-// mustRunOnWorker is runOnWorker for work that the store cannot do without. It repeats work while
-// that lacks disk space or file descriptors. Damage retires the store, because a restart would
-// replay the same work and fail again. Any other error is fatal.
-func (s *Store) mustRunOnWorker(description string, work func() error, done func()) {
-	isRepeated := false
-	var handleResult func(err error)
-	handleResult = func(err error) {
-		switch {
-		case err == nil:
-			done()
-		case diskerror.IsExhaustion(err) && !errors.Is(err, raftlog.ErrFailed):
-			if !isRepeated {
-				s.logger.Warn("waiting for disk space or file descriptors", "work", description, "error", err)
-			}
-			isRepeated = true
-			s.loop.After(exhaustionRetryDelay, func() { s.runOnWorker(work, handleResult) })
-		case isDamage(err):
-			s.retire(fmt.Sprintf("the data is damaged: %s: %v", description, err))
-		default:
-			s.fail(fmt.Errorf("%s: %w", description, err))
-		}
-	}
-	s.runOnWorker(work, handleResult)
 }
 
 // pollUntil calls attempt now and then every few milliseconds until it returns true. If deadline
 // passes first, it calls onTimeout. It serves the rare operations that wait for a replica.
 func (s *Store) pollUntil(deadline time.Duration, attempt func() bool, onTimeout func()) {
 	switch {
-	case s.isHalted || attempt():
+	case s.workers.IsHalted() || attempt():
 	case s.loop.Now() >= deadline:
 		onTimeout()
 	default:

@@ -1,8 +1,9 @@
 package store
 
 import (
-	"slices"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 )
 
 // scheduleTicks runs the next tick. An idle store instead sleeps until its next heartbeats are due
@@ -10,13 +11,13 @@ import (
 func (s *Store) scheduleTicks() {
 	count := 1
 	if s.isIdle() {
-		count = peerHeartbeatTicks - s.tickCount%peerHeartbeatTicks
+		count = liveness.HeartbeatTicks - s.tickCount%liveness.HeartbeatTicks
 	}
 	s.loop.After(time.Duration(count)*tickInterval, func() {
-		for index := 0; index < count && !s.isHalted; index++ {
+		for index := 0; index < count && !s.workers.IsHalted(); index++ {
 			s.tick(index == count-1)
 		}
-		if !s.isHalted {
+		if !s.workers.IsHalted() {
 			s.scheduleTicks()
 		}
 	})
@@ -26,7 +27,7 @@ func (s *Store) scheduleTicks() {
 // sleeping does not delay the detection of its failure.
 func (s *Store) isIdle() bool {
 	return len(s.scheduler.ticking) == 0 && s.recovery.CountInquiries() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
-		!slices.ContainsFunc(s.peers.ordered, func(p *peer) bool { return p.isLive && p.silentTicks > peerHeartbeatTicks })
+		!s.peers.HasOverdueHeartbeat()
 }
 
 // tick advances all timeouts. The ticks that an idle store catches up on do not count for a
@@ -36,8 +37,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.log.tick()
 	s.applier.tick()
 	s.preVotes.tick()
-	s.degradation.tick()
-	s.peers.tick()
+	s.peers.Tick()
 	if isCurrent {
 		s.scheduler.tick()
 	}

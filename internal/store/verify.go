@@ -20,7 +20,7 @@ type checksumResult struct {
 func (l *leadership) handleVerify(c call) {
 	r := l.replica
 	if r.checksum != nil && r.checksum.report == nil {
-		c.fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.getRangeID())
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.getRangeID())
 		return
 	}
 	command := l.newCommand()
@@ -48,7 +48,7 @@ func (r *replica) computeChecksum() {
 		finish(err)
 		return
 	}
-	s.runOnWorker(func() (err error) {
+	s.workers.Run(func() (err error) {
 		defer snapshot.Close()
 		report.Checksum, report.KeyCount, err = snapshot.ComputeChecksum()
 		return err
@@ -59,7 +59,7 @@ func (r *replica) compareChecksums(c call) {
 	s, d := r.store, r.descriptor()
 	response := &zephyrv1.VerifyResponse{Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
 	// Replicas get most of the time, so that the caller still learns which one was silent.
-	timeout := (c.deadline - s.loop.Now()) * 9 / 10
+	timeout := (c.Deadline - s.loop.Now()) * 9 / 10
 	request := wrapStoreRequest(&wire.StoreRequest{
 		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.state.AppliedPosition}},
 	})
@@ -75,26 +75,26 @@ func (r *replica) compareChecksums(c call) {
 			response.IsConsistent = !slices.ContainsFunc(response.Replicas, func(report *zephyrv1.ReplicaChecksum) bool {
 				return len(report.Checksum) == 0 || !bytes.Equal(report.Checksum, response.Replicas[0].Checksum)
 			})
-			c.reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: response}})
+			c.Reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: response}})
 		})
 	}
 }
 
 func (r *replica) handleGetChecksum(c call, position routing.Position) {
-	r.store.pollUntil(c.deadline, func() bool {
+	r.store.pollUntil(c.Deadline, func() bool {
 		hasResult := r.checksum != nil && r.checksum.position == position
 		switch {
 		case hasResult && r.checksum.report != nil:
-			c.reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: &zephyrv1.VerifyResponse{
+			c.Reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: &zephyrv1.VerifyResponse{
 				Replicas: []*zephyrv1.ReplicaChecksum{r.checksum.report},
 			}}})
 		case !hasResult && (r.isStopped || r.getApplied() >= position):
-			c.fail(wire.Code_CODE_UNAVAILABLE, "the replica has no checksum at position %s", position)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica has no checksum at position %s", position)
 		default:
 			return false
 		}
 		return true
 	}, func() {
-		c.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the replica computed no checksum at position %s in time", position)
+		c.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the replica computed no checksum at position %s in time", position)
 	})
 }

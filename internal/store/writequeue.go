@@ -150,9 +150,9 @@ func (l *leadership) redirectWrites(batch *writeBatch, code wire.Code) {
 func (l *leadership) expireWrites() {
 	s := l.replica.store
 	l.writes.pending = slices.DeleteFunc(l.writes.pending, func(batch *writeBatch) bool {
-		isExpired := batch.onApplied == nil && batch.call.deadline <= s.loop.Now()
+		isExpired := batch.onApplied == nil && batch.call.Deadline <= s.loop.Now()
 		if isExpired {
-			batch.call.fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
+			batch.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
 			s.proposer.release(batch)
 		}
 		return isExpired
@@ -165,7 +165,7 @@ func (l *leadership) failWrites() {
 			l.replica.store.proposer.inFlight.Set(write.RequestHashLow, false)
 		}
 		for _, batch := range p.batches {
-			batch.call.fail(wire.Code_CODE_UNAVAILABLE, "the range lost its leader while the write was in flight")
+			batch.call.Fail(wire.Code_CODE_UNAVAILABLE, "the range lost its leader while the write was in flight")
 			l.replica.store.proposer.release(batch)
 		}
 	}

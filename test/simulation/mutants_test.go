@@ -98,8 +98,8 @@ var mutants = []mutant{
 
 	{"replica-ignores-min-position", scenariosPackage, replace("store/reader.go", " || uint64(applied) < request.MinPosition", "")},
 	{"replica-serves-foreign-key", scenariosPackage, replace("store/reader.go", "return !routing.ContainsKey(d, key)", "return false")},
-	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\titem.call.reply(&r.response)",
-		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.reply(&r.response)")},
+	{"position-is-taken-after-read", scenariosPackage, replace("store/reader.go", "\titem.call.Reply(&r.response)",
+		"item.response.Position = uint64(item.replica.getApplied())\nitem.call.Reply(&r.response)")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
 		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("store/apply/apply.go", " d.FrozenFor != nil ||", ""))},

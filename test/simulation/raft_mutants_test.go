@@ -28,5 +28,5 @@ var raftMutants = []mutant{
 	{"loss-does-not-advance-commit", scenariosPackage, replace("store/absence.go", "r.log.Commit < r.log.GetLastIndex()", "r.index.hasAbsentVoter")},
 	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/election.go", "transfer.ticksLeft == 0", "false")},
 	{"follower-stays-awake-after-read", scenariosPackage, replace("store/election.go", "\tif r.canSleep() {", "if false {")},
-	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/peerset.go", "\toutbox := &p.control\n", "outbox := &p.control\nisBulk = false\n")},
+	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/liveness/peer.go", "if isBulk {", "if false {")},
 }

@@ -41,11 +41,11 @@ var recoveryMutants = []mutant{
 	{"witnesses-do-not-save-marks", scenariosPackage, replace("witness/marks.go", "identity.StoreMarks = marks", "")},
 	{"witness-marks-are-not-checked", scenariosPackage, replace(collectorFile, "!c.host.CheckMark(response.Mark, s.peer.Address())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(mark);", "isReached = true;")},
-	{"batch-from-before-boot-counts", scenariosPackage, replace("store/peerset.go", "batch.BootEpoch < p.bootEpoch", "false")},
+	{"batch-from-before-boot-counts", scenariosPackage, replace("store/liveness/receive.go", "batch.BootEpoch < p.bootEpoch", "false")},
 	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/raftmessage.go", "if r.hasForgottenAcknowledgement(message) {", "if false {")},
 	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applier.go", "if a.isDeadlocked() {", "if false {")},
 	{"diverged-replica-goes-on", scenariosPackage, replace("store/raftmessage.go", "if r.log.isCommitContradicted(message) {", "if false {")},
-	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peerset.go", "s.store.withdrawDeclaredLoss(p.member.Id)", "")},
+	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},
 
 	{"no-voter-is-absent", scenariosPackage, replace("store/leadership.go", "\tl.updateAbsences()\n", "")},
 	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},

@@ -3,10 +3,11 @@ package raftlog
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/store/raft"
 	"syscall"
 	"testing"
+
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"

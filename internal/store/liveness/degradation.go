@@ -1,9 +1,8 @@
-package store
+package liveness
 
 import (
 	"time"
 
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
@@ -26,7 +25,6 @@ const (
 // Degradation is only a preference among stores that can lead, so a wrong verdict costs a transfer,
 // and a cell in which all stores are degraded works as if none were.
 type degradationMonitor struct {
-	store *Store
 	score int
 	// retryTick is the tick before which no further hand-off starts.
 	retryTick int
@@ -34,23 +32,29 @@ type degradationMonitor struct {
 
 func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
 
-func (m *degradationMonitor) tick() {
-	s := m.store
-	if s.tickCount%peerHeartbeatTicks != 0 {
-		return
+// IsDegraded requires that storeID is this store or a live one.
+func (t *Tracker) IsDegraded(storeID uint32) bool {
+	if t.isSelf(storeID) {
+		return t.degradation.isDegraded()
 	}
-	hasWrongClock := m.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
-	isSlow := m.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
-	isCorrupt := s.isCorrupt()
+	return t.findPeer(storeID).heartbeat.IsDegraded
+}
+
+// updateDegradation runs once per heartbeat interval.
+func (t *Tracker) updateDegradation() {
+	m := &t.degradation
+	hasWrongClock := t.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
+	isSlow := t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
+	isCorrupt := t.config.IsCorrupt()
 	if !hasWrongClock && !isSlow && !isCorrupt {
 		m.score = max(0, m.score-1)
 		return
 	}
 	m.score = min(m.score+1, maxDegradationScore)
-	if m.score >= handOffScore && s.tickCount >= m.retryTick {
-		m.retryTick = s.tickCount + handOffRetryTicks
-		if count := m.handOffLeaderships(hasWrongClock || isCorrupt); count > 0 {
-			s.logger.Warn("handing leaderships to other stores",
+	if m.score >= handOffScore && t.tickCount >= m.retryTick {
+		m.retryTick = t.tickCount + handOffRetryTicks
+		if count := t.config.HandOffLeaderships(hasWrongClock || isCorrupt); count > 0 {
+			t.config.Logger.Warn("handing leaderships to other stores",
 				"range_count", count, "has_wrong_clock", hasWrongClock, "is_slow", isSlow, "is_corrupt", isCorrupt)
 		}
 	}
@@ -59,9 +63,9 @@ func (m *degradationMonitor) tick() {
 // holdsForMajority reports whether the peers that satisfy isDistant are a majority of this store
 // and the peers that it exchanges heartbeats with. A peer of a release whose heartbeats have no
 // clock is never distant.
-func (m *degradationMonitor) holdsForMajority(isDistant func(p *peer) bool) bool {
+func (t *Tracker) holdsForMajority(isDistant func(p *peer) bool) bool {
 	storeCount, distantCount := 1, 0
-	for _, p := range m.store.peers.ordered {
+	for _, p := range t.ordered {
 		if p.heartbeat.GetHearsReceiver() {
 			if storeCount++; p.heartbeat.UnixNanoseconds != 0 && isDistant(p) {
 				distantCount++
@@ -69,25 +73,4 @@ func (m *degradationMonitor) holdsForMajority(isDistant func(p *peer) bool) bool
 		}
 	}
 	return 2*distantCount > storeCount
-}
-
-// handOffLeaderships lets a store that is only slow finish its repairs, which a transfer would abandon.
-func (m *degradationMonitor) handOffLeaderships(abandonsRepairs bool) (count int) {
-	peers := m.store.peers
-	for _, r := range m.store.replicas.list() {
-		l, witnesses := r.leader, r.descriptor().Witnesses
-		if l == nil || l.isRepairing() && !abandonsRepairs {
-			continue
-		}
-		// A successor without witnesses would hand the range straight back.
-		successor := l.findBestFollower(func(member *wire.Replica) bool {
-			return l.canSucceed(member) && !peers.isDegraded(member.Store.Id) && !l.hasApplyBacklog(member) &&
-				(len(witnesses) == 0 || peers.reachesWitnessQuorum(member.Store.Id, witnesses))
-		})
-		if successor != nil {
-			l.transferTo(successor)
-			count++
-		}
-	}
-	return count
 }

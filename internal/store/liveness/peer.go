@@ -1,4 +1,4 @@
-package store
+package liveness
 
 import (
 	"slices"
@@ -50,6 +50,13 @@ func newPeer(loop event.Loop, member *wire.Member) *peer {
 	p.member.Address = strings.Clone(member.Address)
 	p.control.conn, p.bulk.conn = rpc.NewMemberPeer(loop, p.member), rpc.NewMemberPeer(loop, p.member)
 	return p
+}
+
+func (p *peer) getOutbox(isBulk bool) *outbox {
+	if isBulk {
+		return &p.bulk
+	}
+	return &p.control
 }
 
 func (p *peer) reportsWitness(witnessID uint32) bool {

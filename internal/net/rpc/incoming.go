@@ -1,0 +1,43 @@
+package rpc
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// shedRetryMilliseconds is the delay that [IncomingCall.Shed] asks of the caller.
+const shedRetryMilliseconds = 20
+
+// IncomingCall is the return address of a request, which outlives the request's message. The zero
+// value discards its reply.
+type IncomingCall struct {
+	Conn event.Conn
+	ID   uint64
+	// Deadline is the loop time at which the caller stops waiting.
+	Deadline time.Duration
+}
+
+// NewIncomingCall returns the return address of request, which arrived on conn at the loop time now.
+func NewIncomingCall(conn event.Conn, request *wire.Message, now time.Duration) IncomingCall {
+	return IncomingCall{Conn: conn, ID: request.CallId, Deadline: now + GetTimeout(request)}
+}
+
+// Reply sends message as the answer, unless the caller expects none.
+func (c IncomingCall) Reply(message *wire.Message) {
+	if c.ID != 0 {
+		message.CallId = c.ID
+		c.Conn.Send(message)
+	}
+}
+
+// Fail replies with an error.
+func (c IncomingCall) Fail(code wire.Code, format string, arguments ...any) {
+	c.Reply(NewError(code, format, arguments...))
+}
+
+// Shed refuses the call because of load.
+func (c IncomingCall) Shed(message string) {
+	c.Reply(WrapError(&wire.Error{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, Message: message, RetryAfterMilliseconds: shedRetryMilliseconds}))
+}

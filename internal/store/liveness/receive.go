@@ -1,0 +1,68 @@
+package liveness
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+)
+
+// HandleBatch processes the header and the heartbeat of batch. It returns batch.Messages, or nil if
+// the store must ignore them.
+func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.RaftMessage {
+	if batch.ToStoreId == 0 || !t.isSelf(batch.ToStoreId) || batch.From.GetId() == 0 || batch.From.Id == batch.ToStoreId {
+		return nil
+	}
+	isNeeded := batch.Heartbeat.GetSharesRange() || len(batch.Messages) > 0
+	if !isNeeded && t.findPeer(batch.From.Id) == nil {
+		return nil
+	}
+	p := t.getOrAddPeer(batch.From)
+	if batch.BootEpoch < p.bootEpoch {
+		return nil // A late acknowledgement could promise more than the peer's disk now has.
+	}
+	if batch.BootEpoch > p.bootEpoch {
+		p.bootEpoch = batch.BootEpoch
+		t.markSilent(p)
+	}
+	if !batch.IsBulk {
+		p.inbound, p.silentTicks = conn, 0
+	}
+	if isNeeded {
+		p.unneededTicks = 0
+	}
+	if batch.Mark != nil {
+		t.recordMark(p.member.Id, batch.Mark)
+	}
+	if batch.Heartbeat != nil {
+		t.handleHeartbeat(p, batch.Heartbeat)
+	}
+	if !p.isLive || !t.config.IsHealthy() {
+		return nil
+	}
+	return batch.Messages
+}
+
+func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
+	if !t.config.CheckMark(heartbeat.ReceiverMark, p.member.Address) ||
+		!t.config.CheckMark(&wire.Mark{BootEpoch: heartbeat.ReceiverBootEpoch}, p.member.Address) {
+		return
+	}
+	hasSeenBoot := heartbeat.ReceiverBootEpoch == t.config.GetMark().BootEpoch
+	if p.heartbeat == nil {
+		t.sendHeartbeat(p)
+	}
+	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
+	p.lag = time.Duration(t.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
+	t.LearnRoster(heartbeat.Roster)
+	t.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver && hasSeenBoot)
+}
+
+// HandleClose suspects the peer whose control connection is the inbound conn, if there is one.
+func (t *Tracker) HandleClose(conn event.Conn) {
+	for _, p := range t.ordered {
+		if p.inbound == conn {
+			t.markSilent(p)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+)
+
+// CanSend reports whether a message to storeID could be of use, and its connection has room. Appends
+// are bulk messages.
+func (t *Tracker) CanSend(storeID uint32, isBulk bool) bool {
+	p := t.findPeer(storeID)
+	return p != nil && p.isLive && t.config.IsHealthy() && !p.getOutbox(isBulk).isFull()
+}
+
+// AddMessage queues a message with entries, and returns it for the caller to complete. It requires CanSend.
+func (t *Tracker) AddMessage(storeID uint32, isBulk bool, entries []raft.Entry) *wire.RaftMessage {
+	t.flusher.Schedule()
+	return t.findPeer(storeID).getOutbox(isBulk).addMessage(entries)
+}
+
+// SendNotice queues a message that is not one of Raft's, or drops it unless CanSend.
+func (t *Tracker) SendNotice(storeID uint32, notice *wire.RaftMessage) {
+	if t.CanSend(storeID, false) {
+		t.flusher.Schedule()
+		t.findPeer(storeID).control.addNotice(notice)
+	}
+}
+
+// AnnounceStop tells the peers that the store accepts no more leaderships.
+func (t *Tracker) AnnounceStop() {
+	t.isStopping = true
+	t.sendHeartbeats()
+}
+
+func (t *Tracker) sendHeartbeat(p *peer) {
+	p.isHeartbeatDue = true
+	t.flusher.Schedule()
+}
+
+func (t *Tracker) sendHeartbeats() {
+	for _, p := range t.ordered {
+		t.sendHeartbeat(p)
+	}
+}
+
+// flush sends what this iteration has queued.
+func (t *Tracker) flush() {
+	if t.isClosed {
+		return
+	}
+	for _, p := range t.ordered {
+		if p.isHeartbeatDue || len(p.control.messages) > 0 {
+			header := t.newBatchHeader(p, false)
+			if p.isHeartbeatDue {
+				header.Heartbeat, p.isHeartbeatDue = t.newHeartbeat(p), false
+			}
+			p.control.flush(header)
+		}
+		if len(p.bulk.messages) > 0 {
+			p.bulk.flush(t.newBatchHeader(p, true))
+		}
+	}
+}
+
+func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
+	mark := t.config.GetMark()
+	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: mark.BootEpoch, IsBulk: isBulk}
+	if p.hasConfirmed {
+		header.Mark = mark
+	}
+	return header
+}
+
+func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
+	return &wire.StoreHeartbeat{
+		ReceiverBootEpoch: p.bootEpoch, ReceiverMark: t.GetMark(p.member.Id),
+		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping, IsDegraded: t.degradation.isDegraded(),
+		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
+		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0,
+		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell],
+	}
+}

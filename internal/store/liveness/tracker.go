@@ -1,0 +1,222 @@
+// Package liveness connects a store to the stores with which it shares a range.
+//
+// It carries their Raft messages, and detects their failures with one heartbeat per pair of stores,
+// so that an idle range needs none. Heartbeats also carry the marks that reveal an old disk, the
+// rosters that revoke witnesses, and the clocks by which a store notices that it is degraded.
+package liveness
+
+import (
+	"log/slog"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/intmap"
+	"github.com/zephyrline/zephyr/internal/witness"
+)
+
+const (
+	// HeartbeatTicks is the interval between two heartbeats to a peer.
+	HeartbeatTicks = 3
+	// timeoutTicks of silence make a peer suspect. A reset connection does so at once.
+	timeoutTicks = 14
+	// redialTicks of silence replace the connection, which TCP's backoff may keep silent.
+	redialTicks = 40
+	// retentionTicks is how long a peer is kept after the last shared range.
+	retentionTicks = 200
+)
+
+// Config connects a [Tracker] to its store.
+type Config struct {
+	Cell uint32
+	// AbsenceTicks is how long a peer must be down for OnLongDown.
+	AbsenceTicks int
+	// Marks has the peers' marks that the store had saved before its boot.
+	Marks  map[uint32]*wire.Mark
+	Logger *slog.Logger
+
+	// GetSelf returns the store, with ID 0 until it has joined a cluster.
+	GetSelf func() *wire.Member
+	// GetMark returns how far the store has synced its log.
+	GetMark                func() *wire.Mark
+	GetReachableWitnessIDs func() []uint32
+	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
+	IsHealthy, IsCorrupt func() bool
+
+	// CheckMark receives a mark of the store that the peer at holderAddress has seen. It retires the
+	// store and returns false if the disk has not reached mark.
+	CheckMark        func(mark *wire.Mark, holderAddress string) bool
+	OnLivenessChange func(storeID uint32, isLive bool)
+	OnLongDown       func(storeID uint32)
+	OnRosterChange   func()
+	// HandOffLeaderships starts transfers to stores that are not degraded, and returns their number.
+	HandOffLeaderships func(abandonsRepairs bool) (rangeCount int)
+}
+
+// Tracker holds the peers of one store. It belongs to one loop.
+type Tracker struct {
+	loop      event.Loop
+	config    Config
+	tickCount int
+	// isStopping is set by AnnounceStop.
+	isStopping, isClosed bool
+
+	byID intmap.Map[*peer]
+	// ordered has the values of byID in a deterministic order.
+	ordered []*peer
+	flusher *event.Trigger
+
+	markTable
+	rosterTable
+	degradation degradationMonitor
+}
+
+// NewTracker returns a tracker without peers.
+func NewTracker(loop event.Loop, config Config) *Tracker {
+	t := &Tracker{loop: loop, config: config, markTable: newMarkTable(config.Marks), rosterTable: newRosterTable(config.OnRosterChange)}
+	t.flusher = event.NewTrigger(loop, t.flush)
+	return t
+}
+
+// Close closes all connections. No peer changes its liveness afterwards.
+func (t *Tracker) Close() {
+	t.isClosed = true
+	for _, p := range t.ordered {
+		p.close()
+	}
+}
+
+// Retain makes the other stores of d peers until the matching call of Release.
+func (t *Tracker) Retain(d *wire.Descriptor) { t.addToRangeCounts(d, 1) }
+
+// Release undoes one call of Retain.
+func (t *Tracker) Release(d *wire.Descriptor) { t.addToRangeCounts(d, -1) }
+
+func (t *Tracker) addToRangeCounts(d *wire.Descriptor, delta int) {
+	for _, member := range d.Replicas {
+		if !t.isSelf(member.Store.Id) {
+			t.getOrAddPeer(member.Store).rangeCount += delta
+		}
+	}
+}
+
+func (t *Tracker) isSelf(storeID uint32) bool { return storeID == t.config.GetSelf().Id }
+
+func (t *Tracker) findPeer(storeID uint32) *peer { return t.byID.Get(uint64(storeID)) }
+
+func (t *Tracker) getOrAddPeer(member *wire.Member) *peer {
+	p := t.findPeer(member.Id)
+	if p == nil {
+		p = newPeer(t.loop, member)
+		p.control.conn.OnDisconnect = func(error) { t.markSilent(p) }
+		t.byID.Set(uint64(member.Id), p)
+		t.ordered = append(t.ordered, p)
+		t.sendHeartbeat(p)
+	}
+	return p
+}
+
+// GetMember requires that storeID is a live peer.
+func (t *Tracker) GetMember(storeID uint32) *wire.Member { return t.findPeer(storeID).member }
+
+// IsLive reports whether storeID, which may be this store, takes part in Raft.
+func (t *Tracker) IsLive(storeID uint32) bool {
+	if p := t.findPeer(storeID); p != nil {
+		return p.isLive
+	}
+	return t.isSelf(storeID) && t.config.IsHealthy()
+}
+
+// CanLead reports whether storeID is this store or a live one, and is not stopping.
+func (t *Tracker) CanLead(storeID uint32) bool {
+	if t.isSelf(storeID) {
+		return !t.isStopping
+	}
+	return t.IsLive(storeID) && !t.findPeer(storeID).heartbeat.IsStopping
+}
+
+// IsLongDown reports whether another store has not been live for Config.AbsenceTicks.
+func (t *Tracker) IsLongDown(storeID uint32) bool {
+	p := t.findPeer(storeID)
+	return p != nil && p.downTicks >= t.config.AbsenceTicks
+}
+
+// CountSilentTicks returns for how long storeID has sent nothing, or 0 if it is not a peer.
+func (t *Tracker) CountSilentTicks(storeID uint32) int {
+	if p := t.findPeer(storeID); p != nil {
+		return p.silentTicks
+	}
+	return 0
+}
+
+// HasOverdueHeartbeat reports whether a live peer has missed a heartbeat, so that its timeout is running.
+func (t *Tracker) HasOverdueHeartbeat() bool {
+	return slices.ContainsFunc(t.ordered, func(p *peer) bool { return p.isLive && p.silentTicks > HeartbeatTicks })
+}
+
+// ReachesWitnessQuorum reports whether the live peer storeID could open the commit gate for witnesses.
+func (t *Tracker) ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool {
+	reachableCount, revokedCount := 0, 0
+	for _, member := range witnesses {
+		if t.IsWitnessRevoked(member.Id) {
+			revokedCount++
+		} else if t.findPeer(storeID).reportsWitness(member.Id) {
+			reachableCount++
+		}
+	}
+	return witness.IsQuorum(reachableCount, revokedCount)
+}
+
+// Tick advances all timeouts, and sends the heartbeats that are due.
+func (t *Tracker) Tick() {
+	t.tickCount++
+	if t.tickCount%HeartbeatTicks == 0 {
+		t.updateDegradation()
+	}
+	for _, p := range t.ordered {
+		t.tickPeer(p)
+	}
+	t.ordered = slices.DeleteFunc(t.ordered, func(p *peer) bool { return p.unneededTicks >= retentionTicks })
+	if t.tickCount%HeartbeatTicks == 0 {
+		t.sendHeartbeats()
+	}
+}
+
+func (t *Tracker) tickPeer(p *peer) {
+	if p.silentTicks++; p.silentTicks == timeoutTicks {
+		t.markSilent(p)
+	}
+	if !p.isLive {
+		if p.downTicks++; p.downTicks == t.config.AbsenceTicks {
+			t.config.OnLongDown(p.member.Id)
+		}
+	}
+	if t.tickCount%redialTicks == 0 {
+		p.checkConnections()
+	}
+	if p.unneededTicks++; p.rangeCount > 0 {
+		p.unneededTicks = 0
+	} else if p.unneededTicks >= retentionTicks {
+		p.close()
+		t.byID.Set(uint64(p.member.Id), nil)
+	}
+}
+
+func (t *Tracker) markSilent(p *peer) {
+	p.heartbeat = nil
+	t.setLive(p, false)
+}
+
+func (t *Tracker) setLive(p *peer, isLive bool) {
+	if p.isLive == isLive || t.isClosed {
+		return
+	}
+	if p.isLive, p.downTicks = isLive, 0; isLive {
+		p.bulk.sendPing() // connects before the first append
+	} else {
+		p.bulk.conn.Close()
+	}
+	t.config.Logger.Info("a peer's liveness changed", "peer", p.member.Address, "is_live", isLive)
+	t.sendHeartbeat(p)
+	t.config.OnLivenessChange(p.member.Id, isLive)
+}
