@@ -40,7 +40,7 @@ func TestEveryAlertHasOperationsSection(t *testing.T) {
 	require.Equal(t, alerts, findMatches(`(?m)^### (Zephyr\w+)$`, readFile(t, "../docs/operations.md")))
 }
 
-// TestUnitsRunClusterThatExportsUsedMetrics follows docs/deployment.md, with three loopback
+// TestUnitsRunClusterThatExportsUsedMetrics follows docs/getting-started.md, with three loopback
 // addresses in place of machines and the units' command lines in place of systemd.
 func TestUnitsRunClusterThatExportsUsedMetrics(t *testing.T) {
 	require.True(t, json.Valid([]byte(readFile(t, dashboardPath))))

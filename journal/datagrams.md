@@ -21,7 +21,7 @@ transport: a get is idempotent, and a write has a request ID.
 ## Design
 The TLS connection stays, and provides authentication, the key, large messages and the way out of any doubt. A datagram is only
 a cheaper way to send the same frames. So there is no handshake, fragmentation or congestion control to write: after a loss, traffic
-returns to TCP. [formats.md](../docs/formats.md#datagrams) has the rules.
+returns to TCP. [The wire format](../internal/net/transport/FORMAT.md#datagrams) has the rules.
 
 - A client has one connected UDP socket per cache. One socket per generator thread would batch the sends of different clients,
   which independent clients cannot do.

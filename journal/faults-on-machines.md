@@ -37,7 +37,7 @@ None of these is a wrong answer. [degraded-nodes.md](degraded-nodes.md) has the 
 - **A slow, lossy store keeps its leaderships,** because it stays inside the 700 ms failure timeout.
 
 ## Repeated on the product code of commit `51c4beb`
-Three machines were set up by steps 1 to 4 of `docs/deployment.md`, with TLS. They had no systemd, so the
+Three machines were set up by steps 1 to 4 of `docs/getting-started.md`, with TLS. They had no systemd, so the
 units' command lines ran directly as the `zephyr` user. Under 4,000 arrivals/s, one machine lost power, and then all
 three did, twice: 0 violations in 305,855 operations, 129,725 keys read back, and `zephyr verify` clean.
 The first loss did not dent throughput. After each full loss, service returned 3 to 4 s after the restart.

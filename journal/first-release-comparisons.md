@@ -1,7 +1,7 @@
 # Comparisons of the first release
 
 These measurements describe the first release, which stored its data in Pebble and used etcd/raft, and the builds that led to it.
-[docs/comparisons.md](../docs/comparisons.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
+[docs/performance.md](../docs/performance.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
 with the highest CPU weight on a shared host, and *host wait* is how long its CPUs together waited for the host's.
 
 The etcd figures are from the machine of the main runs, over loopback with mutual TLS.
@@ -10,7 +10,7 @@ The other sections name their own machines.
 ## etcd
 
 `benchmarks/etcd` runs a workload with the generator, checker and limits of
-[`zephyr bench`](../docs/benchmark.md) against three local members. It is a module of its own.
+[`zephyr bench`](../benchmarks/README.md) against three local members. It is a module of its own.
 
 ```sh
 go build -C benchmarks/etcd -o ../../bin/etcd-bench .
@@ -127,7 +127,7 @@ seek past it. `workloads/queue.json` lists behind running deletes 9,000 times pe
 Server CPU per cached point read on one machine with 1% steal, with 50 connections in a closed loop, 10,000 keys and values of about
 80 bytes. Valkey 9.1.0 is one process without replication or persistence. Zephyr has one cache with one
 thread, and its figure includes three witnesses and three idle stores. Both use mutual TLS. At depth 1 Zephyr's calls are
-[datagrams](../docs/client.md#datagrams), as the Go client's are, unless `--datagrams=false` is given.
+[datagrams](../docs/operations.md#datagrams), as the Go client's are, unless `--datagrams=false` is given.
 
 ```sh
 go run ./benchmarks/pipeline --zephyr-binary bin/zephyr --connections 50 --depth 64 --requests 10000000

@@ -1,7 +1,7 @@
 # Failure behaviour of the first release
 
 These measurements describe the first release, which stored its data in Pebble and used etcd/raft, and the builds that led to it.
-[docs/failure-behaviour.md](../docs/failure-behaviour.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
+[docs/performance.md](../docs/performance.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
 with the highest CPU weight on a shared host, and *host wait* is how long its CPUs together waited for the host's.
 
 Measured on real processes: 3 stores, 3 witnesses and 2 caches, with TLS. Unless a section says otherwise, they ran on the machine of the main runs,
@@ -57,7 +57,7 @@ zephyr bench --local --workload workloads/fall-through-all.json --server-cpus 0-
 Run C is B with the stores confined to 2 CPUs: once the load starts, `taskset -a -p -c 10-11` moves them.
 With `--cache-entries -1` those stores serve 440,000 operations/s, which is their capacity. All runs offer 520,000
 arrivals/s. Nodes stay down for 3 s in A, and 2 s in B and C. There was no election in any run, and no attempt took longer than 0.93 s.
-The Go client ends an attempt after 0.9 s, or [after 4 s](../docs/client.md#failover-and-retries) if an earlier one timed out without retry budget.
+The Go client ends an attempt after 0.9 s, or [after 4 s](../docs/api.md#routing-and-failover) if an earlier one timed out without retry budget.
 
 A and B ran on `c91b3aa`, where the get p99 of most seconds was 3 to 4 ms. C ran on `7fb01de` and 24 CPUs of a busy host, where it was 15 to 72 ms.
 

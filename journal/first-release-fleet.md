@@ -14,7 +14,7 @@ slow cache. Both are [measured on 84 machines](#silent-and-slow-caches) only, so
 
 ## Method
 - Nested virtual machines on shared hosts, 2 to 3 ms apart. Their traffic passes through a user-space tunnel on their own cores. Speeds vary between runs, and processors by up to a factor of 2.
-- `workloads/main.json`, TLS, 3 replicas, [several generators](../docs/benchmark.md#several-generators). A generator checks the freshness only of the keys that it owns. Only the runs with faults read the written keys back.
+- `workloads/main.json`, TLS, 3 replicas, [several generators](../benchmarks/README.md#several-generators). A generator checks the freshness only of the keys that it owns. Only the runs with faults read the written keys back.
 - Default settings except `--memory`, and the caches' `--threads` and `--max-entries` (half of the keys).
 - Both sizes have the same keys per store and the same number of clients, so equal load per cell is equal load per connection.
 - Each row is one run of 8 s, within minutes of the preload. Runs share a cluster, so caches are not empty. Latency is that of the worst class. Goodput includes follow-up reads, so it can exceed the arrivals.
@@ -81,7 +81,7 @@ At 960,000 arrivals/s the processes used 20% of the server cores, and the guest 
 | 50 | A witness restarts | No visible change in latency. |
 
 ## 1-core machines
-A cell is 9 machines with one role each, and has 3 generators and 1 million keys. All runs have 492 clients. The 984 machines [scattered](../docs/operations.md#prepare-a-bulk-load) their ranges in 8 s and had preloaded 82 million keys 40 s later.
+A cell is 9 machines with one role each, and has 3 generators and 1 million keys. All runs have 492 clients. The 984 machines [scattered](../docs/operations.md#import-objects) their ranges in 8 s and had preloaded 82 million keys 40 s later.
 
 | machines (server cores) | arrivals/s | goodput | per core | get p50 / p99, ms | write p99, ms | errors | hit rate | messages, socket writes per op | process µs per op |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -110,8 +110,8 @@ All processes of one of three zones were stopped with SIGSTOP and never resumed,
 Neither cluster was within the latency limits before or after. On 984 machines, 16 of the 164 surviving caches caused 71% of the failed attempts, and 117 failed under 1% of theirs. The 16 had run out of CPU, with 16 loop iterations per second.
 
 ## Silent and slow caches
-84 one-core machines in 7 cells, with 498 clients. Before is build `bb27f48`. After is the same with the client's [bounds on failover](../docs/client.md#failover-and-retries) and its
-[response to a late cache](../docs/client.md#routing), as in `f5889f0`. The builds alternated, and each run started with empty caches.
+84 one-core machines in 7 cells, with 498 clients. Before is build `bb27f48`. After is the same with the client's [bounds on failover](../docs/api.md#routing-and-failover) and its
+[response to a late cache](../docs/api.md#routing-and-failover), as in `f5889f0`. The builds alternated, and each run started with empty caches.
 
 The counts are the caches' own, so a failed attempt may have succeeded on a retry. The generators' results of these runs were lost, and with them the latency, the hit rate and the checker's verdict.
 

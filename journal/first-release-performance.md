@@ -13,14 +13,14 @@ Other pages have the figures for [failures and overload](first-release-failures.
 
 `workloads/main.json`: 20 million keys, 83% point reads, 16% writes and 1.4% LIST. 3 replicas,
 256 clients, default settings, and caches that start empty and hold at most 10 million entries.
-All connections use TLS. Small client calls are therefore [encrypted datagrams](../docs/deployment.md#datagrams), which are not TLS records.
+All connections use TLS. Small client calls are therefore [encrypted datagrams](../docs/operations.md#datagrams), which are not TLS records.
 
 ```sh
 zephyr bench --local --workload workloads/main.json --server-cpus 0-11 --rate 330000 --seed 1
 ```
 
 The machine is a 32-core AMD EPYC guest with the highest CPU weight on a shared host. *Host wait* is how long its 32 CPUs together waited for the host's,
-as the host measured it over the whole command. The [limits](../docs/benchmark.md#limits) are a get p99 of
+as the host measured it over the whole command. The [limits](../benchmarks/README.md#limits) are a get p99 of
 5 ms and a write and LIST p99 of 20 ms. Latencies are those of the worst class. No run had an error or a violation, unless a row says so.
 
 ## Full runs

@@ -1,11 +1,11 @@
 # Scaling of the first release
 
 These measurements describe the first release, which stored its data in Pebble and used etcd/raft, and the builds that led to it.
-[docs/scaling.md](../docs/scaling.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
+[docs/performance.md](../docs/performance.md) describes the current product. *The machine of the main runs* is a 32-core AMD EPYC guest
 with the highest CPU weight on a shared host, and *host wait* is how long its CPUs together waited for the host's.
 
 How ranges follow load on real processes, and what idle ranges and many cells cost.
-[placement.md](../docs/placement.md) describes the policy.
+[Package placement](../internal/control/placement/doc.go) describes the policy.
 
 All figures are from one AMD EPYC guest with 32 vCPUs, 125 GiB and one virtual disk, over loopback, on a shared
 host. Each figure is one run unless several are given. The checker found no
@@ -46,7 +46,7 @@ The `b22805c` rows are from an ordinary guest with 70 and 47 s of steal.
 
 **A flood needs spare CPUs.** In [six more ascending runs](split-policy.md#shedding-and-the-hosts-load), no write failed at a host wait of 2 to 27 s, and 13% did at 168 s.
 On 24 CPUs of a busy host, five runs of earlier builds, one of them of `hot-prefix-rollover`, failed 0 to 16% of the writes after the first 5 s. Three of them
-failed requests of other tenants, whose get p99 rose 12 to 137 times, mostly through the generator's own delay. [fleet-performance.md](../docs/fleet-performance.md) has a flood on many machines.
+failed requests of other tenants, whose get p99 rose 12 to 137 times, mostly through the generator's own delay. [first-release-fleet.md](first-release-fleet.md) has a flood on many machines.
 
 One Raft group carries the ascending flood with 1.4 to 1.9 cores on its leader. But one thread applies a range's writes, and it
 has little headroom at this rate. A store queues 260 ms of the flood, and sheds when that thread falls further behind.
@@ -69,7 +69,7 @@ the mean of the furthest store.
 | 51 to 81 s, at most | 4% | 5% | 13% | 29 | 39 |
 
 The last move and split came after 45 s, and the last leader transfer after 49 s. The observation ended after 86 s.
-Load that drifts by more than the [tolerances](../docs/placement.md#balance) starts balancing again.
+Load that drifts by more than the [tolerances](../internal/control/placement/doc.go) starts balancing again.
 
 Under the same load, draining a store with 498 MiB then took 4.1 s. A second store was destroyed, and its replicas were rebuilt
 after 12.5 s, of which 10 s were `--dead-timeout`. Every range ended with 3 replicas, `zephyr verify` was clean, and none of 4.9 million
@@ -122,7 +122,7 @@ zephyr bench --endpoint ... --workload workloads/main.json --key-scale 0.02 --ra
 ```
 
 This scattered 263 ranges over the 100 cells in 36 s, and had no error. The idle nodes already use 15 of the 24 cores, and that load
-takes the rest: the get p99 was 1.3 s, and the p99 of the generator's own delay 0.6 s. [fleet-performance.md](../docs/fleet-performance.md) has 738 nodes on separate machines.
+takes the rest: the get p99 was 1.3 s, and the p99 of the generator's own delay 0.6 s. [first-release-fleet.md](first-release-fleet.md) has 738 nodes on separate machines.
 
 ### Large routing tables
 

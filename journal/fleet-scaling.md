@@ -92,7 +92,7 @@ An idle node's CPU is twice the earlier figure for the same traffic. The cause w
 
 The question was whether halving the bytes into the caches, from about 1,000 to 500 per operation, brings one cell of six 4-core machines to 300,000
 operations per second within `loaded-fleet`. It does not. Both builds ran on the same machines, alternately, for 15 s per row.
-[docs/fleet-performance.md](../docs/fleet-performance.md) has the method. The latencies are those of the class `web`.
+[new-engine-runs.md](new-engine-runs.md#fleet-performance) has the method. The latencies are those of the class `web`.
 
 | Build | Arrivals/s | Errors | Get p50 / p99, ms | Write p99, ms | Server µs per op | Echo p50 of the cache machines, ms |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -10,7 +10,7 @@ to encode a record, 60 ns to decode one, and 1 µs for a lookup in a page that i
 
 ## Design
 
-[The format](../docs/formats.md#pages) is a template of literals and columns. All knowledge of protobuf is
+[The format](../internal/storage/page/FORMAT.md) is a template of literals and columns. All knowledge of protobuf is
 in the writer, so it can learn more without a new format.
 
 - **The length of a nested message is a number like any other.** It is constant for a map entry of fixed size

@@ -61,7 +61,7 @@ of 3 to 2. Within one directory the cut is now at the quantile.
 
 ## On real processes
 `zephyr bench --local`, one run per row, with the servers on 16 to 21 cores of a 32-core guest whose
-other cores and whose disk were busy. [docs/scaling.md](../docs/scaling.md) has the current figures.
+other cores and whose disk were busy. [docs/performance.md](../docs/performance.md) has the current figures.
 The policy itself needed no change: the random flood split within 2 s.
 
 - The preload of `hot-prefix-random.json` can be hot enough to split the flood's prefix beforehand, and

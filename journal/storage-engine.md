@@ -116,7 +116,7 @@ recorded writes were there, and `verify` found all ranges consistent.
 
 ## 80 million keys on three machines
 
-Commit `a385d62`, three stores with 8 cores and `--memory 512MiB` each. [docs/performance.md](../docs/performance.md#a-large-store) has the figures.
+Commit `a385d62`, three stores with 8 cores and `--memory 512MiB` each. [new-engine-runs.md](new-engine-runs.md#a-large-store) has the figures.
 
 The run had an unplanned outage of 4 minutes. The script restarted a killed store before the kernel had released its port, so that store exited, and
 then wiped a second one. When the first store returned, it waited 25 s until the wiped store's old ID counted as lost, and the cell then recovered

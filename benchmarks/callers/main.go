@@ -1,6 +1,6 @@
 // Command callers measures the server CPU of cached point reads through one public interface, in a
 // closed loop: each caller sends its next Get when the previous one is answered.
-// docs/comparisons.md has the results.
+// docs/performance.md has the results.
 package main
 
 import (

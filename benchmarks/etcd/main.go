@@ -1,5 +1,5 @@
 // Command etcd runs a workload of zephyr bench, with the same generator, checker and limits,
-// against a local 3-member etcd with mutual TLS. docs/comparisons.md has the results.
+// against a local 3-member etcd with mutual TLS. docs/performance.md has the results.
 package main
 
 import (

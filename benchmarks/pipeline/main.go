@@ -1,7 +1,7 @@
 // Command pipeline measures the server CPU of cached point reads in a closed loop, as
 // valkey-benchmark does for GET: each connection sends a pipeline of requests, and waits for all
 // replies before it sends the next. Like that program it speaks the protocol directly, without a
-// client library, so that the server is the bottleneck. docs/comparisons.md has the results.
+// client library, so that the server is the bottleneck. docs/performance.md has the results.
 package main
 
 import (

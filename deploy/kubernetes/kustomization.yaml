@@ -1,4 +1,4 @@
-# One cell in the namespace "zephyr". docs/deployment.md has the steps.
+# One cell in the namespace "zephyr". README.md has the steps.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: zephyr

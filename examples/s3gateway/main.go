@@ -1,5 +1,5 @@
 // Command s3gateway is an S3 front end that keeps its metadata in Zephyr and its object bytes in a
-// directory. See docs/s3-gateway.md.
+// directory. See README.md.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Package bench runs a workload against a cluster: preload, warm-up, measurement with faults, and
-// read-back. docs/benchmark.md describes what it measures and checks.
+// read-back. benchmarks/README.md describes what it measures and checks.
 package bench
 
 import (

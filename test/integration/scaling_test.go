@@ -24,9 +24,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
-// The tests of this file are the measurements of docs/scaling.md. They need a quiet machine.
+// The tests of this file are the measurements of benchmarks/README.md. They need a quiet machine.
 var (
-	isFullScale    = flag.Bool("full-scale", false, "run the measurements of docs/scaling.md, which take minutes")
+	isFullScale    = flag.Bool("full-scale", false, "run the measurements of benchmarks/README.md, which take minutes")
 	idleRangeCount = flag.Int("idle-ranges", 10_000, "the number of ranges in TestScaleIdleReplicas")
 )
 

@@ -2,7 +2,7 @@
 // virtual time, a simulated network and in-memory disks. A seed determines everything that happens.
 //
 // A [Cluster] is the harness for scripted tests. [RunSeed] adds random clients and faults, and
-// checks the outcome. docs/simulation.md describes both.
+// checks the outcome. README.md describes both.
 package simulation
 
 import (

@@ -3,7 +3,7 @@
 // The driver calls a Begin method before it sends a request and the matching End method after
 // the answer arrives, so the interval that the checker sees contains the real one. An answer is a
 // violation only if no order of the overlapping writes explains it. The checker keeps one small
-// record for each key that the run writes and none for other keys. docs/benchmark.md lists the
+// record for each key that the run writes and none for other keys. benchmarks/README.md lists the
 // rules.
 package checker
 

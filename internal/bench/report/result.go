@@ -4,7 +4,7 @@ import (
 	"math"
 )
 
-// Result is the summary that `zephyr bench --json` prints. docs/benchmark.md defines its fields.
+// Result is the summary that `zephyr bench --json` prints. benchmarks/README.md defines its fields.
 type Result struct {
 	Workload        string  `json:"workload"`
 	Version         string  `json:"version"`

@@ -1,5 +1,3 @@
-// Package placement decides where ranges belong. Its functions are pure: equal summaries give
-// equal plans, and nothing is remembered between calls. docs/placement.md describes the policy.
 package placement
 
 import (

@@ -42,5 +42,5 @@
 // pages that no other run touches without decoding their values, and so does an export.
 //
 // policy.go and scheduler.go decide, and merger.go acts. journal/merge-policy.md has the measurements,
-// and docs/formats.md the files.
+// and FORMAT.md the files.
 package lsm

@@ -2,7 +2,7 @@
 //
 // A Builder writes a page and a Reader reads it. Keys and values are arbitrary bytes and come back
 // exactly. The package adds neither padding nor a checksum, and a Reader ignores bytes after the end
-// of a page. docs/formats.md describes the encoding.
+// of a page. FORMAT.md describes the encoding.
 //
 // The central idea is the template: literals, which a page stores once, alternating with columns,
 // which hold what differs between rows. A Reader only expands templates and knows nothing of

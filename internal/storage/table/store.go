@@ -2,7 +2,7 @@
 //
 // A file has its pages, then index blocks, then filter blocks, then a root that indexes the index
 // blocks. The root is loaded by the first read, and stays on the heap. All other blocks share one
-// cache, in which indexes and filters outrank pages. docs/formats.md describes the encoding.
+// cache, in which indexes and filters outrank pages. FORMAT.md describes the encoding.
 //
 // An error that a missing, truncated, altered or outdated file causes wraps storage.ErrCorrupt.
 package table

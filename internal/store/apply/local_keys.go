@@ -8,7 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// localKind is the second byte of a local key. docs/formats.md lists the values of each kind.
+// localKind is the second byte of a local key. FORMAT.md lists the values of each kind.
 type localKind byte
 
 const (

@@ -5,7 +5,7 @@
 // ranges together with the effects, so the store recovers by replaying the Raft log from the
 // positions that Load returns.
 //
-// docs/formats.md describes the records.
+// FORMAT.md describes the records.
 package apply
 
 import (

@@ -5,7 +5,7 @@
 // without the older segments, once the state machine has been flushed. Truncation therefore
 // writes no deletions. It renames whole files, which later segments overwrite.
 //
-// docs/formats.md describes the files.
+// FORMAT.md describes the files.
 package raftlog
 
 import (
