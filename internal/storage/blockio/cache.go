@@ -196,6 +196,13 @@ func (c *Cache) Insert(firstKey Key, data []byte, priority Priority) {
 	}
 }
 
+// HasRoom reports whether another block would displace none.
+func (c *Cache) HasRoom() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queues[freeQueue].length > 0 || c.touchedCount < c.frameLimit
+}
+
 // claimFrame returns a pinned frame for key that is not readable yet, or 0.
 func (c *Cache) claimFrame(key Key, priority Priority) Frame {
 	c.mutex.Lock()

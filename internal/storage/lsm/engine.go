@@ -47,6 +47,7 @@ type Engine struct {
 	treeWriter treeWriter
 	flusher    flusher
 	merger     merger
+	preloader  preloader
 	damage     damageSet
 	counters   counters
 	// cleanupSignal wakes the goroutine that deletes obsolete files.
@@ -93,11 +94,14 @@ func (e *Engine) requestCleanup() {
 	}
 }
 
-func (e *Engine) runCleaner() {
+func (e *Engine) runCleaner() { e.runOnSignal(e.cleanupSignal, e.removeUnusedFiles) }
+
+// runOnSignal calls work after each notification, until the lifetime ends.
+func (e *Engine) runOnSignal(wake signal, work func()) {
 	for {
 		select {
-		case <-e.cleanupSignal:
-			e.removeUnusedFiles()
+		case <-wake:
+			work()
 		case <-e.lifetime.Done():
 			return
 		}

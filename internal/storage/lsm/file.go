@@ -22,6 +22,8 @@ type file struct {
 	// [addedAt, removedAt) have any. The mutex of the versionSet guards all three.
 	extentCount        int
 	addedAt, removedAt uint64
+	// preloadedStageCount belongs to the preloader.
+	preloadedStageCount int
 }
 
 func newFile(f *table.File) *file { return &file{File: f, span: getFileSpan(&f.Metadata)} }

@@ -84,6 +84,7 @@ func (i *ingestion) Install(cleared storage.Span, writes []storage.Write) error 
 	}
 	i.staged.files = nil
 	e.merger.reportChange()
+	e.preloader.wake.notify()
 	return nil
 }
 

@@ -21,7 +21,7 @@ import (
 
 const maxOpenFileCount = 16384
 
-// Open implements storage.OpenFunc. It reads the manifest and the directory, and no data file.
+// Open implements storage.OpenFunc. It waits for the manifest and the directory, and for no data file.
 func Open(options storage.Options) (storage.Engine, error) {
 	e, err := openEngine(options, computeLimits(options))
 	if err != nil {
@@ -54,6 +54,7 @@ func openEngine(options storage.Options, limits limits) (*Engine, error) {
 		e.goroutines.Go(e.flusher.run)
 		e.goroutines.Go(e.merger.run)
 		e.goroutines.Go(e.runCleaner)
+		e.goroutines.Go(e.preloader.run)
 	}
 	return e, nil
 }
@@ -117,6 +118,7 @@ func (e *Engine) load(names []string, content *manifestContent) (err error) {
 	e.damage.engine, e.treeWriter.engine = e, e
 	e.flusher.initialize(e)
 	e.merger.initialize(e)
+	e.preloader.initialize(e)
 
 	t := content.buildTree(func(metadata table.Metadata) *file { return newFile(e.files.OpenFile(metadata)) })
 	e.versions.publish([]*memTable{first}, t, t.listMissing(nil), nil)

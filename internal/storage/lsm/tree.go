@@ -79,6 +79,10 @@ func (r run) selectExtents(span storage.Span) []*extent {
 	return r.extents[first:last]
 }
 
+func (r run) hasFile(f *file) bool {
+	return slices.ContainsFunc(r.selectExtents(f.span), func(e *extent) bool { return e.file == f })
+}
+
 // cutSpan returns r without the keys of span.
 func (r run) cutSpan(span storage.Span) run {
 	first, last := r.findOverlap(span)

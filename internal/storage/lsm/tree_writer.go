@@ -96,9 +96,7 @@ func (w *treeWriter) commitMergeStep(span storage.Span, runs runRange, outputs [
 	if err := w.commitTree(t, nil, false); err != nil {
 		return outputs, err
 	}
-	return slices.DeleteFunc(slices.Clone(outputs), func(f *file) bool {
-		return slices.ContainsFunc(t.getRun(runs.oldest).selectExtents(f.span), func(e *extent) bool { return e.file == f })
-	}), nil
+	return slices.DeleteFunc(slices.Clone(outputs), t.getRun(runs.oldest).hasFile), nil
 }
 
 // replaceMerged returns t with outputs in place of what runs have in span, except within replacedSpans.
