@@ -59,8 +59,8 @@ type Engine interface {
 	// nothing of any other. It is cheap enough for each page of a listing.
 	NewView(spans ...Span) (View, error)
 
-	// NewIngestion starts to stage the future content of span in files.
-	NewIngestion(span Span) Ingestion
+	// NewIngestion starts to stage the future content of spans in files. They ascend and are disjoint.
+	NewIngestion(spans ...Span) Ingestion
 
 	// EstimateSize returns the approximate bytes of span on disk. It may exclude the memtables.
 	EstimateSize(span Span) (uint64, error)
@@ -155,24 +155,24 @@ type PageIterator interface {
 	SkipPage() (key, value []byte)
 }
 
-// Ingestion replaces the content of a span by files that are written without the memtables. It
+// Ingestion replaces the content of some spans by files that are written without the memtables. It
 // belongs to one goroutine at a time. After an error, only Abort may follow, unless Install says otherwise.
 type Ingestion interface {
-	// Add stages one record. It fails unless key is in the span and above all staged keys.
+	// Add stages one record. It fails unless key is in a span and above all staged keys.
 	Add(key, value []byte) error
 	// AddChunk is like Add for each record of a chunk of View.Export. It fails for a malformed chunk,
 	// with an error that does not wrap ErrCorrupt.
 	AddChunk(chunk []byte) error
 	// Finish completes and syncs the staged files. It follows the last record and precedes Install.
 	Finish() error
-	// Install deletes all keys of cleared, which contains the span, adds the staged records, and
+	// Install deletes all keys of cleared, which contains the spans, adds the staged records, and
 	// applies writes, whose keys are distinct and outside cleared. It does so durably and atomically
 	// for crashes. After exhaustion it may be repeated.
 	//
 	// Batches that are not flushed need not become durable. So every batch that touches cleared or a
 	// key of writes must have been flushed, and none may be committed during the call. A read of those
 	// keys or a view that begins during the call may see any part of the change.
-	Install(cleared Span, writes []Write) error
+	Install(cleared []Span, writes []Write) error
 	// Abort deletes the staged files. It has no effect after a successful Install, or a second time.
 	Abort()
 }

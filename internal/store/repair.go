@@ -60,7 +60,10 @@ func (p *repairer) tick() {
 
 func (p *repairer) startAttempt() {
 	s := p.store
-	spans := s.engine.GetStatus().DamagedSpans
+	var spans []storage.Span
+	for _, damaged := range s.engine.GetStatus().DamagedSpans {
+		spans = append(spans, apply.GetOwnerSpan(damaged))
+	}
 	if len(spans) == 0 || slices.ContainsFunc(spans, hasLocalRecords) {
 		return
 	}

@@ -5,6 +5,7 @@
 //	0x00 ...              records local to one store, in no range
 //	0x01 cell(4) ...      the system range of a cell; cell 0 is the root range
 //	bucket 0x00 key       user keys
+//	0xff 'g' ...          garbage records, each in the range of its object
 //
 // No bucket contains a zero byte, so a bucket's keys are contiguous and in UTF-8 byte order.
 package keys
@@ -87,6 +88,8 @@ func Format(storageKey []byte) string {
 		return startText
 	case string(storageKey) == UserEnd:
 		return "(end)"
+	case IsGarbage(storageKey):
+		return "(garbage) " + Format(DecodeGarbageKey(storageKey))
 	case IsSystem(storageKey) && len(storageKey) >= 5:
 		return "(system " + strconv.Itoa(int(GetSystemCell(storageKey))) + ")"
 	}

@@ -320,7 +320,7 @@ func TestListingSeeksPastRememberedDeletions(t *testing.T) {
 	ingestion := e.NewIngestion(span)
 	require.NoError(t, ingestion.Add(span.Start, nil))
 	require.NoError(t, ingestion.Finish())
-	require.NoError(t, ingestion.Install(span, nil))
+	require.NoError(t, ingestion.Install([]storage.Span{span}, nil))
 	key, _ = listFirst(0)
 	require.Equal(t, span.Start, key, "an installation ends it too")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
@@ -17,7 +18,7 @@ type fileSeries struct {
 	// files are finished. writer, unless it is nil, is the next one.
 	files  []*file
 	writer *table.Writer
-	// zoneEnd is the end of the writer's zone, or nil in the last zone.
+	// zoneEnd is the end of the writer's zone.
 	zoneEnd []byte
 }
 
@@ -44,15 +45,15 @@ func (s *fileSeries) addPage(firstKey, encoded []byte) error {
 }
 
 func (s *fileSeries) prepareWriter(key []byte) (err error) {
-	if s.writer != nil && !s.isFull() && (s.zoneEnd == nil || bytes.Compare(key, s.zoneEnd) < 0) {
+	if s.writer != nil && !s.isFull() && bytes.Compare(key, s.zoneEnd) < 0 {
 		return nil
 	}
 	if err := s.finishFile(); err != nil {
 		return err
 	}
 	options := s.options
-	if s.zoneEnd = nil; isBelowUserKeys(key) {
-		s.zoneEnd, options.IsHot = getZone(key).End, false
+	if s.zoneEnd = getZone(key).End; isBelowUserKeys(key) || keys.IsGarbage(key) {
+		options.IsHot = false
 	}
 	s.writer, err = s.engine.files.NewWriter(s.engine.treeWriter.allocateFileID(), options)
 	return s.engine.damage.convertWriteError(err)

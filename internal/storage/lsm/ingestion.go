@@ -14,7 +14,8 @@ import (
 // deletes them like any other leftover.
 type ingestion struct {
 	engine *Engine
-	span   storage.Span
+	// spans starts with the span of lastKey.
+	spans  []storage.Span
 	staged *fileSeries
 	// lastKey is the highest staged key, or empty.
 	lastKey []byte
@@ -24,15 +25,26 @@ type ingestion struct {
 }
 
 // NewIngestion implements storage.Engine.
-func (e *Engine) NewIngestion(span storage.Span) storage.Ingestion {
-	return &ingestion{engine: e, span: cloneSpan(span), staged: e.newFileSeries(table.WriterOptions{}, e.merger.fileBytes.Load(), &e.counters.ingestedBytes)}
+func (e *Engine) NewIngestion(spans ...storage.Span) storage.Ingestion {
+	i := &ingestion{engine: e, staged: e.newFileSeries(table.WriterOptions{}, e.merger.fileBytes.Load(), &e.counters.ingestedBytes)}
+	for _, span := range spans {
+		i.spans = append(i.spans, cloneSpan(span))
+	}
+	return i
 }
 
 // admitKeys checks that the keys from first to last may be staged next.
 func (i *ingestion) admitKeys(first, last []byte) error {
-	switch {
-	case !i.span.Contains(first) || !i.span.Contains(last):
-		return fmt.Errorf("the keys from %q to %q are not within the ingested span [%q, %q)", first, last, i.span.Start, i.span.End)
+	for len(i.spans) > 1 && bytes.Compare(first, i.spans[0].End) >= 0 {
+		// A file must not cover the keys between two spans.
+		if err := i.staged.finishFile(); err != nil {
+			return err
+		}
+		i.spans = i.spans[1:]
+	}
+	switch span := i.spans[0]; {
+	case !span.Contains(first) || !span.Contains(last):
+		return fmt.Errorf("the keys from %q to %q are not within the ingested span [%q, %q)", first, last, span.Start, span.End)
 	case bytes.Compare(first, i.lastKey) <= 0:
 		return fmt.Errorf("the ingested key %q is not above the previous key %q", first, i.lastKey)
 	}
@@ -69,18 +81,18 @@ func (i *ingestion) addPage(encoded []byte) error {
 
 func (i *ingestion) Finish() error { return i.staged.finishFile() }
 
-func (i *ingestion) Install(cleared storage.Span, writes []storage.Write) error {
+func (i *ingestion) Install(cleared []storage.Span, writes []storage.Write) error {
 	e := i.engine
 	written := e.newFileSeries(table.WriterOptions{HasFilter: true}, e.merger.fileBytes.Load(), &e.counters.flushedBytes)
 	err := writeSorted(writes, written)
 	if err == nil {
-		err = e.treeWriter.commitChange(treeChange{deletedSpans: []storage.Span{cleared}, deltaFiles: written.files, baseFiles: i.staged.files})
+		err = e.treeWriter.commitChange(treeChange{deletedSpans: cleared, deltaFiles: written.files, baseFiles: i.staged.files})
 	}
 	if err != nil {
 		if written.abort(err); e.lifetime.Err() != nil {
 			i.staged.abort(err)
 		}
-		return fmt.Errorf("install the keys from %q: %w", cleared.Start, err)
+		return fmt.Errorf("install the keys from %q: %w", cleared[0].Start, err)
 	}
 	i.staged.files = nil
 	e.merger.reportChange()

@@ -112,5 +112,5 @@ func TestZonesTileTheKeys(t *testing.T) {
 		require.Equal(t, zone, getZone(slices.Concat(key, []byte("suffix"))[:max(len(key), 1+min(zoneCount, 1))]))
 		key = zone.End
 	}
-	require.Equal(t, 1+256+2, zoneCount)
+	require.Equal(t, 1+256+3, zoneCount)
 }

@@ -9,12 +9,14 @@ import (
 const localPrefixBytes = 2
 
 // getZone returns the span around key whose records have similar lifetimes: one kind of local
-// record, all system records, or all user keys. No file and no merge into the base crosses a zone,
-// so the rewriting of applied positions does not rewrite deduplication blobs or objects.
+// record, all system records, all user keys, or all garbage records. No file and no merge into the base
+// crosses a zone, so the rewriting of applied positions does not rewrite deduplication blobs or objects.
 func getZone(key []byte) storage.Span {
 	switch {
+	case string(key) >= keys.GarbageStart:
+		return storage.Span{Start: []byte(keys.GarbageStart), End: storage.AllKeys.End}
 	case !isBelowUserKeys(key):
-		return storage.Span{Start: []byte(keys.UserStart), End: storage.AllKeys.End}
+		return storage.Span{Start: []byte(keys.UserStart), End: []byte(keys.GarbageStart)}
 	case len(key) == 0 || key[0] == keys.LocalPrefix && len(key) < localPrefixBytes:
 		return storage.Span{Start: []byte{keys.LocalPrefix}, End: []byte{keys.LocalPrefix, 0}}
 	case key[0] == keys.LocalPrefix:

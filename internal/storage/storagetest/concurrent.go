@@ -77,7 +77,7 @@ func (s *shard) install(records []storage.Write) (err error) {
 	}
 	s.installCount.Add(1)
 	defer s.installCount.Add(1)
-	return errors.Join(err, ingestion.Finish(), s.engine.Flush(storage.Urgent), ingestion.Install(s.span, nil))
+	return errors.Join(err, ingestion.Finish(), s.engine.Flush(storage.Urgent), ingestion.Install([]storage.Span{s.span}, nil))
 }
 
 // checkRead requires that what read returns matches a round that was visible meanwhile.

@@ -97,7 +97,7 @@ func (d *driver) install() {
 		d.flush()
 	}
 	writes := d.oracle.addInstall(span, records)
-	for err := ingestion.Install(span, writes); err != nil; err = ingestion.Install(span, writes) {
+	for err := ingestion.Install([]storage.Span{span}, writes); err != nil; err = ingestion.Install([]storage.Span{span}, writes) {
 		require.True(d.t, diskerror.IsExhaustion(err), "install: %v", err)
 	}
 	d.durable.Store(&progress{d.durable.Load().batchCount, d.oracle.installCount})

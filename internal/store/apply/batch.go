@@ -65,8 +65,10 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 	}
 	b.deleteRange(d.RangeId, tombstone)
 	if deletesKeys {
-		b.writes.deleteSpan(d.StartKey, d.EndKey)
-		b.changes.DeletedSpans = append(b.changes.DeletedSpans, storage.Span{Start: d.StartKey, End: d.EndKey})
+		for _, span := range GetSpans(d) {
+			b.writes.deleteSpan(span.Start, span.End)
+			b.changes.DeletedSpans = append(b.changes.DeletedSpans, span)
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
@@ -18,9 +19,10 @@ import (
 type Snapshot struct {
 	reader *Reader
 	state  *wire.RangeState
-	// nextKey and nextBlobKey are where the next chunk starts. They are nil once all keys, or all
-	// deduplication records, have been returned.
-	nextKey, nextBlobKey []byte
+	// remainingSpans and nextBlobKey are where the next chunk starts. They are empty once all keys, or
+	// all deduplication records, have been returned.
+	remainingSpans []storage.Span
+	nextBlobKey    []byte
 	// history is taken after the view, so it has every write whose record the view lacks.
 	history    dedup.History
 	chunkCount uint64
@@ -33,7 +35,7 @@ func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 		return nil, fmt.Errorf("create snapshot: %w", err)
 	}
 	return &Snapshot{
-		reader: reader, state: state, nextKey: state.Range.StartKey, nextBlobKey: encodeLocalKey(kindRequestBlob),
+		reader: reader, state: state, remainingSpans: GetSpans(state.Range), nextBlobKey: encodeLocalKey(kindRequestBlob),
 		history: m.requests.table.GetHistory(),
 	}, nil
 }
@@ -53,7 +55,7 @@ func (m *StateMachine) openRange(rangeID uint64) (*Reader, *wire.RangeState, err
 		if reader.Close(); err != nil {
 			return nil, nil, err
 		}
-		spans = []storage.Span{localSpan, GetSpan(state.Range)}
+		spans = append(spans[:1], GetSpans(state.Range)...)
 	}
 }
 
@@ -66,11 +68,10 @@ func (s *Snapshot) NextChunk(targetBytes int) (*wire.SnapshotChunk, error) {
 	chunk := &wire.SnapshotChunk{Index: s.chunkCount}
 	s.chunkCount++
 	var err error
-	if s.nextKey != nil {
-		span := storage.Span{Start: s.nextKey, End: s.state.Range.EndKey}
-		chunk.Data, s.nextKey, err = s.reader.view.Export(span, targetBytes)
+	if len(s.remainingSpans) > 0 {
+		chunk.Data, err = s.exportRecords(targetBytes)
 	}
-	if err == nil && s.nextKey == nil && s.nextBlobKey != nil {
+	if err == nil && len(s.remainingSpans) == 0 && s.nextBlobKey != nil {
 		chunk.RequestRecords, err = s.readRequestRecords(targetBytes - len(chunk.Data))
 	}
 	if err != nil {
@@ -78,6 +79,21 @@ func (s *Snapshot) NextChunk(targetBytes int) (*wire.SnapshotChunk, error) {
 	}
 	chunk.IsLast = s.nextBlobKey == nil
 	return chunk, nil
+}
+
+// exportRecords returns the next part of the first remaining span. If that ends the span, it also drops
+// the empty ones that follow, which would each cost a chunk.
+func (s *Snapshot) exportRecords(targetBytes int) (data []byte, err error) {
+	span := &s.remainingSpans[0]
+	if data, span.Start, err = s.reader.view.Export(*span, targetBytes); err != nil || span.Start != nil {
+		return data, err
+	}
+	for s.remainingSpans = s.remainingSpans[1:]; len(s.remainingSpans) > 0; s.remainingSpans = s.remainingSpans[1:] {
+		if keyCount, err := s.reader.CountKeys(s.remainingSpans[0], 1); err != nil || keyCount > 0 {
+			return data, err
+		}
+	}
+	return data, nil
 }
 
 // readRequestRecords returns the history, which is empty after the first call, followed by sections
@@ -103,8 +119,8 @@ func appendPair(buffer, key, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendBytes(buffer, key), value)
 }
 
-// ComputeChecksum hashes the range state, keys and values. Replicas at the same position have the
-// same checksum. Deduplication records are excluded, because each store expires its own.
+// ComputeChecksum hashes the range state, keys, values and garbage records. Replicas at the same
+// position have the same checksum. Deduplication records are excluded, because each store expires its own.
 func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err error) {
 	buffer, err := s.state.MarshalVT()
 	if err != nil {
@@ -113,13 +129,17 @@ func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err erro
 	// Writes to a hasher cannot fail.
 	hasher := xxh3.New()
 	_, _ = hasher.Write(buffer)
-	err = s.reader.ScanRaw(s.state.Range.StartKey, s.state.Range.EndKey, func(key, value []byte) {
-		buffer = appendPair(buffer[:0], key, value)
-		_, _ = hasher.Write(buffer)
-		keyCount++
-	})
-	if err != nil {
-		return nil, 0, fmt.Errorf("compute checksum of range %d: %w", s.state.Range.RangeId, err)
+	for _, span := range GetSpans(s.state.Range) {
+		err = s.reader.ScanRaw(span.Start, span.End, func(key, value []byte) {
+			buffer = appendPair(buffer[:0], key, value)
+			_, _ = hasher.Write(buffer)
+			if !keys.IsGarbage(key) {
+				keyCount++
+			}
+		})
+		if err != nil {
+			return nil, 0, fmt.Errorf("compute checksum of range %d: %w", s.state.Range.RangeId, err)
+		}
 	}
 	sum := hasher.Sum128().Bytes()
 	return sum[:], keyCount, nil

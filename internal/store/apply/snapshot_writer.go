@@ -39,7 +39,7 @@ func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWrite
 		return nil, fmt.Errorf("the snapshot of range %d has the invalid span [%q, %q)", d.GetRangeId(), d.GetStartKey(), d.GetEndKey())
 	}
 	tail := logTail{machine: m, id: m.lastLogTailID.Add(1), lastPosition: routing.Position(state.AppliedPosition)}
-	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpan(d)), tail: tail}, nil
+	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpans(d)...), tail: tail}, nil
 }
 
 // State returns the snapshot's state, which Install advances to the end of the log tail.
@@ -145,7 +145,7 @@ func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 	}
 	return w.machine.generation.advance(func(key []byte) error {
 		records.Set(key, nil)
-		return w.ingestion.Install(span, records.Writes)
+		return w.ingestion.Install(AddGarbageSpan(span), records.Writes)
 	})
 }
 

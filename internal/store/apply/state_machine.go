@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -81,13 +80,11 @@ func (m *StateMachine) commitRecord(key, value []byte) error {
 	return m.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value}}})
 }
 
-// ClearSpan durably deletes span, which no replica has. No snapshot may be installed there meanwhile.
+// ClearSpan durably deletes span, which no replica has, with its garbage records. No snapshot may be
+// installed there meanwhile.
 func (m *StateMachine) ClearSpan(span storage.Span) error {
-	if err := m.engine.Commit(storage.Batch{DeletedSpans: []storage.Span{span}}); err != nil {
+	if err := m.engine.Commit(storage.Batch{DeletedSpans: AddGarbageSpan(span)}); err != nil {
 		return err
 	}
 	return m.engine.Flush(storage.Urgent)
 }
-
-// GetSpan returns the keys of the range that d describes.
-func GetSpan(d *wire.Descriptor) storage.Span { return storage.Span{Start: d.StartKey, End: d.EndKey} }

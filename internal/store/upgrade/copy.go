@@ -86,7 +86,7 @@ func (c *copier) copySpan(span storage.Span) error {
 	if err := ingestion.Finish(); err != nil {
 		return err
 	}
-	return ingestion.Install(span, nil)
+	return ingestion.Install([]storage.Span{span}, nil)
 }
 
 // convertSourceError takes every error for corruption unless the operating system caused it. Pebble
