@@ -1,69 +1,89 @@
-// Command callers measures the server CPU of cached point reads through one public interface, in a
-// closed loop: each caller sends its next Get when the previous one is answered.
+// Command callers measures the CPU of each operation through each public interface, in a closed
+// loop: each caller sends its next request when the previous one is answered, and checks the answer.
 // docs/performance.md has the results.
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
+	"io"
 	"os"
-	"sync/atomic"
+	"os/signal"
+	"syscall"
 	"time"
 
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/spf13/pflag"
+
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/target"
-	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-const (
-	bucket         = "callers"
-	keysPerCaller  = 10
-	loopCount      = 8
-	requestTimeout = 10 * time.Second
-	warmupDuration = time.Second
-)
-
-var (
-	binaryPath    = flag.String("zephyr-binary", "bin/zephyr", "the server executable `FILE`")
-	interfaceName = flag.String("interface", "native", "native, client, grpc or json, as for zephyr bench")
-	callerCount   = flag.Int("callers", 1024, "requests in flight")
-	clientCount   = flag.Int("clients", 32, "clients that the callers share; no two clients share a connection")
-	serverCPUs    = flag.String("server-cpus", "0-11", "pin all nodes to the CPUs in `LIST`, and the callers to the rest")
-	duration      = flag.Duration("duration", 3*time.Second, "measured interval")
-)
+type options struct {
+	binaryPath, serverCPUs   string
+	interfaces               []string
+	metadataSizes            []int
+	callerCount, clientCount int
+	duration                 time.Duration
+	isGetOnly                bool
+}
 
 func main() {
-	flag.Parse()
-	if err := runBenchmark(context.Background()); err != nil {
+	var o options
+	pflag.StringVar(&o.binaryPath, "zephyr-binary", "bin/zephyr", "the server executable `FILE`")
+	pflag.StringSliceVar(&o.interfaces, "interface", []string{"client", "grpc", "json"}, "any of native, client, grpc and json, as for zephyr bench")
+	pflag.IntSliceVar(&o.metadataSizes, "metadata-bytes", []int{64, keys.MaxUserMetadataBytes}, "sizes of each object's user metadata")
+	pflag.IntVar(&o.callerCount, "callers", 1024, "requests in flight")
+	pflag.IntVar(&o.clientCount, "clients", 32, "clients that the callers share; no two clients share a connection")
+	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, and the callers to the rest")
+	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "measured interval of each operation")
+	pflag.BoolVar(&o.isGetOnly, "get-only", false, "measure no other operation than Get")
+	pflag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := runBenchmark(ctx, o, os.Stdout)
+	stop()
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "callers benchmark:", err)
 		os.Exit(1)
 	}
 }
 
-func runBenchmark(ctx context.Context) (err error) {
-	newTarget, isKnown := target.Interfaces[*interfaceName]
-	if !isKnown {
-		return fmt.Errorf("--interface is %q, expected native, client, grpc or json", *interfaceName)
+func (o options) validate() error {
+	for _, name := range o.interfaces {
+		if target.Interfaces[name] == nil {
+			return fmt.Errorf("--interface has %q, expected native, client, grpc or json", name)
+		}
 	}
-	if *clientCount < 1 || *callerCount < *clientCount || *duration <= 0 {
+	for _, size := range o.metadataSizes {
+		if size < len(metadataName) || size > keys.MaxUserMetadataBytes {
+			return fmt.Errorf("--metadata-bytes has %d, expected %d to %d", size, len(metadataName), keys.MaxUserMetadataBytes)
+		}
+	}
+	if o.clientCount < 1 || o.callerCount < o.clientCount || o.duration <= 0 {
 		return errors.New("--clients and --duration must be positive, and --callers at least --clients")
 	}
-	cpus, err := cpuset.Parse(*serverCPUs)
-	if err != nil {
-		return fmt.Errorf("--server-cpus: %w", err)
+	return nil
+}
+
+// runBenchmark writes a line to output for each interface, object size and operation.
+func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	var cpus []int
+	if o.serverCPUs != "" {
+		if cpus, err = cpuset.Parse(o.serverCPUs); err != nil {
+			return fmt.Errorf("--server-cpus: %w", err)
+		}
 	}
 	directory, err := os.MkdirTemp("", "zephyr-callers-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: *binaryPath, Directory: directory, TLS: true, ServerCPUs: cpus})
+	cluster, err := localcluster.Start(ctx, localcluster.Options{Binary: o.binaryPath, Directory: directory, TLS: true, ServerCPUs: cpus})
 	if err != nil {
 		return err
 	}
@@ -71,112 +91,14 @@ func runBenchmark(ctx context.Context) (err error) {
 	if err := cpuset.Exclude(cpus); err != nil {
 		return err
 	}
-	system, err := newTarget(ctx, cluster.Endpoints(), cluster.CertificateDirectory())
-	if err != nil {
-		return err
-	}
-	g := &generator{preloads: make(chan struct{}, *callerCount), failures: make(chan error, *callerCount)}
-	if err := g.startCallers(ctx, system); err != nil {
-		return err
-	}
-	return g.measureGets(cluster)
-}
-
-// generator collects the results of all callers. Its loops run until the process exits.
-type generator struct {
-	getCount atomic.Int64
-	// Each caller sends at most one value to each channel, and stops after a failure.
-	preloads chan struct{}
-	failures chan error
-}
-
-func (g *generator) startCallers(ctx context.Context, system target.Target) (err error) {
-	var loops [loopCount]*transport.Loop
-	for index := range loops {
-		if loops[index], err = system.NewLoop(); err != nil {
-			return err
+	fmt.Fprintln(output, "interface  bytes  operation  per second  server µs  caller µs  shed %")
+	for _, size := range o.metadataSizes {
+		for _, name := range o.interfaces {
+			s := &series{options: o, cluster: cluster, interfaceName: name, metadataBytes: size}
+			if err := s.measureOperations(ctx, output); err != nil {
+				return fmt.Errorf("%s with %d bytes of metadata: %w", name, size, err)
+			}
 		}
 	}
-	for clientIndex := 0; clientIndex < *clientCount && err == nil; clientIndex++ {
-		loop := loops[clientIndex%loopCount]
-		loop.Run(func() {
-			var client target.Client
-			if client, err = system.NewClient(ctx, loop); err != nil {
-				return
-			}
-			for callerIndex := clientIndex; callerIndex < *callerCount; callerIndex += *clientCount {
-				newCaller(g, client, callerIndex).putKey(0)
-			}
-		})
-	}
-	return err
-}
-
-func (g *generator) measureGets(cluster *localcluster.Cluster) error {
-	for range *callerCount {
-		select {
-		case <-g.preloads:
-		case err := <-g.failures:
-			return err
-		}
-	}
-	time.Sleep(warmupDuration)
-	startedAt, cpuBefore, countBefore := time.Now(), cluster.GetCPUTime(), g.getCount.Load()
-	select {
-	case <-time.After(*duration):
-	case err := <-g.failures:
-		return err
-	}
-	cpuTime, count := cluster.GetCPUTime()-cpuBefore, float64(g.getCount.Load()-countBefore)
-	fmt.Printf("%.1f µs of CPU per Get in all nodes, %.0f Gets per second\n",
-		1e6*cpuTime.Seconds()/count, count/time.Since(startedAt).Seconds())
 	return nil
-}
-
-// caller writes its keys and then reads them in turn. It belongs to its client's loop.
-type caller struct {
-	*generator
-	client    target.Client
-	keys      [keysPerCaller]string
-	locations [keysPerCaller][]byte
-}
-
-func newCaller(g *generator, client target.Client, callerIndex int) *caller {
-	c := &caller{generator: g, client: client}
-	for index := range keysPerCaller {
-		keyNumber := callerIndex*keysPerCaller + index
-		c.keys[index], c.locations[index] = fmt.Sprintf("key:%012d", keyNumber), fmt.Appendf(nil, "%060d", keyNumber)
-	}
-	return c
-}
-
-func (c *caller) putKey(index int) {
-	if index == keysPerCaller {
-		c.preloads <- struct{}{}
-		c.getKey(0)
-		return
-	}
-	request := &zephyrv1.PutRequest{Bucket: bucket, Key: c.keys[index], Location: c.locations[index]}
-	c.client.Put(request, requestTimeout, func(_ *wire.WriteReply, failure *wire.Error) {
-		if failure != nil {
-			c.failures <- fmt.Errorf("put %s: %v", c.keys[index], failure)
-			return
-		}
-		c.putKey(index + 1)
-	})
-}
-
-func (c *caller) getKey(index int) {
-	request := &zephyrv1.GetRequest{Bucket: bucket, Key: c.keys[index]}
-	c.client.Get(request, requestTimeout, func(reply *wire.GetReply, failure *wire.Error) {
-		switch {
-		case failure != nil:
-			c.failures <- fmt.Errorf("get %s: %v", c.keys[index], failure)
-		case !bytes.Contains(reply.Value, c.locations[index]):
-			c.failures <- fmt.Errorf("get %s returned %q, expected location %q", c.keys[index], reply.Value, c.locations[index])
-		default:
-			c.getCount.Add(1)
-			c.getKey((index + 1) % keysPerCaller)
-		}
-	})
 }

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/bench/target"
+	"github.com/zephyrline/zephyr/internal/net/transport"
+)
+
+const maxLoopCount = 8
+
+// series measures the operations of one interface on objects of one size.
+type series struct {
+	options
+	cluster       *localcluster.Cluster
+	interfaceName string
+	metadataBytes int
+
+	loops   []*transport.Loop
+	callers []*caller
+}
+
+func (s *series) measureOperations(ctx context.Context, output io.Writer) error {
+	defer s.closeClients()
+	if err := s.createCallers(ctx); err != nil {
+		return err
+	}
+	if _, err := s.runPhase(ctx, (*caller).putKey, func(c *caller) bool { return c.keyCount < preloadedKeyCount }); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	if _, err := s.runPhase(ctx, (*caller).getKey, limitDuration(s.duration/3)); err != nil {
+		return fmt.Errorf("warm up: %w", err)
+	}
+	phases := []struct {
+		name string
+		send func(*caller)
+	}{{"get", (*caller).getKey}, {"list", (*caller).listKeys}, {"put", (*caller).putKey}, {"delete", (*caller).deleteKey}}
+	if s.isGetOnly {
+		phases = phases[:1]
+	}
+	for _, phase := range phases {
+		shouldContinue := limitDuration(s.duration)
+		if phase.name == "delete" {
+			shouldContinue = func(c *caller) bool { return c.keyCount > 0 }
+		}
+		startedAt, serverCPU, callerCPU := time.Now(), s.cluster.GetCPUTime(), getOwnCPUTime()
+		counts, err := s.runPhase(ctx, phase.send, shouldContinue)
+		if err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+		serverCPU, callerCPU = s.cluster.GetCPUTime()-serverCPU, getOwnCPUTime()-callerCPU
+		okCount, shedCount := float64(counts.okCount), float64(counts.shedCount)
+		fmt.Fprintf(output, "%-9s  %5d  %-9s  %10.0f  %9.1f  %9.1f  %6.1f\n", s.interfaceName, s.metadataBytes, phase.name,
+			okCount/time.Since(startedAt).Seconds(), 1e6*serverCPU.Seconds()/okCount, 1e6*callerCPU.Seconds()/okCount,
+			100*shedCount/(okCount+shedCount))
+	}
+	return nil
+}
+
+// createCallers gives each of the first clientCount callers a client, which the others share.
+func (s *series) createCallers(ctx context.Context) error {
+	system, err := target.Interfaces[s.interfaceName](ctx, s.cluster.Endpoints(), s.cluster.CertificateDirectory())
+	if err != nil {
+		return err
+	}
+	for range min(maxLoopCount, s.clientCount) {
+		loop, err := system.NewLoop()
+		if err != nil {
+			return err
+		}
+		s.loops = append(s.loops, loop)
+	}
+	objects := newDataset(fmt.Sprintf("%s-%d", s.interfaceName, s.metadataBytes), s.callerCount, s.metadataBytes)
+	for index := range s.callerCount {
+		clientIndex := index % s.clientCount
+		c := &caller{dataset: objects, index: index, loop: s.loops[clientIndex%len(s.loops)]}
+		if index != clientIndex {
+			c.client = s.callers[clientIndex].client
+		} else if c.loop.Run(func() { c.client, err = system.NewClient(ctx, c.loop) }); err != nil {
+			return err
+		}
+		s.callers = append(s.callers, c)
+	}
+	return nil
+}
+
+func (s *series) closeClients() {
+	for _, c := range s.callers[:min(len(s.callers), s.clientCount)] {
+		c.loop.Run(c.client.Close)
+	}
+	for _, loop := range s.loops {
+		loop.Close()
+	}
+}
+
+// runPhase makes every caller repeat send while shouldContinue holds, and at least once.
+func (s *series) runPhase(ctx context.Context, send func(*caller), shouldContinue func(*caller) bool) (total counts, err error) {
+	current := &phase{send: send, shouldContinue: shouldContinue, results: make(chan error, len(s.callers))}
+	for _, c := range s.callers {
+		c.phase, c.counts = current, counts{}
+		c.loop.Post(func() { send(c) })
+	}
+	for range s.callers {
+		select {
+		case result := <-current.results:
+			err = cmp.Or(err, result)
+		case <-ctx.Done():
+			return total, ctx.Err()
+		}
+	}
+	for _, c := range s.callers {
+		total.okCount += c.okCount
+		total.shedCount += c.shedCount
+	}
+	return total, err
+}
+
+func limitDuration(duration time.Duration) (shouldContinue func(*caller) bool) {
+	deadline := time.Now().Add(duration)
+	return func(c *caller) bool { return c.loop.WallTime().Before(deadline) }
+}
+
+func getOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
