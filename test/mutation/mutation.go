@@ -62,14 +62,23 @@ func FindModuleRoot(ctx context.Context) (string, error) {
 	return filepath.Dir(strings.TrimSpace(string(output))), nil
 }
 
-// Check returns an error unless every mutation still applies to the source. It builds nothing.
+// Check returns an error unless every mutation still applies to the source, and the result passes
+// the type checker.
 func Check(ctx context.Context, mutations ...Mutation) error {
 	root, err := FindModuleRoot(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = applyMutations(root, mutations)
-	return err
+	sources, err := applyMutations(root, mutations)
+	if err != nil {
+		return err
+	}
+	for path := range sources {
+		if err := getTypeChecker().checkPackage(ctx, filepath.Dir(path), sources); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyMutations returns the mutated source of each affected file, by absolute path.
