@@ -7,6 +7,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -24,15 +25,24 @@ const (
 	applyStallTicks = 100
 )
 
+type applyPhase uint8
+
+const (
+	applyIdle applyPhase = iota
+	// applyDelayed means that a follower collects more entries before it is queued.
+	applyDelayed
+	// applyQueued means that the replica waits for a worker.
+	applyQueued
+	// applyRunning means that a worker has the replica's state.
+	applyRunning
+)
+
 // applyQueue tracks the committed entries in a replica's log that are not applied yet.
 type applyQueue struct {
 	// queuedIndex is the last of them, and byteCount the size of those that no job has taken.
 	queuedIndex uint64
 	byteCount   int
-	// isRunning means that a worker has the replica's state. isQueued records that it waits for one.
-	isRunning, isQueued bool
-	// isDelayed records membership in the applier's delayed list.
-	isDelayed bool
+	phase       applyPhase
 	// commitWrite numbers the log batch that records the commit of the newest admin entry. The
 	// entry waits for it, because a replica that forgot the commit in a crash might never learn it
 	// again: the voters of an old configuration, or the other replicas of a merged range, are gone.
@@ -45,13 +55,13 @@ type applyQueue struct {
 type applier struct {
 	store   *Store
 	trigger *event.Trigger
-	queue   []*replica
+	queue   []*localReplica
 	// delayed holds the followers that delayTrigger will queue.
-	delayed      []*replica
+	delayed      []*localReplica
 	delayTrigger *event.Trigger
 	// blocked holds the replicas whose next entry waits: a merge for its right range, or an admin
 	// entry for commitWrite.
-	blocked    []*replica
+	blocked    []*localReplica
 	jobCount   int
 	idleJobs   []*applyJob
 	stallTicks int
@@ -67,13 +77,13 @@ func newApplier(s *Store) *applier {
 }
 
 // enqueue takes note of the entries that have become applicable.
-func (a *applier) enqueue(r *replica) {
-	entries := r.log.GetEntries(r.apply.queuedIndex, r.log.GetApplicableIndex())
+func (a *applier) enqueue(r *localReplica) {
+	entries := r.GetLog().GetEntries(r.apply.queuedIndex, r.GetLog().GetApplicableIndex())
 	byteCount := countEntryBytes(entries)
 	r.apply.queuedIndex += uint64(len(entries))
 	r.apply.byteCount += byteCount
 	a.retainedBytes += byteCount
-	if log := a.store.log; slices.ContainsFunc(entries, isAdminEntry) {
+	if log := a.store.log; slices.ContainsFunc(entries, replica.IsAdminEntry) {
 		r.apply.commitWrite = log.open.number
 		log.runAfterSync(a.unblock)
 	} else if r.leader == nil && len(r.waitingReads) == 0 && r.apply.byteCount < maxSharedJobBytes {
@@ -91,9 +101,9 @@ func countEntryBytes(entries []raft.Entry) int {
 	return byteCount
 }
 
-func (a *applier) delay(r *replica) {
-	if !r.apply.isDelayed {
-		r.apply.isDelayed = true
+func (a *applier) delay(r *localReplica) {
+	if r.apply.phase == applyIdle {
+		r.apply.phase = applyDelayed
 		a.delayed = append(a.delayed, r)
 		a.delayTrigger.ScheduleAfter(batching.FollowerApplyDelay)
 	}
@@ -101,16 +111,15 @@ func (a *applier) delay(r *replica) {
 
 func (a *applier) scheduleDelayed() {
 	for _, r := range a.delayed {
-		r.apply.isDelayed = false
 		a.schedule(r)
 	}
 	clear(a.delayed)
 	a.delayed = a.delayed[:0]
 }
 
-func (a *applier) schedule(r *replica) {
-	if r.apply.byteCount > 0 && !r.apply.isQueued && !r.apply.isRunning {
-		r.apply.isQueued = true
+func (a *applier) schedule(r *localReplica) {
+	if r.apply.byteCount > 0 && r.apply.phase < applyQueued {
+		r.apply.phase = applyQueued
 		a.queue = append(a.queue, r)
 		a.trigger.Schedule()
 	}
@@ -122,7 +131,7 @@ func (a *applier) tick() {
 	}
 	if a.isDeadlocked() {
 		a.store.retire(fmt.Sprintf("the disk is an old one: range %d merges a frozen replica that the store has confirmed and now lacks",
-			a.blocked[0].getRangeID()))
+			a.blocked[0].GetRangeID()))
 		return
 	}
 	a.unblock()
@@ -132,8 +141,8 @@ func (a *applier) tick() {
 // Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
 func (a *applier) isDeadlocked() bool {
 	return len(a.blocked) > 0 && a.jobCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
-		!slices.ContainsFunc(a.blocked, func(r *replica) bool { return r.apply.commitWrite > a.store.log.syncedNumber }) &&
-		!slices.ContainsFunc(a.store.replicas.list(), func(r *replica) bool { return r.isStopped })
+		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.store.log.syncedNumber }) &&
+		!slices.ContainsFunc(a.store.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
 }
 
 func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
@@ -155,7 +164,7 @@ func (a *applier) startJobs() {
 			if len(job.tasks) > 0 && r.apply.byteCount > maxSharedJobBytes {
 				break
 			}
-			r.apply.isQueued = false
+			r.apply.phase = applyIdle
 			byteCount += a.addTask(job, r)
 		}
 		if len(job.tasks) == 0 {
@@ -178,29 +187,32 @@ func (a *applier) takeJob() (job *applyJob) {
 }
 
 // addTask adds the next entries of r to job, unless they must wait, and returns their size.
-func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
-	if r.isStopped {
+func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
+	if r.IsStopped() {
 		return 0
 	}
-	task := applyTask{replica: r, leader: r.leader, initial: r.state}
-	entries := r.log.GetEntries(r.getApplied().Index(), r.apply.queuedIndex)
-	if isAdminEntry(entries[0]) {
+	task := applyTask{replica: r, leader: r.leader, initial: r.GetState()}
+	entries := r.GetLog().GetEntries(r.GetApplied().Index(), r.apply.queuedIndex)
+	if replica.IsAdminEntry(entries[0]) {
 		if r.apply.commitWrite > a.store.log.syncedNumber {
 			a.blocked = append(a.blocked, r)
 			return 0
 		}
-		command := mustDecodeCommand(entries[0])
+		command := replica.MustDecodeCommand(entries[0])
 		task.isAdmin = true
 		var isReady bool
-		if task.absorbed, isReady = r.claimAbsorbed(command.Change); !isReady {
+		if task.absorbed, isReady = a.store.replicas.findAbsorbed(r, command.Change); !isReady {
 			a.blocked = append(a.blocked, r)
 			return 0
+		}
+		if task.absorbed != nil {
+			task.absorbed.stop()
 		}
 		job.entries, task.entryCount = append(job.entries, jobEntry{Entry: entries[0], command: command}), 1
 	} else {
 		for dataBytes := 0; task.entryCount < len(entries) && dataBytes < maxApplyTaskBytes; task.entryCount++ {
 			entry := entries[task.entryCount]
-			if isAdminEntry(entry) {
+			if replica.IsAdminEntry(entry) {
 				break
 			}
 			added := jobEntry{Entry: entry}
@@ -212,7 +224,7 @@ func (a *applier) addTask(job *applyJob, r *replica) (byteCount int) {
 		}
 	}
 	byteCount = countEntryBytes(entries[:task.entryCount])
-	job.tasks, r.apply.isRunning = append(job.tasks, task), true
+	job.tasks, r.apply.phase = append(job.tasks, task), applyRunning
 	r.apply.byteCount -= byteCount
 	return byteCount
 }
@@ -222,15 +234,16 @@ func (a *applier) finishJob(job *applyJob) {
 	a.stallTicks = 0
 	job.prefetchProposals()
 	for index, entries := range job.listTasks {
-		prefetchReplicas(job.tasks, index, func(task *applyTask) *replica { return task.replica })
+		prefetchReplicas(job.tasks, index, func(task *applyTask) *localReplica { return task.replica })
 		task := &job.tasks[index]
 		if job.damage != nil {
 			a.returnTask(task.replica, entries, job.damage)
 			continue
 		}
-		task.finish(entries)
+		a.finishTask(task, entries)
 		a.schedule(task.replica)
 	}
+	a.store.replicas.changed.Signal()
 	job.reset()
 	a.idleJobs = append(a.idleJobs, job)
 	a.unblock()
@@ -239,16 +252,38 @@ func (a *applier) finishJob(job *applyJob) {
 	}
 }
 
+// finishTask answers the writes among entries, and tells the replica its new state.
+func (a *applier) finishTask(task *applyTask, entries []jobEntry) {
+	s, r, last := a.store, task.replica, &entries[len(entries)-1]
+	r.apply.phase = applyIdle
+	s.proposer.rounds.RecordApplied(task.writeCount)
+	s.compactor.countDeletes(r, task.deleteCount)
+	if task.isAdmin {
+		s.finishAdminEntry(r, last.command, last.outcome, task.absorbed)
+	} else {
+		for index := range entries {
+			if entry := &entries[index]; entry.proposal != nil && task.leader == r.leader {
+				s.proposer.finishWrites(task.leader, entry.Position, &entry.outcome)
+			}
+		}
+		r.execute(r.HandleWritesApplied(last.outcome.State))
+	}
+	s.reader.retryWaitingReads(r)
+	if r.leader != nil {
+		s.proposer.schedule(r.leader)
+	}
+}
+
 // returnTask queues the entries of a job that has met damage again. They wait for the repair of
 // their replica, if the damage may be in its range.
-func (a *applier) returnTask(r *replica, entries []jobEntry, damage *storage.SpanError) {
-	r.apply.isRunning = false
+func (a *applier) returnTask(r *localReplica, entries []jobEntry, damage *storage.SpanError) {
+	r.apply.phase = applyIdle
 	for _, entry := range entries {
 		r.apply.byteCount += countEntryBytes([]raft.Entry{entry.Entry})
 	}
 	switch s := a.store; {
-	case s.workers.IsHalted() || r.isStopped:
-	case !damage.Span.Overlaps(apply.GetSpan(r.descriptor())):
+	case s.workers.IsHalted() || r.IsStopped():
+	case !damage.Span.Overlaps(apply.GetSpan(r.GetDescriptor())):
 		a.schedule(r)
 	case s.repairer.stopped != nil:
 		s.loop.After(tickInterval, func() { a.schedule(r) })

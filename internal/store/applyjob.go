@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // applyJob is one atomic batch of the state machine, with the entries of several replicas.
@@ -26,13 +27,13 @@ type applyJob struct {
 
 // applyTask is one replica's part of a job: a run of write entries, or one admin entry.
 type applyTask struct {
-	replica    *replica
+	replica    *localReplica
 	entryCount int
 	isAdmin    bool
 	// leader is the leadership that proposed some of the entries, if it still exists.
 	leader   *leadership
 	initial  *wire.RangeState
-	absorbed *replica
+	absorbed *localReplica
 
 	writeCount, deleteCount int
 }
@@ -122,7 +123,7 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 	t.writeCount, t.deleteCount = 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
-		absorbed = t.absorbed.state // stopped, so the loop no longer changes it
+		absorbed = t.absorbed.GetState() // stopped, so the loop no longer changes it
 	}
 	current := t.initial
 	for index := range entries {
@@ -132,7 +133,7 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 			command = &entry.proposal.command
 		} else if command == nil {
 			decoded.ResetVT()
-			if command, err = decodeCommandInto(decoded, entry.Entry); err != nil {
+			if command, err = replica.DecodeCommand(decoded, entry.Entry); err != nil {
 				return fmt.Errorf("decode entry %s: %w", entry.Position, err)
 			}
 		}
@@ -148,42 +149,6 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 		}
 	}
 	return nil
-}
-
-func (t *applyTask) finish(entries []jobEntry) {
-	r := t.replica
-	r.setState(entries[len(entries)-1].outcome.State, t.isAdmin)
-	r.apply.isRunning = false
-	r.store.proposer.rounds.RecordApplied(t.writeCount)
-	r.store.compactor.countDeletes(r, t.deleteCount)
-	if first := &entries[0]; t.isAdmin {
-		r.finishAdminEntry(first.Entry, first.command, t.initial.Range, first.outcome, t.absorbed)
-	} else {
-		t.answerWrites(entries)
-	}
-	r.truncateLog()
-	r.acceptTransfer()
-	r.store.reader.retryWaitingReads(r)
-	if l := r.leader; l != nil {
-		if !l.isEstablished && r.getApplied().Term() == l.term {
-			l.establish()
-		}
-		l.advanceReconfiguration()
-		r.store.proposer.schedule(l)
-	}
-}
-
-func (t *applyTask) answerWrites(entries []jobEntry) {
-	for index := range entries {
-		entry := &entries[index]
-		if entry.proposal == nil || t.leader.hasEnded {
-			continue
-		}
-		if entry.outcome.IsRejected {
-			panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", t.replica.getRangeID(), entry.Position))
-		}
-		t.leader.finishWrites(entry.Position, entry.outcome.Results)
-	}
 }
 
 // recordDamage returns err, the result of run, unless it goes to j.damage. A merge cannot be

@@ -8,13 +8,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // A system range has the ID of its cell plus 1. IDs from a split are at least 2^32.
 const firstUserRangeID = routing.MaxCell + 2
-
-// minReplicaCount is the smallest number of voters that tolerates a failure.
-const minReplicaCount = 3
 
 func (s *Store) handleProbe(c call) {
 	identity := s.config.Identity.Get()
@@ -41,8 +39,8 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 	case index < 0:
 		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "the data directory of store %s is not the one that was probed", s.self.Address)
 		return
-	case len(bootstrap.Stores) < minReplicaCount || len(bootstrap.Stores) != len(bootstrap.Incarnations):
-		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell needs at least %d founding stores, got %d", minReplicaCount, len(bootstrap.Stores))
+	case len(bootstrap.Stores) < replica.MinVoterCount || len(bootstrap.Stores) != len(bootstrap.Incarnations):
+		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a cell needs at least %d founding stores, got %d", replica.MinVoterCount, len(bootstrap.Stores))
 		return
 	case bootstrap.Cell != identity.Cell:
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "store %s is in cell %d, not %d", s.self.Address, identity.Cell, bootstrap.Cell)
@@ -64,7 +62,7 @@ func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
 // openReplicas starts the replicas that were found on disk.
 func (s *Store) openReplicas(ranges []*wire.RangeState) {
 	for _, rangeState := range ranges {
-		s.addReplica(rangeState, nil, recovery.Fence{}).destroyIfRemoved()
+		s.addReplica(rangeState, nil, recovery.Fence{})
 	}
 	s.createFoundingRanges()
 }
@@ -135,7 +133,7 @@ func getFoundingDescriptors(bootstrap *wire.Bootstrap) []*wire.Descriptor {
 func assignVoters(d *wire.Descriptor, stores []*wire.Member) {
 	d.Replicas = nil
 	for index, store := range stores {
-		d.Replicas = append(d.Replicas, &wire.Replica{Id: uint32(index + 1), Store: store, Role: roleVoter})
+		d.Replicas = append(d.Replicas, &wire.Replica{Id: uint32(index + 1), Store: store, Role: wire.ReplicaRole_REPLICA_ROLE_VOTER})
 	}
 	d.NextReplicaId = uint32(len(stores) + 1)
 }

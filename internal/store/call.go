@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -15,8 +13,8 @@ func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
 	return rpc.NewIncomingCall(conn, request, s.loop.Now())
 }
 
-func replyWithRoute(c call, r *replica) {
-	c.Reply(&wire.Message{Body: &wire.Message_Route{Route: r.getRoute()}})
+func replyWithRoute(c call, r *localReplica) {
+	c.Reply(&wire.Message{Body: &wire.Message_Route{Route: r.GetRoute()}})
 }
 
 // redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.
@@ -26,14 +24,14 @@ func (s *Store) redirect(c call, code wire.Code, rangeID uint64, storageKeys ...
 	if code == wire.Code_CODE_NOT_LEADER {
 		failure.Message = "the store does not lead the range"
 	}
-	addRoute := func(r *replica) {
+	addRoute := func(r *localReplica) {
 		for _, route := range failure.Routes {
-			if route.Range == r.descriptor() {
+			if route.Range == r.GetDescriptor() {
 				return
 			}
 		}
 		if len(failure.Routes) < maxRoutes {
-			failure.Routes = append(failure.Routes, r.getRoute())
+			failure.Routes = append(failure.Routes, r.GetRoute())
 		}
 	}
 	if r := s.replicas.get(rangeID); r != nil {
@@ -65,65 +63,64 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_SnapshotChunk:
 		s.receiver.handleChunk(c, operation.SnapshotChunk)
 	default:
-		if r := s.replicas.get(request.RangeId); r != nil && !r.isStopped {
-			r.handleRequest(c, request)
+		if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
+			s.handleReplicaRequest(c, r, request)
 		} else {
 			s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId)
 		}
 	}
 }
 
-func (r *replica) handleRequest(c call, request *wire.StoreRequest) {
+func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_InspectReplica:
-		c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.state}})
+		s.handleInspectReplica(c, r, operation.InspectReplica.GetMinGeneration())
 	case *wire.StoreRequest_GetChecksum:
-		r.handleGetChecksum(c, routing.Position(operation.GetChecksum.GetPosition()))
+		s.handleGetChecksum(c, r, routing.Position(operation.GetChecksum.GetPosition()))
 	case *wire.StoreRequest_RemoveReplica:
-		r.handleRemove(c, operation.RemoveReplica.GetEvidence())
+		r.execute(r.Remove(c, operation.RemoveReplica.GetEvidence()))
 	case *wire.StoreRequest_Recover:
-		r.handleRecover(c, operation.Recover)
+		s.handleRecover(c, r, operation.Recover)
 	default:
 		l := r.leader
 		if l == nil {
-			r.store.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+			s.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
 			return
 		}
-		// A new leader applies its first entry, and a change applies, within a round trip or two.
-		r.store.pollUntil(min(c.Deadline, r.store.loop.Now()+time.Second), func() bool {
+		s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), func() bool { return l.HasEnded() || l.CanPropose() }, func(bool) {
 			switch {
-			case l.hasEnded:
-				r.store.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
-			case l.canPropose():
-				l.handleRequest(c, request)
+			case l.HasEnded():
+				s.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+			case l.CanPropose():
+				s.handleLeaderRequest(c, l, request)
 			default:
-				return false
+				c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId)
 			}
-			return true
-		}, func() { c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId) })
+		})
 	}
 }
 
-func (l *leadership) handleRequest(c call, request *wire.StoreRequest) {
+// handleLeaderRequest requires l.CanPropose.
+func (s *Store) handleLeaderRequest(c call, l *leadership, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
 	case *wire.StoreRequest_Reconfigure:
-		l.handleReconfigure(c, operation.Reconfigure)
+		l.execute(l.Reconfigure(c, operation.Reconfigure))
 	case *wire.StoreRequest_Split:
 		if operation.Split.GetIsByLoad() {
-			l.startHalving(c)
+			s.load.startHalving(l, c)
 		} else {
-			l.handleSplit(c, operation.Split.GetKeys())
+			l.execute(l.Split(c, operation.Split.GetKeys()))
 		}
 	case *wire.StoreRequest_Freeze:
-		l.handleFreeze(c, operation.Freeze)
+		l.execute(l.Freeze(c, operation.Freeze))
 	case *wire.StoreRequest_CommitMerge:
-		l.handleCommitMerge(c, operation.CommitMerge.GetRight())
+		l.execute(l.CommitMerge(c, operation.CommitMerge.GetRight()))
 	case *wire.StoreRequest_Unfreeze:
-		l.handleUnfreeze(c, operation.Unfreeze.GetEvidence())
+		l.execute(l.Unfreeze(c, operation.Unfreeze.GetEvidence()))
 	case *wire.StoreRequest_Import:
-		l.handleImport(c, operation.Import)
+		s.handleImport(c, l, operation.Import)
 	case *wire.StoreRequest_Verify:
-		l.handleVerify(c)
+		s.handleVerify(c, l)
 	default:
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "unknown store operation %T", request.Operation)
 	}

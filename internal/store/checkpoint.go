@@ -76,23 +76,18 @@ func (c *checkpointer) limitLogMemory() {
 	replicas := s.replicas.list()
 	total := 0
 	for _, r := range replicas {
-		total += r.log.CountBytes()
+		total += r.GetLog().CountBytes()
 	}
-	slices.SortStableFunc(replicas, func(a, b *replica) int { return cmp.Compare(b.log.CountBytes(), a.log.CountBytes()) })
-	truncateLogs := func(targetBytes int, getLimit func(*replica) uint64) {
+	slices.SortStableFunc(replicas, func(a, b *localReplica) int { return cmp.Compare(b.GetLog().CountBytes(), a.GetLog().CountBytes()) })
+	truncateLogs := func(targetBytes int, getLimit func(*localReplica) uint64) {
 		for index := 0; index < len(replicas) && total > targetBytes; index++ {
 			r := replicas[index]
-			total -= r.log.CountBytes()
-			r.log.Truncate(getLimit(r))
-			total += r.log.CountBytes()
+			total -= r.GetLog().CountBytes()
+			r.TruncateLog(getLimit(r))
+			total += r.GetLog().CountBytes()
 		}
 	}
 	truncateLogs(s.config.MaxLogMemoryBytes*3/4, s.sender.getTruncationLimit)
-	truncateLogs(s.config.MaxLogMemoryBytes, func(r *replica) uint64 { return r.getApplied().Index() })
+	truncateLogs(s.config.MaxLogMemoryBytes, func(r *localReplica) uint64 { return r.GetApplied().Index() })
 	s.applier.retainedBytes = total
-}
-
-// truncateLog forgets the entries that this replica has applied and all replicas have.
-func (r *replica) truncateLog() {
-	r.log.Truncate(min(r.replicatedIndex, r.getApplied().Index()))
 }

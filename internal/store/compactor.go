@@ -30,7 +30,7 @@ type compactor struct {
 }
 
 type deletingRange struct {
-	replica         *replica
+	replica         *localReplica
 	lastDeleteCount int
 }
 
@@ -53,7 +53,7 @@ func (c *compactor) tick() {
 	}
 }
 
-func (c *compactor) countDeletes(r *replica, count int) {
+func (c *compactor) countDeletes(r *localReplica, count int) {
 	if r.apply.deleteCount < minDeleteCount && r.apply.deleteCount+count >= minDeleteCount {
 		c.deleting = append(c.deleting, deletingRange{replica: r})
 	}
@@ -69,20 +69,20 @@ func (c *compactor) collectFinishedDeletes() {
 			c.deleting = append(c.deleting, deletingRange{r, r.apply.deleteCount})
 			continue
 		}
-		c.compactions = append(c.compactions, compaction{r.descriptor(), r.apply.deleteCount})
+		c.compactions = append(c.compactions, compaction{r.GetDescriptor(), r.apply.deleteCount})
 		r.apply.deleteCount = 0
 	}
 }
 
 func (c *compactor) collectMostDeletes() {
-	var most *replica
+	var most *localReplica
 	for _, r := range c.store.replicas.list() {
 		if r.apply.deleteCount > 0 && (most == nil || r.apply.deleteCount > most.apply.deleteCount) {
 			most = r
 		}
 	}
 	if most != nil {
-		c.compactions = append(c.compactions, compaction{span: most.descriptor()})
+		c.compactions = append(c.compactions, compaction{span: most.GetDescriptor()})
 		c.deleting = slices.DeleteFunc(c.deleting, func(entry deletingRange) bool { return entry.replica == most })
 		most.apply.deleteCount = 0
 	}

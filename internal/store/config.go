@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,8 +16,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
-// Timeouts count ticks and not clock time, so a store that was paused suspects nobody.
-const tickInterval = 50 * time.Millisecond
+const tickInterval = replica.TickInterval
 
 func countTicks(duration time.Duration) int { return max(1, int(duration/tickInterval)) }
 

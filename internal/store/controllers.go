@@ -22,6 +22,7 @@ type controllerHost struct {
 
 // hostedController implements systemrange.Range for one leadership.
 type hostedController struct {
+	store      *Store
 	leader     *leadership
 	cell       uint32
 	controller systemrange.Controller
@@ -36,13 +37,13 @@ type completion struct {
 
 // start reads the range's records and starts its controller, if l leads a system range.
 func (h *controllerHost) start(l *leadership) {
-	s, d := h.store, l.replica.descriptor()
+	s, d := h.store, l.replica.GetDescriptor()
 	if !routing.IsSystem(d) || s.config.StartController == nil {
 		return
 	}
-	hosted := &hostedController{leader: l, cell: keys.GetSystemCell(d.StartKey)}
+	hosted := &hostedController{store: s, leader: l, cell: keys.GetSystemCell(d.StartKey)}
 	term := systemrange.Term{
-		Cell: hosted.cell, Number: l.term, Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
+		Cell: hosted.cell, Number: l.GetTerm(), Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
 	}
 	s.workers.MustRun("read a system range", func() error {
 		source, err := s.machine.NewReader(apply.GetSpan(d))
@@ -61,7 +62,7 @@ func (h *controllerHost) start(l *leadership) {
 		})
 		return errors.Join(err, decodeErr)
 	}, func() {
-		if !l.hasEnded {
+		if !l.HasEnded() {
 			hosted.controller = s.config.StartController(term)
 			h.hosted = append(h.hosted, hosted)
 		}
@@ -109,9 +110,9 @@ func (h *controllerHost) handleClose(conn event.Conn, err error) {
 }
 
 // getStoreAddresses returns the stores of the range, the leader's first.
-func (r *replica) getStoreAddresses() (addresses []string) {
-	for _, member := range r.descriptor().Replicas {
-		if member.Id == r.leaderID {
+func (r *localReplica) getStoreAddresses() (addresses []string) {
+	for _, member := range r.GetDescriptor().Replicas {
+		if member.Id == r.GetLeaderID() {
 			addresses = slices.Insert(addresses, 0, member.Store.Address)
 		} else {
 			addresses = append(addresses, member.Store.Address)
@@ -120,10 +121,10 @@ func (r *replica) getStoreAddresses() (addresses []string) {
 	return addresses
 }
 
-func (c *hostedController) GetDescriptor() *wire.Descriptor { return c.leader.replica.descriptor() }
+func (c *hostedController) GetDescriptor() *wire.Descriptor { return c.leader.replica.GetDescriptor() }
 
 func (c *hostedController) Commit(records []systemrange.Record, done func()) {
-	if c.leader.hasEnded {
+	if c.leader.HasEnded() {
 		return
 	}
 	batch := &writeBatch{results: make([]*wire.WriteResult, len(records)), onApplied: c.expectCompletion(done)}
@@ -136,15 +137,15 @@ func (c *hostedController) Commit(records []systemrange.Record, done func()) {
 		batch.onApplied()
 		return
 	}
-	c.leader.enqueueWrites(batch)
+	c.store.proposer.enqueueWrites(c.leader, batch)
 }
 
 func (c *hostedController) ConfirmLeadership(done func()) {
-	if c.leader.hasEnded {
+	if c.leader.HasEnded() {
 		return
 	}
 	complete := c.expectCompletion(done)
-	c.leader.confirm(func(result confirmation) {
+	c.store.confirmer.confirm(c.leader, func(result confirmation) {
 		if result.isConfirmed() {
 			complete()
 		}
@@ -157,12 +158,12 @@ func (c *hostedController) expectCompletion(callback func()) (complete func()) {
 	c.completions = append(c.completions, entry)
 	return func() {
 		entry.isComplete = true
-		c.leader.replica.store.loop.Defer(c.runCompletions)
+		c.store.loop.Defer(c.runCompletions)
 	}
 }
 
 func (c *hostedController) runCompletions() {
-	for len(c.completions) > 0 && c.completions[0].isComplete && !c.leader.hasEnded {
+	for len(c.completions) > 0 && c.completions[0].isComplete && !c.leader.HasEnded() {
 		next := c.completions[0]
 		c.completions = c.completions[1:]
 		next.callback()

@@ -19,9 +19,9 @@ func (s *Store) handleDescribe(c call, query *wire.Describe) {
 	}
 	for index, r := range s.replicas.listFrom(query.GetStartKey(), describedReplicasPerPage+1) {
 		if index == describedReplicasPerPage {
-			description.NextKey = r.descriptor().StartKey
+			description.NextKey = r.GetDescriptor().StartKey
 		} else {
-			description.Replicas = append(description.Replicas, r.getRoute())
+			description.Replicas = append(description.Replicas, r.GetRoute())
 		}
 	}
 	systemStart, systemEnd := keys.GetSystemSpan(description.Cell)

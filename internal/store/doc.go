@@ -7,24 +7,25 @@
 // disk runs on a worker and reports back to the loop: log writes, applying entries, reads and
 // snapshots. At most one worker at a time changes the state of a given replica.
 //
+// # Decisions and effects
+//
+// Package replica decides what a member of a range does. This package passes it events, and
+// Store.execute passes each action that it returns to a component. The components batch that work
+// across all ranges: one fsync, one frame per peer and one batch of the state machine serve many.
+//
 // # A write
 //
-//	proposer     queues it, looks up its request ID and proposes one entry per range and round
-//	raft.Node    appends the entry, and passes it through raftHost to the log and the peers
-//	leadership   announces it, and limits the commit to the witnessed prefix
-//	applier      applies committed entries, after which the proposer replies
+//	proposer         queues it, looks up its request ID and proposes one entry per range and round
+//	replica.Leader   returns the actions that save, send and announce the entry, and later commits it
+//	logWriter        syncs it, while the peers and the witnesses acknowledge it
+//	applier          applies it, after which the proposer replies
 //
 // # A read
 //
 // The reader waits until the replica has reached the request's position, or has passed a ReadIndex
-// round, and then reads on a worker. Any replica can answer.
+// round, and then reads on the loop or, if that needs the disk, on a worker. Any replica can answer.
 //
-// # Life of a replica
-//
-// A replica is created with its state, by a bootstrap, a split or a snapshot. There are no
-// uninitialized replicas: a store answers a message for an unknown one with a notice, and the
-// sender offers a snapshot. So no vote exists before the state does, and a split has nothing to
-// overwrite. A destroyed replica leaves a tombstone, so its ID never votes again.
+// # Ownership of keys
 //
 // Each key belongs to at most one local replica. A replica that is being destroyed, merged or
 // replaced is stopped first, and keeps its keys until the worker has finished.

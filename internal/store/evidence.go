@@ -53,7 +53,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
 		switch {
-		case r != nil && r.id != 0:
+		case r != nil && r.GetID() != 0:
 			response.Replicas = append(response.Replicas, r.GetEvidence())
 			s.recovery.AddContact(rangeID, request.From)
 		case r == nil && !s.replicas.mayReplay(rangeID):
@@ -66,45 +66,24 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 // getFenceOfNewReplica admits the replica of d at once if its range is younger than the boot.
 // Otherwise the store may have had it before, whether it now comes from a split or a snapshot.
 func (s *Store) getFenceOfNewReplica(d *wire.Descriptor) recovery.Fence {
-	if left := s.replicas.findBefore(d.StartKey); left != nil && bytes.Compare(d.StartKey, left.fence.EndKey) < 0 {
-		return recovery.Fence{IsAdmitted: true, EndKey: left.fence.EndKey}
+	if left := s.replicas.findBefore(d.StartKey); left != nil && bytes.Compare(d.StartKey, left.GetFence().EndKey) < 0 {
+		return recovery.Fence{IsAdmitted: true, EndKey: left.GetFence().EndKey}
 	}
 	return recovery.Fence{}
 }
 
-// GetEvidence implements recovery.Replica.
-func (r *replica) GetEvidence() *wire.ReplicaEvidence {
-	evidence := &wire.ReplicaEvidence{RangeId: r.getRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition())}
-	for d, isCommitted := range r.log.listDescriptors(r.descriptor()) {
-		if isCommitted {
-			evidence.Committed = d
-		} else {
-			evidence.Uncommitted = append(evidence.Uncommitted, d)
-		}
+// recoveringReplica implements recovery.Replica.
+type recoveringReplica struct{ *localReplica }
+
+func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.SetFence(fence)) }
+func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
+
+// listBlockingVoters returns each store once per range that it blocks.
+func (s *Store) listBlockingVoters() (stores []*wire.Member) {
+	for _, r := range s.scheduler.ticking {
+		stores = append(stores, r.ListBlockingVoters()...)
 	}
-	return evidence
-}
-
-// GetFence implements recovery.Replica.
-func (r *replica) GetFence() recovery.Fence { return r.fence }
-
-// SetFence implements recovery.Replica.
-func (r *replica) SetFence(fence recovery.Fence) {
-	r.fence = fence
-	r.raft.AdoptTerm(fence.Term)
-	r.handleRaftChanges()
-}
-
-// HasLeader implements recovery.Replica.
-func (r *replica) HasLeader() bool { return r.leaderID != 0 }
-
-// isolateDivergedLog stops a replica whose range went on without entries that it has committed.
-// Nothing replaces or removes a stopped replica, so its data stays for the operator.
-func (r *replica) isolateDivergedLog(leaderTerm uint64) {
-	r.store.logger.Error("a replica has committed entries that its range has lost; it is stopped and keeps its data",
-		"range", r.getRangeID(), "commit_index", r.log.Commit, "leader_term", leaderTerm)
-	r.store.metrics.divergedReplicas.Inc()
-	r.stop()
+	return stores
 }
 
 func (s *Store) handleDeclareLost(c call, storeID uint32) {

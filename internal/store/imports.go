@@ -13,7 +13,7 @@ import (
 // because a placement that it or a predecessor granted can be carried out at any later time. So the
 // stores refuse imports, and the controller waits until each has reported that it does.
 func (s *snapshotReceiver) isImport(d *wire.Descriptor) bool {
-	return d.Cell != s.store.config.Node.Cell && routing.FindReplicaOnStore(d, s.store.self.Id).GetRole() == roleLearner
+	return d.Cell != s.store.config.Node.Cell && routing.FindReplicaOnStore(d, s.store.self.Id).GetRole() == wire.ReplicaRole_REPLICA_ROLE_LEARNER
 }
 
 // refusesImports reports whether the store's present replicas are the last from other cells.

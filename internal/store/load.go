@@ -56,7 +56,7 @@ func newLoadMonitor(s *Store) *loadMonitor {
 }
 
 func (m *loadMonitor) startTracking(l *leadership) {
-	rangeID := l.replica.getRangeID()
+	rangeID := l.replica.GetRangeID()
 	for _, shares := range []map[uint64]rangeLoad{m.inherited, m.olderInherited} {
 		if share, ok := shares[rangeID]; ok {
 			l.load.readsPerSecond, l.load.writesPerSecond, l.load.sizeBytes = share.readsPerSecond, share.writesPerSecond, share.sizeBytes
@@ -82,7 +82,7 @@ func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
 		}
 	}
 	parent.load = getPart(shares[0])
-	m.store.reporter.markLoadChanged(parent.replica.getRangeID())
+	m.store.reporter.markLoadChanged(parent.replica.GetRangeID())
 	for index, child := range children {
 		m.inherited[child.Range.RangeId] = getPart(shares[index+1])
 	}
@@ -126,7 +126,7 @@ func (m *loadMonitor) tick() {
 	active := m.active
 	m.active = nil
 	for _, l := range active {
-		if l.load.isActive = false; !l.hasEnded {
+		if l.load.isActive = false; !l.HasEnded() {
 			m.evaluate(l, elapsed)
 		}
 	}
@@ -136,7 +136,7 @@ func (m *loadMonitor) tick() {
 }
 
 func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
-	d := l.replica.descriptor()
+	d := l.replica.GetDescriptor()
 	decision := l.load.tracker.Evaluate(elapsed, d, m.totalUsage)
 	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
 	m.store.reporter.markLoadChanged(d.RangeId)
@@ -147,9 +147,9 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 		l.load.expectedShares = decision.LoadShares
 	}
 	if decision.EndsHalving {
-		l.finishHalving(decision.SplitKeys)
+		m.finishHalving(l, decision.SplitKeys)
 	} else if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits {
-		l.splitForLoad(decision.SplitKeys)
+		m.splitForLoad(l, decision.SplitKeys)
 	}
 }
 
@@ -162,7 +162,7 @@ func (m *loadMonitor) estimateSizes() {
 			m.markResized(r.leader)
 		}
 		if len(rotating) == rotatingSizeEstimates {
-			m.rotationKey = r.descriptor().EndKey
+			m.rotationKey = r.GetDescriptor().EndKey
 		}
 	}
 	count := min(len(m.staleSizes), maxSizeEstimates)
@@ -173,7 +173,7 @@ func (m *loadMonitor) estimateSizes() {
 	m.staleSizes = slices.Delete(m.staleSizes, 0, count)
 	descriptors, sizes := make([]*wire.Descriptor, count), make([]uint64, count)
 	for index, l := range leaders {
-		descriptors[index], l.load.isSizeStale = l.replica.descriptor(), false
+		descriptors[index], l.load.isSizeStale = l.replica.GetDescriptor(), false
 	}
 	m.isEstimating = true
 	s.workers.Run(func() (err error) {
@@ -187,7 +187,7 @@ func (m *loadMonitor) estimateSizes() {
 			return
 		}
 		for index, l := range leaders {
-			if !l.hasEnded && l.replica.descriptor() == descriptors[index] {
+			if !l.HasEnded() && l.replica.GetDescriptor() == descriptors[index] {
 				m.setSize(l, sizes[index])
 			}
 		}
@@ -195,12 +195,12 @@ func (m *loadMonitor) estimateSizes() {
 }
 
 func (m *loadMonitor) setSize(l *leadership, sizeBytes uint64) {
-	d := l.replica.descriptor()
+	d := l.replica.GetDescriptor()
 	if sizeBytes != l.load.sizeBytes || !l.load.hasSize {
 		l.load.sizeBytes, l.load.hasSize = sizeBytes, true
 		m.store.reporter.markLoadChanged(d.RangeId)
 	}
-	if sizeBytes > m.store.config.MaxRangeBytes && !routing.IsSystem(d) && l.canPropose() {
-		l.handleSplit(call{}, nil)
+	if sizeBytes > m.store.config.MaxRangeBytes && !routing.IsSystem(d) && l.CanPropose() {
+		l.execute(l.Split(call{}, nil))
 	}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
@@ -49,7 +50,7 @@ type logBatch struct {
 }
 
 type waitingMessage struct {
-	replica *replica
+	replica *localReplica
 	message raft.Message
 }
 
@@ -61,16 +62,13 @@ func newLogWriter(s *Store, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
 	return w
 }
 
-func (w *logWriter) saveEntries(r *replica, entries []raft.Entry) {
+func (w *logWriter) saveEntries(r *localReplica, entries []raft.Entry) {
 	w.open.Append(r.getGroupID(), entries)
 	w.markWritten(r)
 }
 
-// reset records that the log of r starts anew at its base.
-func (w *logWriter) reset(r *replica) {
-	w.open.Reset(r.getGroupID(), r.log.GetBase())
-	w.saveHardState(r, true)
-}
+// reset records that the log of r starts anew after base.
+func (w *logWriter) reset(r *localReplica, base routing.Position) { w.open.Reset(r.getGroupID(), base) }
 
 // startSegment calls done once a new segment is durable that holds all that the replicas need
 // beyond their applied state.
@@ -84,18 +82,18 @@ func (w *logWriter) startSegment(done func()) {
 func (w *logWriter) saveSegmentHeader() {
 	w.open.startsSegment = true
 	for _, r := range w.store.replicas.list() {
-		if r.id == 0 {
+		if r.GetID() == 0 {
 			continue
 		}
-		w.open.Rebase(r.getGroupID(), r.getApplied())
-		w.open.Append(r.getGroupID(), r.log.GetEntriesAfter(r.getApplied().Index()))
-		w.saveHardState(r, false)
+		w.open.Rebase(r.getGroupID(), r.GetApplied())
+		w.open.Append(r.getGroupID(), r.GetLog().GetEntriesAfter(r.GetApplied().Index()))
+		w.saveHardState(r, r.GetLog().HardState, false)
 	}
 	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
 }
 
-func (w *logWriter) saveHardState(r *replica, mustSync bool) {
-	w.open.SetHardState(r.getGroupID(), r.log.HardState)
+func (w *logWriter) saveHardState(r *localReplica, state raft.HardState, mustSync bool) {
+	w.open.SetHardState(r.getGroupID(), state)
 	if mustSync {
 		w.markWritten(r)
 	}
@@ -109,7 +107,7 @@ func (w *logWriter) saveStateGeneration() {
 	}
 }
 
-func (w *logWriter) markWritten(r *replica) {
+func (w *logWriter) markWritten(r *localReplica) {
 	r.lastWrite, w.open.advancesMark = w.open.number, true
 }
 
@@ -133,7 +131,7 @@ func (w *logWriter) runAfterSync(callback func()) {
 }
 
 // deliverAfterSync delivers message once r.lastWrite, which is not durable yet, is.
-func (w *logWriter) deliverAfterSync(r *replica, message *raft.Message) {
+func (w *logWriter) deliverAfterSync(r *localReplica, message *raft.Message) {
 	batch := w.awaitBatch(r.lastWrite)
 	batch.messages = append(batch.messages, waitingMessage{r, *message})
 }
@@ -191,9 +189,9 @@ func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
 		w.bytesSinceCheckpoint = 0
 	}
 	for index := range batch.messages {
-		prefetchReplicas(batch.messages, index, func(waiting *waitingMessage) *replica { return waiting.replica })
+		prefetchReplicas(batch.messages, index, func(waiting *waitingMessage) *localReplica { return waiting.replica })
 		waiting := &batch.messages[index]
-		waiting.replica.deliver(&waiting.message)
+		waiting.replica.execute(waiting.replica.HandleSynced(&waiting.message))
 	}
 	for _, callback := range batch.callbacks {
 		callback()

@@ -3,8 +3,8 @@ package store
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // This file connects the store and its replicas to package liveness.
@@ -27,54 +27,44 @@ func (s *Store) newPeerTracker(marks map[uint32]*wire.Mark) *liveness.Tracker {
 
 func (s *Store) handleBatch(conn event.Conn, batch *wire.StoreBatch) {
 	for index, message := range s.peers.HandleBatch(conn, batch) {
-		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *replica { return s.replicas.get((*message).RangeId) })
+		prefetchReplicas(batch.Messages, index, func(message **wire.RaftMessage) *localReplica { return s.replicas.get((*message).RangeId) })
 		s.handleRaftMessage(batch.From.Id, message)
 	}
 }
 
-// handleLivenessChange tells the ranges that the store shares with storeID. Quiescent ranges depend on
-// it: they stay quiescent only for as long as no message between the two stores can have been lost.
+// handleRaftMessage finds the addressee of a message from another store.
+func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage) {
+	switch r := s.replicas.get(message.RangeId); {
+	case r == nil || r.GetID() > message.To:
+		isDestroyed := r != nil || s.replicas.tombstones[message.RangeId] >= message.To
+		if !isDestroyed {
+			s.preVotes.add(fromStoreID, message)
+		}
+		if notice := replica.NewNoReplicaNotice(message, isDestroyed); notice != nil {
+			s.peers.SendNotice(fromStoreID, notice)
+		}
+	case r.GetID() < message.To: // The store was removed from the range and added again.
+		s.destroyWhenIdle(r, r.GetID())
+	default:
+		if !r.CanCampaign() {
+			s.recovery.AddContact(message.RangeId, s.peers.GetMember(fromStoreID))
+		}
+		r.execute(r.Receive(fromStoreID, message))
+	}
+}
+
 func (s *Store) handleLivenessChange(storeID uint32, isLive bool) {
 	if isLive {
 		s.withdrawDeclaredLoss(storeID)
 	}
 	for _, r := range s.replicas.list() {
-		member := routing.FindReplicaOnStore(r.descriptor(), storeID)
-		switch {
-		case member == nil || r.isStopped:
-		case isLive:
-			r.handlePeerUp()
-		default:
-			r.handlePeerDown(member)
-		}
+		r.execute(r.HandleLivenessChange(storeID, isLive))
 	}
+	s.replicas.changed.Signal()
 }
 
-// handleLongDown wakes the leaders that may now record the absence of storeID.
 func (s *Store) handleLongDown(storeID uint32) {
 	for _, r := range s.replicas.list() {
-		if r.leader != nil && routing.FindReplicaOnStore(r.descriptor(), storeID) != nil {
-			r.wake()
-		}
+		r.execute(r.HandleLongDown(storeID))
 	}
-}
-
-// handOffLeaderships lets a store that is only slow finish its repairs, which a transfer would abandon.
-func (s *Store) handOffLeaderships(abandonsRepairs bool) (count int) {
-	for _, r := range s.replicas.list() {
-		l, witnesses := r.leader, r.descriptor().Witnesses
-		if l == nil || l.isRepairing() && !abandonsRepairs {
-			continue
-		}
-		// A successor without witnesses would hand the range straight back.
-		successor := l.findBestFollower(func(member *wire.Replica) bool {
-			return l.canSucceed(member) && !s.peers.IsDegraded(member.Store.Id) && !l.hasApplyBacklog(member) &&
-				(len(witnesses) == 0 || s.peers.ReachesWitnessQuorum(member.Store.Id, witnesses))
-		})
-		if successor != nil {
-			l.transferTo(successor)
-			count++
-		}
-	}
-	return count
 }

@@ -32,9 +32,9 @@ func (b *preVoteBuffer) add(fromStoreID uint32, message *wire.RaftMessage) {
 	}
 }
 
-func (b *preVoteBuffer) deliverTo(r *replica) {
+func (b *preVoteBuffer) deliverTo(r *localReplica) {
 	for _, request := range b.requests {
-		if request.message.RangeId == r.getRangeID() && request.message.To == r.id {
+		if request.message.RangeId == r.GetRangeID() && request.message.To == r.GetID() {
 			b.store.handleRaftMessage(request.fromStoreID, request.message)
 		}
 	}

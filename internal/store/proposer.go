@@ -120,7 +120,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	s, c, writes := p.store, batch.call, batch.writes
 	r := s.replicas.getAndPrefetch(rangeID)
 	switch {
-	case r == nil || routing.IsSystem(r.getSummary()):
+	case r == nil || routing.IsSystem(r.GetSummary()):
 		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, rangeID, getWriteKeys(writes)...)
 		return
 	case r.leader == nil:
@@ -155,7 +155,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 		p.throttle.chargeWrite(write)
 	}
 	p.rounds.RecordArrival(s.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
-	r.leader.enqueueWrites(batch)
+	p.enqueueWrites(r.leader, batch)
 }
 
 // getCost returns the capacity that write holds as element index of admitted.
@@ -217,7 +217,7 @@ func (p *proposer) continueRound() {
 		p.prefetchWrites(group)
 		for _, l := range group {
 			l.writes.isScheduled = false
-			l.proposeWrites()
+			p.proposeWrites(l)
 		}
 	}
 	if p.round = slices.Delete(p.round, 0, count); len(p.round) > 0 {
@@ -241,7 +241,7 @@ func (p *proposer) prefetchWrites(leaders []*leadership) {
 	}
 	writes := p.prefetched[:0]
 	for _, l := range leaders {
-		l.replica.log.Prefetch()
+		l.replica.PrefetchIndirect()
 		for _, batch := range l.writes.pending {
 			if len(writes) < maxWriteCount {
 				writes = append(writes, batch.writes...)

@@ -8,34 +8,33 @@ const (
 )
 
 type rangeIDAllocator struct {
-	store          *Store
+	log            *logWriter
 	epoch, counter uint32
 	isDurable      bool
 }
 
-func newRangeIDAllocator(s *Store, lastEpoch uint32) *rangeIDAllocator {
-	a := &rangeIDAllocator{store: s, epoch: lastEpoch}
+func newRangeIDAllocator(log *logWriter, lastEpoch uint32) *rangeIDAllocator {
+	a := &rangeIDAllocator{log: log, epoch: lastEpoch}
 	a.startEpoch()
 	return a
 }
 
 func (a *rangeIDAllocator) startEpoch() {
-	log := a.store.log
 	a.epoch, a.counter, a.isDurable = a.epoch+1, 0, false
-	log.open.SetRangeIDEpoch(a.epoch)
-	log.open.advancesMark = true // so that a disk from before this epoch is recognized as old
-	log.runAfterSync(func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
+	a.log.open.SetRangeIDEpoch(a.epoch)
+	a.log.open.advancesMark = true // so that a disk from before this epoch is recognized as old
+	a.log.runAfterSync(func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
 }
 
-func (a *rangeIDAllocator) canAllocate(count int) bool {
+// allocate returns the first of count consecutive IDs, or 0 while it waits for a new epoch.
+func (a *rangeIDAllocator) allocate(storeID uint32, count int) (firstID uint64) {
 	if a.isDurable && int(a.counter)+count > 1<<rangeIDCounterBits {
 		a.startEpoch()
 	}
-	return a.isDurable
-}
-
-func (a *rangeIDAllocator) allocate() uint64 {
-	id := uint64(a.store.self.Id)<<32 | uint64(a.epoch)<<rangeIDCounterBits | uint64(a.counter)
-	a.counter++
-	return id
+	if !a.isDurable {
+		return 0
+	}
+	firstID = uint64(storeID)<<32 | uint64(a.epoch)<<rangeIDCounterBits | uint64(a.counter)
+	a.counter += uint32(count)
+	return firstID
 }

@@ -40,7 +40,7 @@ type read struct {
 type readState struct {
 	call    call
 	request *wire.ReadRequest
-	replica *replica
+	replica *localReplica
 	// minIndex is the result of the ReadIndex round, if the request asked for one.
 	minIndex uint64
 
@@ -94,21 +94,16 @@ func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
 	case item.replica == nil:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
-	case !item.replica.isActive():
+	case !item.replica.IsServing():
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
 	case request.UseReadIndex:
 		r.confirmAndRead(item)
 	case r.tryStart(item):
-	case request.Scan != nil && item.replica.isTrailing(routing.Position(request.MinPosition)):
+	case request.Scan != nil && item.replica.IsTrailing(routing.Position(request.MinPosition)):
 		r.redirect(item, wire.Code_CODE_NOT_LEADER)
 	default:
 		r.wait(item)
 	}
-}
-
-// isTrailing reports whether the replica follows a leader that will apply position much sooner.
-func (r *replica) isTrailing(position routing.Position) bool {
-	return r.leader == nil && r.leaderID != 0 && (r.log.GetLastPosition() < position || r.countUnappliedEntries() >= maxUnappliedEntries/2)
 }
 
 func (i *read) getKeys() [][]byte {
@@ -135,8 +130,8 @@ func (r *reader) confirmAndRead(item *read) {
 	case l.readIndex.isFull():
 		r.shed(item)
 	default:
-		l.confirm(func(c confirmation) {
-			if item.minIndex = c.commitIndex; !c.isConfirmed() {
+		r.store.confirmer.confirm(l, func(c confirmation) {
+			if item.minIndex = c.CommitIndex; !c.isConfirmed() {
 				r.redirect(item, wire.Code_CODE_NOT_LEADER)
 			} else if !r.tryStart(item) {
 				r.wait(item)
@@ -152,12 +147,11 @@ func (r *reader) wait(item *read) {
 	}
 	r.waitingCount++
 	item.replica.waitingReads = append(item.replica.waitingReads, item)
-	item.replica.wake()
-	item.replica.requestCommitNotice(routing.Position(item.request.MinPosition).Index())
+	item.replica.execute(item.replica.AwaitCommit(routing.Position(item.request.MinPosition).Index()))
 	r.store.applier.schedule(item.replica)
 }
 
-func (r *reader) retryWaitingReads(replica *replica) {
+func (r *reader) retryWaitingReads(replica *localReplica) {
 	if len(replica.waitingReads) == 0 {
 		return
 	}
@@ -169,9 +163,9 @@ func (r *reader) retryWaitingReads(replica *replica) {
 // tryStart queues or refuses the read. It returns false if the replica has yet to catch up.
 func (r *reader) tryStart(item *read) bool {
 	replica, request := item.replica, item.request
-	d, applied := replica.getSummary(), replica.getApplied()
+	d, applied := replica.GetSummary(), replica.GetApplied()
 	switch {
-	case replica.isStopped || d.WitnessEpoch > request.WitnessEpoch:
+	case replica.IsStopped() || d.WitnessEpoch > request.WitnessEpoch:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case item.call.Deadline <= r.store.loop.Now():
 		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)
@@ -182,7 +176,7 @@ func (r *reader) tryStart(item *read) bool {
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	default:
 		if item.response.Position = uint64(applied); request.Scan != nil {
-			item.rangeEnd = replica.descriptor().EndKey
+			item.rangeEnd = replica.GetDescriptor().EndKey
 		} else if replica.leader != nil {
 			prefetch.ForWrite(&replica.leader.load)
 		}
@@ -364,7 +358,7 @@ func readPendingKeys(engine storage.Engine, items []*read) {
 
 func (r *reader) finish(item *read, jobErr error) {
 	switch err := errors.Join(item.err, jobErr); {
-	case item.replica.isStopped || item.replica.getSummary().WitnessEpoch != item.request.WitnessEpoch:
+	case item.replica.IsStopped() || item.replica.GetSummary().WitnessEpoch != item.request.WitnessEpoch:
 		// Keys leave a store only after their replica has stopped or split, so if neither has
 		// happened by now, they were all there during the read.
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
@@ -386,6 +380,6 @@ func (r *reader) reply(item *read) {
 		r.store.loop.RecycleBuffer(page.Items)
 		r.scanCosts.recordCost(item.request.Accounts[0], int(page.Cost))
 		// The leader serves only its share of the scans, so each stands for one per replica.
-		r.store.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.descriptor().Replicas))
+		r.store.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.GetDescriptor().Replicas))
 	}
 }

@@ -17,7 +17,7 @@ type readMemory struct {
 var readPool = sync.Pool{New: func() any { return &read{} }}
 
 // newRead copies request apart from its scan, so that the message of a point read can be recycled.
-func newRead(c call, request *wire.ReadRequest, r *replica) *read {
+func newRead(c call, request *wire.ReadRequest, r *localReplica) *read {
 	item := readPool.Get().(*read)
 	memory := &item.memory
 	memory.request = wire.ReadRequest{

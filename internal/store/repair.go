@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 type repairer struct {
 	store *Store
 	// stopped is the replica under repair, or nil.
-	stopped *replica
+	stopped *localReplica
 	// clearing is a damaged span without a replica that is being deleted, or nil.
 	clearing *wire.Descriptor
 	// waitTicks counts down to the end of the current attempt, or else to the next.
@@ -71,36 +72,39 @@ func (p *repairer) startAttempt() {
 		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.receiver.isInstalling(d) {
 			// A file can cover the gap between two replicas.
 			p.clearing = d
-			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { p.clearing = nil })
+			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() {
+				p.clearing = nil
+				s.replicas.changed.Signal()
+			})
 			return
 		}
 	}
 	for _, r := range s.replicas.list() {
 		// A leader first hands its range off, because its store is degraded.
-		if r.leader == nil && slices.ContainsFunc(spans, apply.GetSpan(r.descriptor()).Overlaps) && p.tryRepair(r) {
+		if r.leader == nil && slices.ContainsFunc(spans, apply.GetSpan(r.GetDescriptor()).Overlaps) && p.tryRepair(r) {
 			return
 		}
 	}
 }
 
 // tryRepair starts an attempt, if r can stop. No other attempt may be running.
-func (p *repairer) tryRepair(r *replica) bool {
+func (p *repairer) tryRepair(r *localReplica) bool {
 	s, sources := p.store, p.listSources(r)
 	if len(sources) == 0 || !r.canStopForRepair() {
 		return false
 	}
 	source := sources[p.failureCount%len(sources)]
-	s.logger.Warn("replacing a replica's damaged data", "range", r.getRangeID(), "source", source.Store.Address)
+	s.logger.Warn("replacing a replica's damaged data", "range", r.GetRangeID(), "source", source.Store.Address)
 	r.stop()
-	s.peers.SendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.getRangeID(), From: r.id, To: source.Id, IsMissing: true})
+	s.peers.SendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.GetID(), To: source.Id, IsMissing: true})
 	p.stopped, p.waitTicks = r, repairOfferTicks
 	return true
 }
 
 // listSources returns the other voters of r's range, or none unless all of them are live.
-func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
-	for _, member := range r.descriptor().Replicas {
-		if member.Id == r.id || !routing.IsVoter(member) {
+func (p *repairer) listSources(r *localReplica) (sources []*wire.Replica) {
+	for _, member := range r.GetDescriptor().Replicas {
+		if member.Id == r.GetID() || !routing.IsVoter(member) {
 			continue
 		}
 		if member.IsAbsent || !p.store.peers.IsLive(member.Store.Id) {
@@ -112,33 +116,33 @@ func (p *repairer) listSources(r *replica) (sources []*wire.Replica) {
 }
 
 // canStopForRepair leaves splits and merges to a running replica.
-func (r *replica) canStopForRepair() bool {
-	return r.isActive() && !r.apply.isRunning && r.descriptor().FrozenFor == nil &&
-		!slices.ContainsFunc(r.log.GetEntriesAfter(r.getApplied().Index()), isAdminEntry)
+func (r *localReplica) canStopForRepair() bool {
+	return r.IsServing() && r.apply.phase != applyRunning && r.GetDescriptor().FrozenFor == nil &&
+		!slices.ContainsFunc(r.GetLog().GetEntriesAfter(r.GetApplied().Index()), replica.IsAdminEntry)
 }
 
 func (p *repairer) watchAttempt() {
 	s, r := p.store, p.stopped
 	switch {
-	case s.replicas.get(r.getRangeID()) != r:
-		s.logger.Info("replaced a replica's damaged data", "range", r.getRangeID())
+	case s.replicas.get(r.GetRangeID()) != r:
+		s.logger.Info("replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks, p.failureCount = nil, 0, 0
-	case s.receiver.isInstalling(r.descriptor()):
-	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.isReceiving(r.getRangeID()):
-		s.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.getRangeID())
+	case s.receiver.isInstalling(r.GetDescriptor()):
+	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.isReceiving(r.GetRangeID()):
+		s.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks = nil, repairRetryTicks
 		p.failureCount++
 		s.forgetReplica(r, 0)
-		s.continueReplica(r, r.state)
+		s.continueReplica(r, r.GetState())
 	}
 }
 
 // continueReplica starts a replica with state, and with the term, vote and log of the stopped one.
 // It drops the entries unless they continue state.
-func (s *Store) continueReplica(stopped *replica, state *wire.RangeState) *replica {
-	log := &stopped.log
+func (s *Store) continueReplica(stopped *localReplica, state *wire.RangeState) *localReplica {
+	log := stopped.GetLog()
 	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
-	r := s.addReplica(state, previous, stopped.fence)
+	r := s.addReplica(state, previous, stopped.GetFence())
 	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
 	return r
 }

@@ -2,44 +2,53 @@ package store
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/google/btree"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
+// busyReplicaTimeout is how long an operation waits for a replica that is applying entries or has an
+// admin entry in flight. Either takes a few round trips.
+const busyReplicaTimeout = time.Second
+
 // replicaSet indexes the local replicas. No two of them share a key.
 type replicaSet struct {
-	byID  map[uint64]*replica
+	byID  map[uint64]*localReplica
 	byKey *btree.BTreeG[replicaItem]
 	// tombstones holds, per range, the highest replica ID that this store has destroyed.
 	tombstones map[uint64]uint32
 	// recoveredLogs holds the logs that were found at boot and have no replica yet. Replaying a
 	// split that was not flushed creates such a replica.
 	recoveredLogs map[raftlog.GroupID]*raftlog.Recovered
+	// changed is signaled when a replica is added, removed or stopped, has applied entries or computed a
+	// checksum, or when its leadership or a member's liveness changes.
+	changed *event.Condition
 }
 
 type replicaItem struct {
 	startKey []byte
-	replica  *replica
+	replica  *localReplica
 }
 
-func newReplicaSet(tombstones map[uint64]uint32, logs map[raftlog.GroupID]*raftlog.Recovered) *replicaSet {
+func newReplicaSet(loop event.Loop, tombstones map[uint64]uint32, logs map[raftlog.GroupID]*raftlog.Recovered) *replicaSet {
 	return &replicaSet{
-		byID: map[uint64]*replica{},
+		byID: map[uint64]*localReplica{},
 		byKey: btree.NewG(16, func(a, b replicaItem) bool {
 			return bytes.Compare(a.startKey, b.startKey) < 0
 		}),
-		tombstones: tombstones, recoveredLogs: logs,
+		tombstones: tombstones, recoveredLogs: logs, changed: event.NewCondition(loop),
 	}
 }
 
-func (s *replicaSet) get(rangeID uint64) *replica { return s.byID[rangeID] }
+func (s *replicaSet) get(rangeID uint64) *localReplica { return s.byID[rangeID] }
 
 // getAndPrefetch is get for a caller that is about to use several fields.
-func (s *replicaSet) getAndPrefetch(rangeID uint64) *replica {
+func (s *replicaSet) getAndPrefetch(rangeID uint64) *localReplica {
 	r := s.byID[rangeID]
 	if r != nil {
 		r.prefetch()
@@ -47,25 +56,27 @@ func (s *replicaSet) getAndPrefetch(rangeID uint64) *replica {
 	return r
 }
 
-func (s *replicaSet) add(r *replica) {
-	s.byID[r.getRangeID()] = r
-	s.byKey.ReplaceOrInsert(replicaItem{r.descriptor().StartKey, r})
+func (s *replicaSet) add(r *localReplica) {
+	s.byID[r.GetRangeID()] = r
+	s.byKey.ReplaceOrInsert(replicaItem{r.GetDescriptor().StartKey, r})
+	s.changed.Signal()
 }
 
-func (s *replicaSet) remove(r *replica, tombstone uint32) {
-	delete(s.byID, r.getRangeID())
-	s.byKey.Delete(replicaItem{startKey: r.descriptor().StartKey})
-	if tombstone > s.tombstones[r.getRangeID()] {
-		s.tombstones[r.getRangeID()] = tombstone
+func (s *replicaSet) remove(r *localReplica, tombstone uint32) {
+	delete(s.byID, r.GetRangeID())
+	s.byKey.Delete(replicaItem{startKey: r.GetDescriptor().StartKey})
+	if tombstone > s.tombstones[r.GetRangeID()] {
+		s.tombstones[r.GetRangeID()] = tombstone
 	}
+	s.changed.Signal()
 }
 
 // list returns all replicas in key order.
-func (s *replicaSet) list() []*replica { return s.listFrom(nil, len(s.byID)) }
+func (s *replicaSet) list() []*localReplica { return s.listFrom(nil, len(s.byID)) }
 
 // listFrom returns up to limit replicas that start at or after startKey.
-func (s *replicaSet) listFrom(startKey []byte, limit int) []*replica {
-	replicas := make([]*replica, 0, min(limit, len(s.byID)))
+func (s *replicaSet) listFrom(startKey []byte, limit int) []*localReplica {
+	replicas := make([]*localReplica, 0, min(limit, len(s.byID)))
 	s.byKey.AscendGreaterOrEqual(replicaItem{startKey: startKey}, func(item replicaItem) bool {
 		replicas = append(replicas, item.replica)
 		return len(replicas) < limit
@@ -73,9 +84,9 @@ func (s *replicaSet) listFrom(startKey []byte, limit int) []*replica {
 	return replicas
 }
 
-func (s *replicaSet) findByKey(key []byte) (found *replica) {
+func (s *replicaSet) findByKey(key []byte) (found *localReplica) {
 	s.byKey.DescendLessOrEqual(replicaItem{startKey: key}, func(item replicaItem) bool {
-		if routing.ContainsKey(item.replica.descriptor(), key) {
+		if routing.ContainsKey(item.replica.GetDescriptor(), key) {
 			found = item.replica
 		}
 		return false
@@ -84,7 +95,7 @@ func (s *replicaSet) findByKey(key []byte) (found *replica) {
 }
 
 // findBefore returns the last replica that starts before key, or nil.
-func (s *replicaSet) findBefore(key []byte) (found *replica) {
+func (s *replicaSet) findBefore(key []byte) (found *localReplica) {
 	s.byKey.DescendLessOrEqual(replicaItem{startKey: key}, func(item replicaItem) bool {
 		if bytes.Compare(item.startKey, key) < 0 {
 			found = item.replica
@@ -94,11 +105,19 @@ func (s *replicaSet) findBefore(key []byte) (found *replica) {
 	return found
 }
 
+// findRouteBefore is findBefore for the replica's route.
+func (s *replicaSet) findRouteBefore(key []byte) *wire.Route {
+	if r := s.findBefore(key); r != nil {
+		return r.GetRoute()
+	}
+	return nil
+}
+
 // findOverlapping returns the replicas that share a key with d.
-func (s *replicaSet) findOverlapping(d *wire.Descriptor) (found []*replica) {
+func (s *replicaSet) findOverlapping(d *wire.Descriptor) (found []*localReplica) {
 	start := d.StartKey
 	if first := s.findByKey(start); first != nil {
-		start = first.descriptor().StartKey
+		start = first.GetDescriptor().StartKey
 	}
 	s.byKey.AscendRange(replicaItem{startKey: start}, replicaItem{startKey: d.EndKey}, func(item replicaItem) bool {
 		found = append(found, item.replica)
@@ -130,7 +149,7 @@ func (s *replicaSet) isReplaying() bool {
 		return false
 	}
 	for _, r := range s.byID {
-		if !r.isStopped && r.getApplied().Index() < r.replayIndex {
+		if !r.IsStopped() && r.GetApplied().Index() < r.replayIndex {
 			return true
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 func newSpan(start, end string) *wire.Descriptor {
@@ -15,12 +18,15 @@ func newSpan(start, end string) *wire.Descriptor {
 }
 
 // newTestSet has the replicas [b, d), [d, f) and [h, k).
-func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*replica) {
-	set := newReplicaSet(map[uint64]uint32{}, logs)
-	var replicas []*replica
+func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*localReplica) {
+	loop := simloop.NewWorld(1).StartProcess("store")
+	environment := &replica.Environment{Clock: loop, Random: loop.Rand()}
+	set := newReplicaSet(loop, map[uint64]uint32{}, logs)
+	var replicas []*localReplica
 	for _, d := range []*wire.Descriptor{newSpan("b", "d"), newSpan("d", "f"), newSpan("h", "k")} {
-		r := &replica{}
-		r.setState(&wire.RangeState{Range: d}, true)
+		r := &localReplica{}
+		assignVoters(d, []*wire.Member{{Id: 1}})
+		r.Start(environment, 1, &wire.RangeState{Range: d}, nil, recovery.Fence{})
 		replicas = append(replicas, r)
 	}
 	for _, index := range []int{2, 0, 1} {
@@ -31,10 +37,10 @@ func newTestSet(logs map[raftlog.GroupID]*raftlog.Recovered) (*replicaSet, []*re
 
 func TestReplicaSetFindsByKeyAndSpan(t *testing.T) {
 	set, replicas := newTestSet(nil)
-	for key, expected := range map[string]*replica{"a": nil, "b": replicas[0], "cz": replicas[0], "d": replicas[1], "f": nil, "k": nil} {
+	for key, expected := range map[string]*localReplica{"a": nil, "b": replicas[0], "cz": replicas[0], "d": replicas[1], "f": nil, "k": nil} {
 		require.Same(t, expected, set.findByKey([]byte(key)), key)
 	}
-	for span, expected := range map[[2]string][]*replica{
+	for span, expected := range map[[2]string][]*localReplica{
 		{"a", "b"}: nil, {"f", "h"}: nil, {"c", "d"}: replicas[:1], {"c", "da"}: replicas[:2], {"g", "i"}: replicas[2:], {"a", "z"}: replicas,
 	} {
 		require.Equal(t, expected, set.findOverlapping(newSpan(span[0], span[1])), span)
@@ -47,24 +53,25 @@ func TestRemoveFreesKeysAndNeverLowersTombstone(t *testing.T) {
 	set, replicas := newTestSet(nil)
 	r := replicas[1]
 	set.remove(r, 7)
-	require.Nil(t, set.get(r.getRangeID()))
+	require.Nil(t, set.get(r.GetRangeID()))
 	require.Nil(t, set.findByKey([]byte("e")))
 
 	set.add(r)
 	set.remove(r, 0)
-	require.Equal(t, map[uint64]uint32{r.getRangeID(): 7}, set.tombstones)
+	require.Equal(t, map[uint64]uint32{r.GetRangeID(): 7}, set.tombstones)
 }
 
 func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
 	child, dead, recovered := raftlog.GroupID{RangeID: 1}, raftlog.GroupID{RangeID: 2}, &raftlog.Recovered{}
 	set, replicas := newTestSet(map[raftlog.GroupID]*raftlog.Recovered{child: recovered, dead: {}})
 	replicas[0].replayIndex = 9
-	replicas[1].replayIndex, replicas[1].isStopped = 9, true
+	replicas[1].replayIndex = 9
+	replicas[1].Stop()
 	require.True(t, set.isReplaying())
 	require.Same(t, recovered, set.claimRecoveredLog(child))
 	require.Nil(t, set.claimRecoveredLog(child))
 
-	replicas[0].applied = routing.NewPosition(1, 9)
+	replicas[0].HandleWritesApplied(&wire.RangeState{AppliedPosition: uint64(routing.NewPosition(1, 9))})
 	require.False(t, set.isReplaying())
 	require.Nil(t, set.claimRecoveredLog(dead))
 }

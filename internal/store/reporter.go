@@ -46,8 +46,8 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	s := r.store
 	if isFirst {
 		for _, replica := range s.replicas.list() {
-			r.changedRanges.Push(replica.getRangeID())
-			r.changedLoads.Push(replica.getRangeID())
+			r.changedRanges.Push(replica.GetRangeID())
+			r.changedLoads.Push(replica.GetRangeID())
 		}
 	}
 	report := &wire.StoreReport{
@@ -57,7 +57,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := s.replicas.get(rangeID); replica != nil {
-			report.Replicas = append(report.Replicas, replica.getRoute())
+			report.Replicas = append(report.Replicas, replica.GetRoute())
 		} else {
 			report.RemovedRangeIds = append(report.RemovedRangeIds, rangeID)
 		}

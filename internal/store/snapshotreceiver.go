@@ -10,14 +10,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
 	maxIncomingSnapshots = 8
 	// snapshotIdleTimeout ends a transfer whose sender has gone silent.
 	snapshotIdleTimeout = 10 * time.Second
-	// installTimeout is how long a complete snapshot waits for the replicas that it replaces.
-	installTimeout = time.Second
 )
 
 var (
@@ -51,7 +50,7 @@ type receivedChunk struct {
 }
 
 // checkInstall returns the local replicas that a snapshot would replace, or why it must not.
-func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*replica, err error) {
+func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*localReplica, err error) {
 	store, d := s.store, offered.Range
 	replicaID := getGroupID(d, store.self.Id).ReplicaID
 	if replicaID <= store.replicas.tombstones[d.RangeId] {
@@ -60,20 +59,20 @@ func (s *snapshotReceiver) checkInstall(offered *wire.RangeState) (replaced []*r
 	replaced = store.replicas.findOverlapping(d)
 	for _, r := range replaced {
 		position := routing.Position(offered.AppliedPosition)
-		isSameReplica := r.getRangeID() == d.RangeId && r.id == replicaID
-		switch absorber := r.getAbsorber(); {
+		isSameReplica := r.GetRangeID() == d.RangeId && r.GetID() == replicaID
+		switch absorber := store.replicas.findAbsorber(r); {
 		case isSameReplica && r == store.repairer.stopped:
-			if position < r.getApplied() { // After a crash, its log would not continue the state.
-				return nil, fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.getApplied())
+			if position < r.GetApplied() { // After a crash, its log would not continue the state.
+				return nil, fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.GetApplied())
 			}
-		case isSameReplica && (position <= r.getApplied() || r.log.Contains(position)):
+		case isSameReplica && (position <= r.GetApplied() || r.GetLog().Contains(position)):
 			// Installing would drop later entries that this replica has acknowledged.
 			return nil, errSnapshotNotNeeded
-		case !isSameReplica && !routing.IsReplicaObsolete(r.descriptor(), store.self.Id, d):
-			return nil, fmt.Errorf("the snapshot overlaps the replica of range %d", r.getRangeID())
+		case !isSameReplica && !routing.IsReplicaObsolete(r.GetDescriptor(), store.self.Id, d):
+			return nil, fmt.Errorf("the snapshot overlaps the replica of range %d", r.GetRangeID())
 		case absorber != nil && !isSameReplica && !slices.Contains(replaced, absorber):
-			return nil, fmt.Errorf("range %d has yet to absorb range %d", absorber.getRangeID(), r.getRangeID())
-		case !r.isIdle():
+			return nil, fmt.Errorf("range %d has yet to absorb range %d", absorber.GetRangeID(), r.GetRangeID())
+		case !r.IsIdle():
 			err = errReplicaBusy
 		}
 	}
@@ -183,34 +182,29 @@ func (s *snapshotReceiver) serve(c call, transfer *incomingSnapshot, work func()
 }
 
 func (s *snapshotReceiver) installWhenIdle(c call, transfer *incomingSnapshot) {
-	refuse := func(err error) {
-		refuseSnapshot(c, transfer.state, err)
-		s.discard(transfer)
-	}
 	transfer.isBusy = true
-	s.store.pollUntil(s.store.loop.Now()+installTimeout, func() bool {
-		replaced, err := s.checkInstall(transfer.state)
-		switch {
-		case errors.Is(err, errReplicaBusy):
-			return false
-		case err != nil:
-			refuse(err)
-		default:
+	s.store.replicas.changed.Wait(s.store.loop.Now()+busyReplicaTimeout, func() bool {
+		_, err := s.checkInstall(transfer.state)
+		return !errors.Is(err, errReplicaBusy)
+	}, func(bool) {
+		if replaced, err := s.checkInstall(transfer.state); err != nil {
+			refuseSnapshot(c, transfer.state, err)
+			s.discard(transfer)
+		} else {
 			s.install(c, transfer, replaced)
 		}
-		return true
-	}, func() { refuse(errReplicaBusy) })
+	})
 }
 
-func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced []*replica) {
+func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced []*localReplica) {
 	store, d := s.store, transfer.state.Range
 	transfer.isInstalling = true
 	var descriptors []*wire.Descriptor
-	var previous *replica
+	var previous *localReplica
 	fence := store.getFenceOfNewReplica(d)
 	for _, r := range replaced {
 		r.stop()
-		descriptors = append(descriptors, r.descriptor())
+		descriptors = append(descriptors, r.GetDescriptor())
 		if r.getGroupID() == getGroupID(d, store.self.Id) {
 			previous = r
 		}
@@ -220,16 +214,16 @@ func (s *snapshotReceiver) install(c call, transfer *incomingSnapshot, replaced 
 		transfer.state, transfer.writer = transfer.writer.State(), nil
 		s.discard(transfer)
 		for _, r := range replaced {
-			tombstone := r.getTombstone(d)
-			if r.getRangeID() == d.RangeId {
+			tombstone := replica.RangeTombstone
+			if r.GetRangeID() == d.RangeId {
 				tombstone = 0 // the new replica outranks the old one, or is the same
 			}
 			store.forgetReplica(r, tombstone)
 		}
 		if previous != nil {
-			store.continueReplica(previous, transfer.state).resetLeaderTimeout()
+			store.continueReplica(previous, transfer.state).ResetLeaderTimeout()
 		} else {
-			store.addReplica(transfer.state, nil, fence).resetLeaderTimeout()
+			store.addReplica(transfer.state, nil, fence).ResetLeaderTimeout()
 		}
 		store.metrics.snapshots.Inc()
 		c.Reply(&wire.Message{})

@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
@@ -29,8 +30,6 @@ const (
 	snapshotCallTimeout = time.Minute
 	// snapshotRetryDelay follows a failed transfer.
 	snapshotRetryDelay = 200 * time.Millisecond
-	// splitGracePeriod is how long a voter of a new range is left to apply the split itself.
-	splitGracePeriod = 500 * time.Millisecond
 )
 
 // snapshotSender streams applied state to replicas that are missing or behind the log's start.
@@ -46,7 +45,7 @@ type snapshotSender struct {
 }
 
 type outgoingSnapshot struct {
-	replica  *replica
+	replica  *localReplica
 	target   *wire.Replica
 	snapshot *apply.Snapshot
 	peer     *rpc.Peer
@@ -60,23 +59,12 @@ type outgoingSnapshot struct {
 	hasSentAll, isFinished, isTaken bool
 }
 
-// handleMissing reacts to a notice that the store of member has no replica of the range.
-func (r *replica) handleMissing(member *wire.Replica) {
-	if member == nil {
-		return
-	}
-	r.wake()
-	if member.Role == roleLearner || r.store.loop.Now()-r.createdAt >= splitGracePeriod {
-		r.store.sender.request(r, member.Id)
-	}
-}
-
-func (s *snapshotSender) request(r *replica, replicaID uint32) {
-	target := routing.FindReplica(r.descriptor(), replicaID)
+func (s *snapshotSender) request(r *localReplica, replicaID uint32) {
+	target := routing.FindReplica(r.GetDescriptor(), replicaID)
 	isSame := func(other *outgoingSnapshot) bool { return other.replica == r && other.target.Id == replicaID }
 	switch {
 	case slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
-	case s.takeDelivered(isSame, r.log.GetBase().Index()):
+	case s.takeDelivered(isSame, r.GetLog().GetBase().Index()):
 		r.reportSnapshot(replicaID, true)
 	case target == nil || len(s.queued) >= maxQueuedSnapshots:
 		r.reportSnapshot(replicaID, false)
@@ -100,21 +88,18 @@ func (s *snapshotSender) takeDelivered(isSame func(*outgoingSnapshot) bool, base
 }
 
 // getTruncationLimit returns the highest index that r's log can forget without wasting a transfer.
-func (s *snapshotSender) getTruncationLimit(r *replica) uint64 {
-	limit := r.getApplied().Index()
+func (s *snapshotSender) getTruncationLimit(r *localReplica) uint64 {
+	limit := r.GetApplied().Index()
 	for _, transfer := range slices.Concat(s.running, s.delivered) {
-		if transfer.replica == r && transfer.lastIndex >= r.log.GetBase().Index() {
+		if transfer.replica == r && transfer.lastIndex >= r.GetLog().GetBase().Index() {
 			limit = min(limit, transfer.lastIndex)
 		}
 	}
 	return limit
 }
 
-func (r *replica) reportSnapshot(replicaID uint32, isInstalled bool) {
-	if !r.isStopped {
-		r.raft.FinishSnapshot(replicaID, isInstalled)
-		r.wake()
-	}
+func (r *localReplica) reportSnapshot(replicaID uint32, isInstalled bool) {
+	r.execute(r.HandleSnapshotSent(replicaID, isInstalled))
 }
 
 func canStartTransfer(runningCount, retainedMemTableCount int) bool {
@@ -125,18 +110,18 @@ func (s *snapshotSender) startTransfers() {
 	for len(s.queued) > 0 && canStartTransfer(len(s.running), s.store.engine.GetStatus().RetainedMemTableCount) {
 		transfer := s.queued[0]
 		s.queued = slices.Delete(s.queued, 0, 1)
-		if transfer.replica.isStopped || !s.store.peers.IsLive(transfer.target.Store.Id) {
+		if transfer.replica.IsStopped() || !s.store.peers.IsLive(transfer.target.Store.Id) {
 			transfer.replica.reportSnapshot(transfer.target.Id, false)
 			continue
 		}
 		s.running = append(s.running, transfer)
 		transfer.peer = rpc.NewPeer(s.store.loop, transfer.target.Store.Address)
-		rangeID := transfer.replica.getRangeID()
+		rangeID := transfer.replica.GetRangeID()
 		s.store.workers.Run(func() (err error) {
 			transfer.snapshot, err = s.store.machine.NewSnapshot(rangeID)
 			return err
 		}, func(err error) {
-			if err == nil && transfer.replica.isStopped {
+			if err == nil && transfer.replica.IsStopped() {
 				// A view that overlaps the install of another snapshot may lack all keys.
 				err = errors.New("the replica stopped while its view was created")
 			}
@@ -181,7 +166,7 @@ func (s *snapshotSender) sendChunk(transfer *outgoingSnapshot) {
 		chunk, err = transfer.snapshot.NextChunk(s.store.config.SnapshotChunkBytes)
 		return err
 	}, func(err error) {
-		if err == nil && routing.FindReplica(transfer.replica.descriptor(), transfer.target.Id) == nil {
+		if err == nil && routing.FindReplica(transfer.replica.GetDescriptor(), transfer.target.Id) == nil {
 			err = errors.New("the receiver was removed from the range")
 		}
 		transfer.isReading = false
@@ -200,9 +185,9 @@ func (s *snapshotSender) sendChunk(transfer *outgoingSnapshot) {
 // running replica can apply, or where the log has been truncated.
 func (t *outgoingSnapshot) takeLogTail() (tail []byte) {
 	r := t.replica
-	for t.lastIndex >= r.log.GetBase().Index() && t.lastIndex < r.getApplied().Index() && len(tail) < maxLogTailBytes {
-		entry := r.log.GetEntriesAfter(t.lastIndex)[0]
-		if isAdminEntry(entry) {
+	for t.lastIndex >= r.GetLog().GetBase().Index() && t.lastIndex < r.GetApplied().Index() && len(tail) < maxLogTailBytes {
+		entry := r.GetLog().GetEntriesAfter(t.lastIndex)[0]
+		if replica.IsAdminEntry(entry) {
 			break
 		}
 		tail = apply.AppendTailEntry(tail, entry.Position, entry.Data[min(1, len(entry.Data)):])
@@ -224,7 +209,7 @@ func (s *snapshotSender) finish(transfer *outgoingSnapshot, err error) {
 	isInstalled, delay := true, time.Duration(0)
 	if err != nil {
 		isInstalled, delay = false, snapshotRetryDelay
-		s.store.logger.Debug("a snapshot failed", "range", transfer.replica.getRangeID(), "to", transfer.target.Store.Address, "error", err)
+		s.store.logger.Debug("a snapshot failed", "range", transfer.replica.GetRangeID(), "to", transfer.target.Store.Address, "error", err)
 	}
 	s.store.loop.After(delay, func() {
 		s.running = slices.DeleteFunc(s.running, func(other *outgoingSnapshot) bool { return other == transfer })

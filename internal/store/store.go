@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 
@@ -14,8 +13,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
-	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/worker"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -49,6 +48,7 @@ type Store struct {
 	log         *logWriter
 	checkpoints *checkpointer
 	scheduler   *scheduler
+	confirmer   *confirmer
 	proposer    *proposer
 	applier     *applier
 	preVotes    *preVoteBuffer
@@ -63,8 +63,9 @@ type Store struct {
 	reporter    *reporter
 	controllers *controllerHost
 
-	// entryBuffer is memory for the entries of the Raft message that is being handled.
-	entryBuffer []raft.Entry
+	// replicaEnvironment and executor are the inputs and the output of every replica.
+	replicaEnvironment *replica.Environment
+	executor           executor
 
 	tickCount  int
 	onDrained  func()
@@ -87,18 +88,19 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, machine: disk.machine, calls: rpc.NewPool(loop),
 	}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
-	s.replicas = newReplicaSet(disk.Tombstones, disk.groups)
+	s.replicas = newReplicaSet(loop, disk.Tombstones, disk.groups)
 	s.peers = s.newPeerTracker(disk.log.GetPeerMarks())
 	s.log = newLogWriter(s, disk.log, disk.bootMark)
 	s.checkpoints = &checkpointer{store: s}
-	s.scheduler = newScheduler(loop, s.metrics.awakeReplicas)
+	s.scheduler = &scheduler{awakeReplicas: s.metrics.awakeReplicas}
+	s.confirmer = newConfirmer(loop)
 	s.proposer = newProposer(s)
 	s.applier = newApplier(s)
 	s.preVotes = &preVoteBuffer{store: s}
 	s.reader = newReader(s)
 	s.sender = &snapshotSender{store: s}
 	s.receiver = &snapshotReceiver{store: s}
-	s.rangeIDs = newRangeIDAllocator(s, disk.log.GetRangeIDEpoch())
+	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
 	s.load = newLoadMonitor(s)
 	s.disk = newDiskMonitor(s)
 	s.compactor = &compactor{store: s}
@@ -117,6 +119,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 		OnResponse:    s.reporter.handleResponse,
 	})
 	s.recovery = recovery.NewCollector(loop, recoveryHost{s}, countTicks(config.DeadTimeout))
+	s.replicaEnvironment, s.executor = s.newReplicaEnvironment(), s.execute
 	s.openReplicas(disk.Ranges)
 	s.scheduleTicks()
 	return s, nil
@@ -179,7 +182,7 @@ func (s *Store) IsReady() bool {
 // must not modify them.
 func (s *Store) ListDescriptors() (descriptors []*wire.Descriptor) {
 	for _, r := range s.replicas.list() {
-		descriptors = append(descriptors, r.descriptor())
+		descriptors = append(descriptors, r.GetDescriptor())
 	}
 	return descriptors
 }
@@ -194,18 +197,8 @@ func (s *Store) Drain(done func()) {
 	s.link.Expedite()
 }
 
-func (s *Store) transferLeaderships() {
-	isDone := true
-	for _, r := range s.replicas.list() {
-		if r.leader == nil {
-			continue
-		}
-		if successor := r.leader.chooseSuccessor(0); successor != nil {
-			r.leader.transferTo(successor)
-			isDone = false
-		}
-	}
-	if isDone {
+func (s *Store) continueDrain() {
+	if s.transferLeaderships(func(l *leadership) *wire.Replica { return l.ChooseSuccessor(0) }) == 0 {
 		done := s.onDrained
 		s.onDrained = nil
 		done()
@@ -243,6 +236,7 @@ func (s *Store) halt() {
 	for _, r := range s.replicas.list() {
 		r.stop()
 	}
+	s.replicas.changed.CancelWaiters()
 	s.link.Close()
 	s.announcer.Close()
 	s.calls.Close()
@@ -265,17 +259,5 @@ func (s *Store) handleWorkFailure(err error) {
 		s.retire(fmt.Sprintf("the data is damaged: %v", err))
 	} else {
 		s.fail(err)
-	}
-}
-
-// pollUntil calls attempt now and then every few milliseconds until it returns true. If deadline
-// passes first, it calls onTimeout. It serves the rare operations that wait for a replica.
-func (s *Store) pollUntil(deadline time.Duration, attempt func() bool, onTimeout func()) {
-	switch {
-	case s.workers.IsHalted() || attempt():
-	case s.loop.Now() >= deadline:
-		onTimeout()
-	default:
-		s.loop.After(5*time.Millisecond, func() { s.pollUntil(deadline, attempt, onTimeout) })
 	}
 }

@@ -39,7 +39,8 @@ func (s *Store) tick(isCurrent bool) {
 	s.preVotes.tick()
 	s.peers.Tick()
 	if isCurrent {
-		s.scheduler.tick()
+		s.replicaEnvironment.StartTick()
+		s.scheduler.tick(s.tickReplica)
 	}
 	s.tickRecovery()
 	s.proposer.tick()
@@ -49,6 +50,18 @@ func (s *Store) tick(isCurrent bool) {
 	s.compactor.tick()
 	s.repairer.tick()
 	if s.onDrained != nil {
-		s.transferLeaderships()
+		s.continueDrain()
 	}
+}
+
+func (s *Store) tickReplica(r *localReplica) {
+	if l := r.leader; l != nil {
+		s.proposer.expireWrites(l)
+		s.reporter.markBlocking(l.gateMonitor.Tick(l.gate))
+	}
+	r.execute(r.Tick(r.hasWaitingRequests()))
+	if r.leader != nil && !r.NeedsTicks() {
+		r.leader.writes.releaseMemory()
+	}
+	s.reader.retryWaitingReads(r)
 }

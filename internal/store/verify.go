@@ -17,33 +17,30 @@ type checksumResult struct {
 }
 
 // handleVerify makes every replica compute a checksum at one log position, and compares them.
-func (l *leadership) handleVerify(c call) {
+func (s *Store) handleVerify(c call, l *leadership) {
 	r := l.replica
 	if r.checksum != nil && r.checksum.report == nil {
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.getRangeID())
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being verified", r.GetRangeID())
 		return
 	}
-	command := l.newCommand()
-	command.ComputesChecksum = true
-	l.change = &proposedChange{index: r.log.GetLastIndex() + 1, call: c, onApplied: func() { r.compareChecksums(c) }}
-	l.propose(command)
+	l.execute(l.Verify(c))
 }
 
 // computeChecksum must be called before the replica applies another entry.
-func (r *replica) computeChecksum() {
-	s := r.store
-	if r.getApplied().Index() <= r.replayIndex {
+func (s *Store) computeChecksum(r *localReplica) {
+	if r.GetApplied().Index() <= r.replayIndex {
 		return // nobody waits for an entry from before the boot
 	}
-	result := &checksumResult{position: r.getApplied()}
+	result := &checksumResult{position: r.GetApplied()}
 	report := &zephyrv1.ReplicaChecksum{Address: s.self.Address}
 	finish := func(err error) {
 		if result.report = report; err != nil {
 			report.Error = err.Error()
 		}
+		s.replicas.changed.Signal()
 	}
 	r.checksum = result
-	snapshot, err := s.machine.NewSnapshot(r.getRangeID())
+	snapshot, err := s.machine.NewSnapshot(r.GetRangeID())
 	if err != nil {
 		finish(err)
 		return
@@ -55,13 +52,13 @@ func (r *replica) computeChecksum() {
 	}, finish)
 }
 
-func (r *replica) compareChecksums(c call) {
-	s, d := r.store, r.descriptor()
+func (s *Store) compareChecksums(r *localReplica, c call) {
+	d := r.GetDescriptor()
 	response := &zephyrv1.VerifyResponse{Replicas: make([]*zephyrv1.ReplicaChecksum, len(d.Replicas))}
 	// Replicas get most of the time, so that the caller still learns which one was silent.
 	timeout := (c.Deadline - s.loop.Now()) * 9 / 10
 	request := wrapStoreRequest(&wire.StoreRequest{
-		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.state.AppliedPosition}},
+		RangeId: d.RangeId, Operation: &wire.StoreRequest_GetChecksum{GetChecksum: &wire.GetChecksum{Position: r.GetState().AppliedPosition}},
 	})
 	for index, member := range d.Replicas {
 		s.calls.GetMember(member.Store).Call(request, timeout, func(reply *wire.Message) {
@@ -80,21 +77,23 @@ func (r *replica) compareChecksums(c call) {
 	}
 }
 
-func (r *replica) handleGetChecksum(c call, position routing.Position) {
-	r.store.pollUntil(c.Deadline, func() bool {
-		hasResult := r.checksum != nil && r.checksum.position == position
+func (s *Store) handleGetChecksum(c call, r *localReplica, position routing.Position) {
+	isStarted := func() bool { return r.checksum != nil && r.checksum.position == position }
+	s.replicas.changed.Wait(c.Deadline, func() bool {
+		if isStarted() {
+			return r.checksum.report != nil
+		}
+		return r.IsStopped() || r.GetApplied() >= position
+	}, func(isDecided bool) {
 		switch {
-		case hasResult && r.checksum.report != nil:
+		case !isDecided:
+			c.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the replica computed no checksum at position %s in time", position)
+		case !isStarted():
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica has no checksum at position %s", position)
+		default:
 			c.Reply(&wire.Message{Body: &wire.Message_VerifyResponse{VerifyResponse: &zephyrv1.VerifyResponse{
 				Replicas: []*zephyrv1.ReplicaChecksum{r.checksum.report},
 			}}})
-		case !hasResult && (r.isStopped || r.getApplied() >= position):
-			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica has no checksum at position %s", position)
-		default:
-			return false
 		}
-		return true
-	}, func() {
-		c.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the replica computed no checksum at position %s in time", position)
 	})
 }

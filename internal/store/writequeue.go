@@ -1,10 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 const (
@@ -38,9 +40,9 @@ func (q *writeQueue) releaseMemory() {
 
 // findProposal returns the writes that this leader proposed at index, or nil.
 func (q *writeQueue) findProposal(index uint64) *proposal {
-	for _, p := range q.proposals {
-		if p.index == index {
-			return p.proposal
+	for _, entry := range q.proposals {
+		if entry.index == index {
+			return entry.proposal
 		}
 	}
 	return nil
@@ -48,43 +50,41 @@ func (q *writeQueue) findProposal(index uint64) *proposal {
 
 // findCommand is findProposal for its command.
 func (q *writeQueue) findCommand(index uint64) *wire.Command {
-	if p := q.findProposal(index); p != nil {
-		return &p.command
+	if entry := q.findProposal(index); entry != nil {
+		return &entry.command
 	}
 	return nil
 }
 
-func (l *leadership) enqueueWrites(batch *writeBatch) {
+func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {
 	l.writes.pending = append(l.writes.pending, batch)
-	l.replica.wake()
-	l.replica.store.proposer.schedule(l)
+	p.schedule(l)
 }
 
-func (l *leadership) proposeWrites() {
+func (p *proposer) proposeWrites(l *leadership) {
 	q, r := &l.writes, l.replica
-	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.canPropose() {
-		p := proposalPool.Get().(*proposal)
-		l.stampCommand(&p.command)
+	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.CanPropose() {
+		entry := proposalPool.Get().(*proposal)
 		batchCount := 0
 		for byteCount := 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
-			byteCount += l.addToProposal(p, q.pending[batchCount])
+			byteCount += p.addToProposal(l, entry, q.pending[batchCount])
 		}
 		q.pending = slices.Delete(q.pending, 0, batchCount)
-		if len(p.batches) == 0 {
-			p.recycle()
+		if len(entry.batches) == 0 {
+			entry.recycle()
 			continue
 		}
-		q.proposals = append(q.proposals, indexedProposal{p, r.log.GetLastIndex() + 1})
-		l.propose(&p.command)
+		q.proposals = append(q.proposals, indexedProposal{entry, r.GetLog().GetLastIndex() + 1})
+		l.execute(l.Propose(&entry.command))
 	}
 }
 
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers
 // a batch that has nothing left to propose.
-func (l *leadership) addToProposal(p *proposal, batch *writeBatch) (byteCount int) {
-	s, d := l.replica.store, l.replica.getSummary()
+func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBatch) (byteCount int) {
+	s, d := p.store, l.replica.GetSummary()
 	if d.FrozenFor != nil || slices.ContainsFunc(batch.writes, func(write *wire.Write) bool { return !routing.ContainsKey(d, write.Key) }) {
-		l.redirectWrites(batch, wire.Code_CODE_RANGE_MISMATCH)
+		p.redirectWrites(l, batch, wire.Code_CODE_RANGE_MISMATCH)
 		return 0
 	}
 	wallTime := s.loop.WallTime()
@@ -93,84 +93,88 @@ func (l *leadership) addToProposal(p *proposal, batch *writeBatch) (byteCount in
 			continue
 		}
 		if write.RequestHashLow|write.RequestHashHigh != 0 {
-			if s.proposer.inFlight.Get(write.RequestHashLow) {
+			if p.inFlight.Get(write.RequestHashLow) {
 				batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 				continue
 			}
 			if batch.results[index] = s.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
 				continue
 			}
-			s.proposer.inFlight.Set(write.RequestHashLow, true)
+			p.inFlight.Set(write.RequestHashLow, true)
 		}
-		p.command.Writes = append(p.command.Writes, write)
+		entry.command.Writes = append(entry.command.Writes, write)
 		byteCount += len(write.Key) + len(write.Body) + 1
 		s.load.recordWrite(l, write.Key)
 	}
 	if byteCount == 0 {
-		s.proposer.reply(batch, 0, 0)
+		p.reply(batch, 0, 0)
 		batch.recycle()
 	} else {
-		p.batches = append(p.batches, batch)
+		entry.batches = append(entry.batches, batch)
 	}
 	return byteCount
 }
 
-// finishWrites answers the oldest proposal, which has been applied with the given results.
-func (l *leadership) finishWrites(position routing.Position, results []*wire.WriteResult) {
-	q, s := &l.writes, l.replica.store
-	p := q.proposals[0]
+// finishWrites answers the oldest proposal, which has been applied at position.
+func (p *proposer) finishWrites(l *leadership, position routing.Position, outcome *apply.Outcome) {
+	if outcome.IsRejected {
+		panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", l.replica.GetRangeID(), position))
+	}
+	results := outcome.Results
+	q, s := &l.writes, p.store
+	entry := q.proposals[0]
 	q.proposals = slices.Delete(q.proposals, 0, 1)
-	for index, write := range p.command.Writes {
-		s.proposer.inFlight.Set(write.RequestHashLow, false)
-		s.proposer.throttle.correctCharge(write, results[index])
+	for index, write := range entry.command.Writes {
+		p.inFlight.Set(write.RequestHashLow, false)
+		p.throttle.correctCharge(write, results[index])
 	}
 	s.metrics.writes.Add(float64(len(results)))
-	for _, batch := range p.batches {
+	for _, batch := range entry.batches {
 		for index := range batch.results {
 			if batch.results[index] == nil {
 				batch.results[index], results = results[0], results[1:]
 			}
 		}
-		s.proposer.reply(batch, p.command.WitnessEpoch, position)
+		p.reply(batch, entry.command.WitnessEpoch, position)
 		if batch.onApplied != nil {
 			batch.onApplied()
 		}
 	}
-	p.recycle()
+	entry.recycle()
 }
 
 // redirectWrites refuses a batch that is in no entry.
-func (l *leadership) redirectWrites(batch *writeBatch, code wire.Code) {
-	s := l.replica.store
-	s.redirect(batch.call, code, l.replica.getRangeID(), getWriteKeys(batch.writes)...)
-	s.proposer.release(batch)
+func (p *proposer) redirectWrites(l *leadership, batch *writeBatch, code wire.Code) {
+	s := p.store
+	s.redirect(batch.call, code, l.replica.GetRangeID(), getWriteKeys(batch.writes)...)
+	p.release(batch)
 }
 
 // expireWrites drops the queued batches whose callers no longer wait.
-func (l *leadership) expireWrites() {
-	s := l.replica.store
+func (p *proposer) expireWrites(l *leadership) {
+	s := p.store
 	l.writes.pending = slices.DeleteFunc(l.writes.pending, func(batch *writeBatch) bool {
 		isExpired := batch.onApplied == nil && batch.call.Deadline <= s.loop.Now()
 		if isExpired {
 			batch.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
-			s.proposer.release(batch)
+			p.release(batch)
 		}
 		return isExpired
 	})
 }
 
-func (l *leadership) failWrites() {
-	for _, p := range l.writes.proposals {
-		for _, write := range p.command.Writes {
-			l.replica.store.proposer.inFlight.Set(write.RequestHashLow, false)
+func (p *proposer) failWrites(l *leadership) {
+	for _, entry := range l.writes.proposals {
+		for _, write := range entry.command.Writes {
+			p.inFlight.Set(write.RequestHashLow, false)
 		}
-		for _, batch := range p.batches {
+		for _, batch := range entry.batches {
 			batch.call.Fail(wire.Code_CODE_UNAVAILABLE, "the range lost its leader while the write was in flight")
-			l.replica.store.proposer.release(batch)
+			p.release(batch)
 		}
 	}
 	for _, batch := range l.writes.pending {
-		l.redirectWrites(batch, wire.Code_CODE_NOT_LEADER)
+		p.redirectWrites(l, batch, wire.Code_CODE_NOT_LEADER)
 	}
 	l.writes = writeQueue{}
 }

@@ -1273,7 +1273,9 @@ func (x *Recover) GetWitnesses() []*Member {
 
 // InspectReplica goes to any store and is answered with a RangeState.
 type InspectReplica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer waits until the replica has applied this generation, or until the call's timeout.
+	MinGeneration uint64 `protobuf:"varint,1,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,6 +1308,13 @@ func (x *InspectReplica) ProtoReflect() protoreflect.Message {
 // Deprecated: Use InspectReplica.ProtoReflect.Descriptor instead.
 func (*InspectReplica) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *InspectReplica) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
 }
 
 // GetChecksum is answered with a VerifyResponse that has one replica.
@@ -1717,8 +1726,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x06Verify\"o\n" +
 	"\aRecover\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\"\x10\n" +
-	"\x0eInspectReplica\")\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\"7\n" +
+	"\x0eInspectReplica\x12%\n" +
+	"\x0emin_generation\x18\x01 \x01(\x04R\rminGeneration\")\n" +
 	"\vGetChecksum\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\x80\x01\n" +
 	"\rOfferSnapshot\x12\x1e\n" +

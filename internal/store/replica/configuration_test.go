@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"testing"
@@ -45,7 +45,7 @@ func TestRaftMembersHaveTheHalvesOfTheirRoles(t *testing.T) {
 
 func TestConfigurationIsUnappliedFromItsCommitOn(t *testing.T) {
 	for roles, expected := range map[string]bool{"vvvl": false, "vvv": true, "vvoi": true} {
-		r := &replica{state: &wire.RangeState{Range: parseRoles("vvvl")}}
+		r := &Replica{state: &wire.RangeState{Range: parseRoles("vvvl")}}
 		r.log.changes = []loggedChange{{7, &wire.Change{Range: parseRoles(roles)}}}
 		r.log.Commit = 6
 		require.False(t, r.hasUnappliedConfiguration(), roles)

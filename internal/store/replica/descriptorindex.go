@@ -1,10 +1,9 @@
-package store
+package replica
 
 import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -20,7 +19,7 @@ type descriptorIndex struct {
 	hasAbsentVoter bool
 	isSettled      bool
 	// These back addresses and the keys, if they are large enough.
-	addressStorage [minReplicaCount]memberAddress
+	addressStorage [MinVoterCount]memberAddress
 	keyStorage     [128]byte
 }
 
@@ -48,31 +47,3 @@ func (x *descriptorIndex) findStoreID(replicaID uint32) uint32 {
 	}
 	return 0
 }
-
-// prefetchGroupSize is how many items a loop prefetches together.
-const prefetchGroupSize = 16
-
-// prefetchReplicas prepares for iteration index of a loop over items. getReplica may return nil.
-func prefetchReplicas[T any](items []T, index int, getReplica func(item *T) *replica) {
-	if index%prefetchGroupSize != 0 {
-		return
-	}
-	var replicas [prefetchGroupSize]*replica
-	for offset := range min(prefetchGroupSize, len(items)-index) {
-		if replicas[offset] = getReplica(&items[index+offset]); replicas[offset] != nil {
-			replicas[offset].prefetch()
-		}
-	}
-	for _, r := range &replicas {
-		if r == nil {
-			continue
-		}
-		if r.log.Prefetch(); r.leader != nil {
-			prefetch.ForWrite(r.leader)
-		}
-	}
-}
-
-func getListedReplica(item **replica) *replica { return *item }
-
-func (r *replica) prefetch() { prefetch.ForWrite(r) }

@@ -1,10 +1,11 @@
-package store
+package replica
 
 import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // A replica that restarts needs evidence from every voter that it may have formed a quorum with, so
@@ -22,22 +23,22 @@ import (
 // first returns. It waits until that store answers, with any disk, or an operator removes it.
 
 // isIgnored reports whether the votes and acknowledgements of a replica must not reach Raft's count.
-func (r *replica) isIgnored(replicaID uint32) bool {
+func (r *Replica) isIgnored(replicaID uint32) bool {
 	if !r.mayHaveAbsentVoter() {
 		return false
 	}
 	isAbsent := false
-	for d := range r.log.listDescriptors(r.descriptor()) {
+	for d := range r.log.listDescriptors(r.GetDescriptor()) {
 		isAbsent = isAbsent || routing.FindReplica(d, replicaID).GetIsAbsent()
 	}
 	return isAbsent && !r.hasLostVoter()
 }
 
-func (r *replica) mayHaveAbsentVoter() bool { return r.index.hasAbsentVoter || len(r.log.changes) > 0 }
+func (r *Replica) mayHaveAbsentVoter() bool { return r.index.hasAbsentVoter || len(r.log.changes) > 0 }
 
-func (r *replica) hasLostVoter() bool {
-	for d := range r.log.listDescriptors(r.descriptor()) {
-		if routing.HasLostVoter(d, r.store.recovery.IsLost) {
+func (r *Replica) hasLostVoter() bool {
+	for d := range r.log.listDescriptors(r.GetDescriptor()) {
+		if routing.HasLostVoter(d, r.env.IsLost) {
 			return true
 		}
 	}
@@ -45,8 +46,8 @@ func (r *replica) hasLostVoter() bool {
 }
 
 // updateAbsences proposes a descriptor that matches the voters' liveness.
-func (l *leadership) updateAbsences() {
-	r, peers := l.replica, l.replica.store.peers
+func (l *Leader) updateAbsences() {
+	r, peers := l.replica, l.replica.env.Peers
 	if r.log.Commit < r.log.GetLastIndex() {
 		r.raft.AdvanceCommit() // An absent voter counts if another has been lost since.
 		r.handleRaftChanges()
@@ -54,7 +55,7 @@ func (l *leadership) updateAbsences() {
 	if !r.index.hasAbsentVoter && r.areAllMembersLive() {
 		return
 	}
-	d := r.descriptor()
+	d := r.GetDescriptor()
 	// One change never both ends an absence and starts another. Until it is applied, both voters would
 	// be ignored, and it could not commit.
 	isOutdated := func(member *wire.Replica) bool { return member.IsAbsent && peers.IsLive(member.Store.Id) }
@@ -64,33 +65,38 @@ func (l *leadership) updateAbsences() {
 		}
 	}
 	// A frozen range must stay in the generation that its merge names.
-	if !slices.ContainsFunc(d.Replicas, isOutdated) || d.FrozenFor != nil || !r.hasLiveQuorum() || !l.canPropose() {
+	if !slices.ContainsFunc(d.Replicas, isOutdated) || d.FrozenFor != nil || !r.HasLiveQuorum() || !l.CanPropose() {
 		return
 	}
 	next := l.newDescriptor()
 	for _, member := range next.Replicas {
 		member.IsAbsent = member.IsAbsent != isOutdated(member)
 	}
-	l.proposeChange(call{}, &wire.Change{Range: next})
+	l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 }
 
-// listBlockingVoters returns, once per range, the stores that are down while their range has a
-// live quorum only if it counts absent voters.
-func (s *Store) listBlockingVoters() (stores []*wire.Member) {
-	isLive := func(member *wire.Replica) bool { return s.peers.IsLive(member.Store.Id) }
-	for _, r := range s.scheduler.ticking {
-		if !r.mayHaveAbsentVoter() {
+// HandleLongDown lets a leader record the absence of the store with storeID.
+func (r *Replica) HandleLongDown(storeID uint32) Actions {
+	if r.leader != nil && routing.FindReplicaOnStore(r.GetDescriptor(), storeID) != nil {
+		r.wake()
+	}
+	return r.getActions()
+}
+
+// ListBlockingVoters returns the stores that are down while the range has a live quorum only if it
+// counts absent voters.
+func (r *Replica) ListBlockingVoters() (stores []*wire.Member) {
+	if !r.mayHaveAbsentVoter() {
+		return nil
+	}
+	for d := range r.log.listDescriptors(r.GetDescriptor()) {
+		if !slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent) || !routing.HasQuorum(d, r.isLive) ||
+			routing.HasQuorum(d, func(member *wire.Replica) bool { return r.isLive(member) && !member.IsAbsent }) {
 			continue
 		}
-		for d := range r.log.listDescriptors(r.descriptor()) {
-			if !slices.ContainsFunc(d.Replicas, (*wire.Replica).GetIsAbsent) || !routing.HasQuorum(d, isLive) ||
-				routing.HasQuorum(d, func(member *wire.Replica) bool { return isLive(member) && !member.IsAbsent }) {
-				continue
-			}
-			for _, member := range d.Replicas {
-				if routing.IsVoter(member) && !member.IsAbsent && !isLive(member) && member.Store.Id != s.self.Id {
-					stores = append(stores, member.Store)
-				}
+		for _, member := range d.Replicas {
+			if routing.IsVoter(member) && !member.IsAbsent && !r.isLive(member) && member.Store.Id != r.storeID {
+				stores = append(stores, member.Store)
 			}
 		}
 	}

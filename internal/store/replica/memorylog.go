@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"iter"
@@ -48,10 +48,10 @@ func (l *memoryLog) recordChanges(entries []raft.Entry) {
 	for _, entry := range entries {
 		index := entry.Position.Index()
 		l.changes = slices.DeleteFunc(l.changes, func(c loggedChange) bool { return c.index >= index })
-		if !isAdminEntry(entry) {
+		if !IsAdminEntry(entry) {
 			continue
 		}
-		if change := mustDecodeCommand(entry).GetChange(); change != nil {
+		if change := MustDecodeCommand(entry).GetChange(); change != nil {
 			l.changes = append(l.changes, loggedChange{index, change})
 		}
 	}

@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"fmt"
@@ -28,27 +28,23 @@ func encodeCommand(command *wire.Command) []byte {
 	return data
 }
 
-func isAdminEntry(entry raft.Entry) bool {
+// IsAdminEntry reports whether entry has a command other than writes, which is applied alone.
+func IsAdminEntry(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
-// decodeCommand returns the command of entry, or nil for an empty entry. Writes share the
-// entry's memory. A descriptor outlives the entry, so it is copied.
-func decodeCommand(entry raft.Entry) (*wire.Command, error) {
-	return decodeCommandInto(&wire.Command{}, entry)
-}
-
-// mustDecodeCommand is decodeCommand for the loop. A checksum has covered entry since a leader encoded it.
-func mustDecodeCommand(entry raft.Entry) *wire.Command {
-	command, err := decodeCommand(entry)
+// MustDecodeCommand is DecodeCommand for the loop. A checksum has covered entry since a leader encoded it.
+func MustDecodeCommand(entry raft.Entry) *wire.Command {
+	command, err := DecodeCommand(&wire.Command{}, entry)
 	if err != nil {
 		panic(fmt.Sprintf("decode entry %s: %v", entry.Position, err))
 	}
 	return command
 }
 
-// decodeCommandInto is like decodeCommand, but fills the empty command instead of a new one.
-func decodeCommandInto(command *wire.Command, entry raft.Entry) (*wire.Command, error) {
+// DecodeCommand fills and returns the empty command, or returns nil for an entry without data. Writes
+// share the entry's memory. A descriptor outlives the entry, so it is copied.
+func DecodeCommand(command *wire.Command, entry raft.Entry) (*wire.Command, error) {
 	data := entry.Data
 	if len(data) == 0 {
 		return nil, nil

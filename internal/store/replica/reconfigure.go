@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"cmp"
@@ -6,23 +6,25 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // reconfiguration is a move that the leader carries out. It lives only in the leader's memory:
 // a leader without one leaves a joint configuration and removes learners, which brings the range
 // to a settled state from anywhere, and the controller asks again.
 type reconfiguration struct {
-	call          call
+	call          rpc.IncomingCall
 	stores        []*wire.Member
 	witnesses     []*wire.Member
 	cell          uint32
 	leaderStoreID uint32
 }
 
-func (l *leadership) handleReconfigure(c call, request *wire.Reconfigure) {
-	d := l.replica.descriptor()
+// Reconfigure starts to move the range to the stores, witnesses and leader of request. It requires CanPropose.
+func (l *Leader) Reconfigure(call rpc.IncomingCall, request *wire.Reconfigure) Actions {
+	r, d := l.replica, l.replica.GetDescriptor()
 	target := &reconfiguration{
-		call: c, stores: request.GetStores(), witnesses: request.GetWitnesses(),
+		call: call, stores: request.GetStores(), witnesses: request.GetWitnesses(),
 		cell: cmp.Or(request.GetCell(), d.Cell), leaderStoreID: request.GetLeaderStoreId(),
 	}
 	if len(target.stores) == 0 {
@@ -35,22 +37,32 @@ func (l *leadership) handleReconfigure(c call, request *wire.Reconfigure) {
 	}
 	switch {
 	case request.GetGeneration() != d.Generation:
-		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
+		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
 	case l.reconfiguration != nil || !routing.IsSettled(d):
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
-	case !isPlacementValid(d, target.stores, target.witnesses):
-		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
+		r.fail(call, wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+	case !IsPlacementValid(d, target.stores, target.witnesses):
+		r.fail(call, wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
 			d.RangeId, len(target.stores), len(target.witnesses))
 	default:
 		l.reconfiguration = target
-		l.replica.wake()
+		r.wake()
 		l.advanceReconfiguration()
 	}
+	return r.getActions()
 }
 
-func isPlacementValid(d *wire.Descriptor, stores, witnesses []*wire.Member) bool {
+// AbandonMove ends the move in progress, unless there is none or it is a repair.
+func (l *Leader) AbandonMove(reason string) Actions {
+	if l.reconfiguration != nil && !l.IsRepairing() {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, reason)
+	}
+	return l.replica.getActions()
+}
+
+// IsPlacementValid reports whether the range of d may have stores and witnesses.
+func IsPlacementValid(d *wire.Descriptor, stores, witnesses []*wire.Member) bool {
 	hasValidWitnesses := len(witnesses) == 0 || !routing.IsSystem(d) && len(witnesses) == routing.WitnessCount
-	return len(stores) >= minReplicaCount && hasValidWitnesses && areDistinct(stores) && areDistinct(witnesses)
+	return len(stores) >= MinVoterCount && hasValidWitnesses && areDistinct(stores) && areDistinct(witnesses)
 }
 
 func areDistinct(members []*wire.Member) bool {
@@ -62,45 +74,42 @@ func areDistinct(members []*wire.Member) bool {
 	return true
 }
 
-// isRepairing reports whether a move is in progress while one of the range's stores is down.
-func (l *leadership) isRepairing() bool {
-	r := l.replica
-	return l.reconfiguration != nil && slices.ContainsFunc(r.descriptor().Replicas, func(member *wire.Replica) bool {
-		return !r.store.peers.IsLive(member.Store.Id)
-	})
+// IsRepairing reports whether a move is in progress while one of the range's stores is down.
+func (l *Leader) IsRepairing() bool {
+	return l.reconfiguration != nil && !l.replica.areAllMembersLive()
 }
 
 // advanceReconfiguration takes the next step toward the target, or toward a settled state.
-func (l *leadership) advanceReconfiguration() {
+func (l *Leader) advanceReconfiguration() {
 	r := l.replica
-	if l.reconfiguration != nil && l.reconfiguration.call.Deadline <= r.store.loop.Now() {
+	if l.reconfiguration != nil && l.reconfiguration.call.Deadline <= r.env.Clock.Now() {
 		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
-	if l.reconfiguration == nil && (r.index.isSettled || r.getSummary().FrozenFor != nil) || !l.canPropose() {
+	if l.reconfiguration == nil && (r.index.isSettled || r.GetSummary().FrozenFor != nil) || !l.CanPropose() {
 		return
 	}
-	d := r.descriptor()
+	d := r.GetDescriptor()
 	if isJoint(d) {
 		l.leaveJointConfiguration()
 		return
 	}
 	next := l.newDescriptor()
 	if l.changeLearner(next) {
-		l.proposeChange(call{}, &wire.Change{Range: next})
+		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 		return
 	}
 	if slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role == roleLearner && !l.isCaughtUp(member) }) {
 		return
 	}
 	if l.reconfiguration.applyPlacement(next) {
-		l.proposeChange(call{}, &wire.Change{Range: next})
+		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 		return
 	}
 	l.finishReconfiguration()
 }
 
 // changeLearner removes one learner that the target does not name, or adds one that it does.
-func (l *leadership) changeLearner(next *wire.Descriptor) (isChanged bool) {
+func (l *Leader) changeLearner(next *wire.Descriptor) (isChanged bool) {
 	var stores []*wire.Member
 	if l.reconfiguration != nil {
 		stores = l.reconfiguration.stores
@@ -141,15 +150,15 @@ func (g *reconfiguration) applyPlacement(next *wire.Descriptor) (isChanged bool)
 	return isChanged
 }
 
-func (l *leadership) leaveJointConfiguration() {
+func (l *Leader) leaveJointConfiguration() {
 	r := l.replica
-	if routing.FindReplica(r.descriptor(), r.id).Role == roleOutgoing {
+	if routing.FindReplica(r.GetDescriptor(), r.id).Role == roleOutgoing {
 		var preferredStoreID uint32
 		if l.reconfiguration != nil {
 			preferredStoreID = l.reconfiguration.leaderStoreID
 		}
-		if successor := l.chooseSuccessor(preferredStoreID); successor != nil {
-			l.transferTo(successor)
+		if successor := l.ChooseSuccessor(preferredStoreID); successor != nil {
+			l.TransferTo(successor)
 			l.reportReconfigured()
 		}
 		r.wake()
@@ -160,29 +169,29 @@ func (l *leadership) leaveJointConfiguration() {
 	for _, member := range next.Replicas {
 		member.Role = roleVoter
 	}
-	l.proposeChange(call{}, &wire.Change{Range: next})
+	l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 }
 
-func (l *leadership) finishReconfiguration() {
-	self, peers := l.replica.store.self, l.replica.store.peers
-	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != self.Id {
-		if successor := l.chooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
-			!l.hasApplyBacklog(successor) && (!peers.IsDegraded(storeID) || peers.IsDegraded(self.Id)) {
-			l.transferTo(successor)
+func (l *Leader) finishReconfiguration() {
+	selfID, peers := l.replica.storeID, l.replica.env.Peers
+	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != selfID {
+		if successor := l.ChooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
+			!l.hasApplyBacklog(successor) && (!peers.IsDegraded(storeID) || peers.IsDegraded(selfID)) {
+			l.TransferTo(successor)
 		}
 		l.replica.wake() // heartbeats renew applyBacklogs for the controller's next attempt
 	}
 	l.reportReconfigured()
 }
 
-func (l *leadership) abortReconfiguration(code wire.Code, reason string) {
-	l.reconfiguration.call.Fail(code, "range %d abandoned its move: %s", l.replica.getRangeID(), reason)
+func (l *Leader) abortReconfiguration(code wire.Code, reason string) {
+	l.replica.fail(l.reconfiguration.call, code, "range %d abandoned its move: %s", l.replica.GetRangeID(), reason)
 	l.reconfiguration = nil
 }
 
-func (l *leadership) reportReconfigured() {
+func (l *Leader) reportReconfigured() {
 	if l.reconfiguration != nil {
-		replyWithRoute(l.reconfiguration.call, l.replica)
+		l.replica.replyWithRoute(l.reconfiguration.call)
 		l.reconfiguration = nil
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package replica
 
 import (
 	"slices"
@@ -8,6 +8,9 @@ import (
 )
 
 // This file derives Raft configurations from descriptors.
+
+// MinVoterCount is the smallest number of voters that tolerates a failure.
+const MinVoterCount = 3
 
 const (
 	roleVoter    = wire.ReplicaRole_REPLICA_ROLE_VOTER
@@ -39,9 +42,9 @@ func hasSameRaftMembers(a, b *wire.Descriptor) bool {
 }
 
 // hasUnappliedConfiguration reports whether the replica knows that Raft's members are outdated.
-func (r *replica) hasUnappliedConfiguration() bool {
-	for d, isCommitted := range r.log.listDescriptors(r.descriptor()) {
-		if isCommitted && !hasSameRaftMembers(d, r.descriptor()) {
+func (r *Replica) hasUnappliedConfiguration() bool {
+	for d, isCommitted := range r.log.listDescriptors(r.GetDescriptor()) {
+		if isCommitted && !hasSameRaftMembers(d, r.GetDescriptor()) {
 			return true
 		}
 	}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+	"github.com/zephyrline/zephyr/internal/store/replica"
+)
+
+// localReplica is a replica together with what the components of its store keep about it. They share
+// one allocation, so that an event costs few CPU cache misses.
+type localReplica struct {
+	replica.Replica
+	executor executor
+	// leader is set from the action StartLeadership to the action EndLeadership.
+	leader *leadership
+	// lastWrite numbers the log batch that holds the newest entry, term or vote of this replica.
+	lastWrite uint64
+	// replayIndex is the commit index that the replica started with.
+	replayIndex  uint64
+	apply        applyQueue
+	waitingReads []*read
+	checksum     *checksumResult
+	// isTicking records membership in the scheduler's list.
+	isTicking bool
+}
+
+// executor carries out the actions of replicas.
+type executor func(r *localReplica, actions replica.Actions)
+
+// execute carries out the result of an event of r.
+func (r *localReplica) execute(actions replica.Actions) { r.executor(r, actions) }
+
+func (r *localReplica) stop() { r.execute(r.Stop()) }
+
+func (r *localReplica) getGroupID() raftlog.GroupID {
+	return raftlog.GroupID{RangeID: r.GetRangeID(), ReplicaID: r.GetID()}
+}
+
+func (r *localReplica) hasWaitingRequests() bool {
+	return len(r.waitingReads) > 0 || r.leader != nil && (len(r.leader.writes.pending) > 0 || len(r.leader.readIndex.waiting) > 0)
+}
+
+// addReplica starts a replica from its applied state. It continues previous, or else the log
+// that was recovered for it at boot. Unless fence admits it, it starts by collecting evidence.
+func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, fence recovery.Fence) *localReplica {
+	if previous == nil {
+		previous = s.replicas.claimRecoveredLog(getGroupID(state.Range, s.self.Id))
+	}
+	r := &localReplica{executor: s.executor}
+	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
+	r.replayIndex, r.apply.queuedIndex = r.GetLog().Commit, r.GetApplied().Index()
+	s.replicas.add(r)
+	s.retainMembers(state.Range)
+	if r.execute(actions); !r.IsStopped() {
+		s.recovery.Start(r.GetRangeID(), recoveringReplica{r})
+	}
+	return r
+}
+
+// forgetReplica releases the keys of a stopped replica, whose ID is dead up to tombstone.
+func (s *Store) forgetReplica(r *localReplica, tombstone uint32) {
+	s.replicas.remove(r, tombstone)
+	s.releaseMembers(r.GetDescriptor())
+	s.reporter.markChanged(r.GetRangeID())
+}
+
+func (s *Store) retainMembers(d *wire.Descriptor) {
+	s.peers.Retain(d)
+	s.announcer.Retain(d.Witnesses)
+}
+
+func (s *Store) releaseMembers(d *wire.Descriptor) {
+	s.peers.Release(d)
+	s.announcer.Release(d.Witnesses)
+}
+
+func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome apply.Outcome, absorbed *localReplica) {
+	if command.Change != nil && !outcome.IsRejected {
+		s.adoptChange(r, outcome, absorbed)
+	}
+	r.execute(r.HandleAdminEntryApplied(outcome.State))
+	if command.ComputesChecksum {
+		s.computeChecksum(r)
+	}
+}
+
+// adoptChange brings the store in line with a descriptor change that r has applied and has yet to learn of.
+func (s *Store) adoptChange(r *localReplica, outcome apply.Outcome, absorbed *localReplica) {
+	s.retainMembers(outcome.State.Range)
+	s.releaseMembers(r.GetDescriptor())
+	if absorbed != nil {
+		s.forgetReplica(absorbed, replica.RangeTombstone)
+		s.metrics.merges.Inc()
+	}
+	if len(outcome.Children) > 0 {
+		s.startChildren(r, outcome.State.Range, outcome.Children)
+	}
+	if r.leader != nil {
+		s.load.markResized(r.leader)
+	}
+}

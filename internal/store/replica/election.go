@@ -1,0 +1,173 @@
+package replica
+
+import "github.com/zephyrline/zephyr/internal/store/raft"
+
+// A replica campaigns at once when its leader's store fails, and after a timeout when a leader whose
+// store is live goes silent.
+const (
+	leaderTimeoutTicks = 30
+	// retryTicks doubles with each failed campaign, up to maxRetryDoublings times.
+	retryTicks        = 3
+	maxRetryDoublings = 4
+	// transferVoteTicks replaces retryTicks during a transfer. Its one candidate cannot split the
+	// vote, so on a busy store an early retry would only start the election over.
+	transferVoteTicks = 10
+	// transferWaitTicks ends before the leader proposes again. A later campaign would depose it, and
+	// then lose for lack of its entries.
+	transferWaitTicks = raft.QuorumTicks / 2
+)
+
+type electionCause uint8
+
+const (
+	causeFailover electionCause = iota
+	// causeSplit means that the replica is the first candidate of a new range.
+	causeSplit
+	// causeTransfer means that the replica is the candidate of a transfer, or was asked to vote for it.
+	causeTransfer
+)
+
+type electionTimer struct {
+	ticksLeft    int
+	failureCount int
+	cause        electionCause
+	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
+	isLeaderQuiescent bool
+	transfer          *pendingTransfer
+}
+
+// pendingTransfer is a MsgTimeoutNow that waits until the replica has the leader's log and has applied
+// commitIndex, so that it wins and can take writes at once.
+type pendingTransfer struct {
+	request     raft.Message
+	commitIndex uint64
+	ticksLeft   int
+}
+
+func (r *Replica) setElectionTimeout(ticks int) {
+	r.election.ticksLeft = ticks + r.env.Random.IntN(ticks)
+}
+
+// ResetLeaderTimeout gives a leader the full timeout to contact the replica.
+func (r *Replica) ResetLeaderTimeout() { r.setElectionTimeout(leaderTimeoutTicks) }
+
+// expectElection makes the replica campaign soon unless a leader appears.
+func (r *Replica) expectElection() {
+	if r.election.cause == causeTransfer {
+		r.setElectionTimeout(transferVoteTicks)
+	} else {
+		r.setElectionTimeout(retryTicks << min(r.election.failureCount, maxRetryDoublings))
+	}
+	r.wake()
+}
+
+func (r *Replica) tickElection(hasWaitingRequests bool) {
+	if transfer := r.election.transfer; transfer != nil {
+		if transfer.ticksLeft--; transfer.ticksLeft == 0 {
+			r.election.transfer = nil
+		}
+	}
+	if r.isLeaderQuiescent() && !hasWaitingRequests {
+		r.lifecycle = Quiescent
+		r.ResetLeaderTimeout()
+	} else if r.election.ticksLeft--; r.election.ticksLeft <= 0 {
+		r.election.cause = causeFailover
+		r.campaign()
+	}
+}
+
+func (r *Replica) isLeaderQuiescent() bool { return r.election.isLeaderQuiescent && r.leaderID != 0 }
+
+// handleLeaderContact follows an append or a heartbeat of the current leader.
+func (r *Replica) handleLeaderContact(message *raft.Message) {
+	r.ResetLeaderTimeout()
+	// An append without entries says nothing, because the last heartbeat may have overtaken it.
+	if message.Type == raft.MsgHeartbeat || len(message.Entries) > 0 {
+		r.election.isLeaderQuiescent = message.IsQuiescing && r.log.GetLastIndex() == message.Commit
+	}
+	if !r.isLeaderQuiescent() {
+		r.wake()
+	}
+	r.acceptTransfer()
+}
+
+// campaign starts a pre-vote. A learner only forgets its leader, and is reported as leaderless.
+func (r *Replica) campaign() {
+	r.forgetLeader()
+	canStoreLead := r.env.Peers.CanLead(r.storeID) && r.env.Peers.IsLive(r.storeID)
+	if r.env.campaignCount >= maxCampaignsPerTick || !canStoreLead || !r.CanCampaign() || r.hasUnappliedConfiguration() {
+		r.election.ticksLeft = 1
+		return
+	}
+	r.env.campaignCount++
+	r.raft.Campaign()
+	r.election.failureCount++
+	r.expectElection()
+}
+
+// CanCampaign reports whether the replica may vote for its own log.
+func (r *Replica) CanCampaign() bool {
+	return r.IsServing() && r.log.GetLastPosition() >= r.fence.Floor
+}
+
+func (r *Replica) receiveVoteRequest(message *raft.Message) {
+	if message.From == r.leaderID {
+		r.forgetLeader()
+	}
+	if message.IsTransfer && message.Term > r.log.Term {
+		r.election.cause = causeTransfer
+	}
+	r.election.isLeaderQuiescent = false
+	r.wake() // a leader answers with heartbeats, and a follower starts to expect them
+	if r.isVoteFenced(message) {
+		return
+	}
+	r.step(message)
+	if r.leaderID == 0 && message.Type == raft.MsgVote {
+		r.expectElection() // leave the candidate time to win
+	}
+}
+
+// isVoteFenced reports whether granting request could contradict what the replica has forgotten.
+func (r *Replica) isVoteFenced(request *raft.Message) bool {
+	return request.Position < r.fence.Floor || request.Type == raft.MsgVote && request.Term <= r.fence.Term
+}
+
+// forgetLeader lets the replica grant votes, which it refuses while it has a leader.
+func (r *Replica) forgetLeader() {
+	r.raft.ForgetLeader()
+	r.handleRaftChanges()
+}
+
+// StartFirstElection follows Start for a range that has split off parent. The parent's leader campaigns
+// at once, and the other stores give it time to win.
+func (r *Replica) StartFirstElection(parent *Replica) Actions {
+	if parent.leader != nil {
+		r.election.cause = causeSplit
+		r.campaign()
+	} else if parent.leaderID != 0 {
+		r.setElectionTimeout(4 * retryTicks)
+	}
+	return r.getActions()
+}
+
+// isFirstCandidate picks one live voter to campaign without delay, so that votes do not split.
+// The choice depends on the range, which spreads a failed store's leaders over the survivors.
+func (r *Replica) isFirstCandidate() bool {
+	var candidates []uint32
+	for _, member := range r.GetDescriptor().Replicas {
+		if member.Role != roleLearner && r.env.Peers.CanLead(member.Store.Id) {
+			candidates = append(candidates, member.Id)
+		}
+	}
+	return len(candidates) > 0 && candidates[r.GetRangeID()%uint64(len(candidates))] == r.id
+}
+
+// acceptTransfer steps a waiting MsgTimeoutNow once the replica can campaign.
+func (r *Replica) acceptTransfer() {
+	if transfer := r.election.transfer; transfer != nil && r.log.GetLastPosition() >= transfer.request.Position &&
+		r.applied.Index() >= transfer.commitIndex && r.CanCampaign() && !r.hasUnappliedConfiguration() {
+		r.election.transfer, r.election.cause = nil, causeTransfer
+		r.step(&transfer.request)
+	}
+}

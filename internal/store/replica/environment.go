@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+)
+
+// TickInterval is the time between two ticks. Timeouts count ticks and not clock time, so a store that
+// was paused suspects nobody.
+const TickInterval = 50 * time.Millisecond
+
+// maxCampaignsPerTick spreads the elections after a peer's failure over several ticks.
+const maxCampaignsPerTick = 1000
+
+// Clock is the part of event.Loop that a replica reads.
+type Clock interface {
+	Now() time.Duration
+	WallTime() time.Time
+}
+
+// Peers is the part of liveness.Tracker that a replica reads.
+type Peers interface {
+	IsLive(storeID uint32) bool
+	CanLead(storeID uint32) bool
+	IsDegraded(storeID uint32) bool
+	IsLongDown(storeID uint32) bool
+	ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool
+	CanSend(storeID uint32, isBulk bool) bool
+}
+
+// Environment has the inputs that the replicas of one store share. No input may pass an event to a replica.
+type Environment struct {
+	Clock  Clock
+	Random *rand.Rand
+	Peers  Peers
+	// IsLost reports whether store is known to have lost its data for good.
+	IsLost func(store *wire.Member) bool
+	// FindRouteBefore returns the route of the last local replica that starts before key, or nil.
+	FindRouteBefore func(key []byte) *wire.Route
+	// AllocateRangeIDs returns the first of count consecutive new range IDs, or 0 if it has none now.
+	AllocateRangeIDs func(count int) (firstID uint64)
+
+	// campaignCount counts the campaigns since StartTick.
+	campaignCount int
+	// idleQueues and entryBuffer are reusable memory. Sharing it keeps it in the CPU's cache.
+	idleQueues  []*actionQueue
+	entryBuffer []raft.Entry
+}
+
+// StartTick must precede each round of calls to [Replica.Tick].
+func (e *Environment) StartTick() { e.campaignCount = 0 }

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// quiesceTicks without activity let a range become quiescent.
+const quiesceTicks = 2
+
+type leaderPhase uint8
+
+const (
+	phaseElected leaderPhase = iota
+	// phaseEstablished means that an entry of the term is applied, and so all earlier ones.
+	phaseEstablished
+	phaseEnded
+)
+
+// Leader is the state of one term in which a replica leads. It is never reused, so nothing that was
+// started in one term can complete in another.
+type Leader struct {
+	replica *Replica
+	term    uint64
+	phase   leaderPhase
+	// witnessedIndex ends the prefix of the log that is committed, or that witnesses have acknowledged in this term.
+	witnessedIndex uint64
+	// seenCommit is the commit index at the last call of broadcastUrgentCommit.
+	seenCommit uint64
+	idleTicks  int
+
+	// readRound is the one in progress, or the zero value.
+	readRound     ReadRound
+	commitWaiters []commitWaiter
+
+	// adminEntry is the one in flight. Nothing is proposed behind it.
+	adminEntry      *proposedAdminEntry
+	reconfiguration *reconfiguration
+	merge           *pendingMerge
+	// frozenTicks counts while the range is frozen, during which it stays awake.
+	frozenTicks int
+
+	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
+	// exceeded maxSuccessorBacklog.
+	applyBacklogs map[uint32]uint64
+	blockedGate   blockedGateTimer
+}
+
+func (r *Replica) startLeadership() {
+	l := &Leader{
+		replica: r, term: r.log.Term, witnessedIndex: r.log.Commit, seenCommit: r.log.Commit,
+		blockedGate: blockedGateTimer{limitTicks: blockedGateTicks},
+	}
+	r.leader = l
+	r.emit(StartLeadership{Leader: l, CommitIndex: l.witnessedIndex, IsFailover: r.election.cause == causeFailover})
+	// The acknowledgements of earlier terms are unknown, so every uncommitted entry is announced again.
+	for _, entry := range r.log.GetEntriesAfter(l.witnessedIndex) {
+		l.announce(entry.Position, MustDecodeCommand(entry))
+	}
+}
+
+// endLeadership fails everything that waits for the term, if the replica leads.
+func (r *Replica) endLeadership() {
+	l := r.leader
+	if l == nil {
+		return
+	}
+	l.phase, r.leader = phaseEnded, nil
+	r.emit(EndLeadership{})
+	if l.adminEntry != nil {
+		r.fail(l.adminEntry.call, wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.GetRangeID())
+	}
+	if l.reconfiguration != nil {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
+	}
+	l.advanceMerge()
+}
+
+// GetTerm returns the term that l leads.
+func (l *Leader) GetTerm() uint64 { return l.term }
+
+// HasEnded reports whether the replica no longer leads the term.
+func (l *Leader) HasEnded() bool { return l.phase == phaseEnded }
+
+// CanPropose reports whether an entry that is based on the applied descriptor would take effect.
+func (l *Leader) CanPropose() bool {
+	return l.phase == phaseEstablished && l.adminEntry == nil && l.replica.raft.CanPropose()
+}
+
+// Propose sets the witness epoch and the time of command, and sends it to the log, the followers and
+// the witnesses. It requires CanPropose.
+func (l *Leader) Propose(command *wire.Command) Actions {
+	r := l.replica
+	command.WitnessEpoch, command.UnixNanoseconds = r.GetSummary().WitnessEpoch, r.env.Clock.WallTime().UnixNano()
+	r.raft.Propose(encodeCommand(command))
+	l.announce(r.log.GetLastPosition(), command)
+	r.wake()
+	return r.getActions()
+}
+
+// announce sends an entry to the witnesses of the epoch in its command.
+func (l *Leader) announce(position routing.Position, command *wire.Command) {
+	r := l.replica
+	witnesses := r.GetSummary().Witnesses
+	if epoch := command.GetWitnessEpoch(); epoch != r.GetSummary().WitnessEpoch {
+		witnesses = r.log.findWitnesses(r.GetDescriptor(), epoch)
+	}
+	action := extend(&r.acquireQueue().announcements)
+	action.Index, action.Announcement, action.Witnesses = position.Index(), newAnnouncement(r.GetRangeID(), position, command), witnesses
+	r.emit(action)
+}
+
+// HandleWitnessed lets the entries up to index commit, which have passed the commit gate.
+func (l *Leader) HandleWitnessed(index uint64) Actions {
+	r := l.replica
+	if !l.HasEnded() {
+		l.witnessedIndex = index
+		r.raft.RaiseCommitLimit(index)
+		r.handleRaftChanges()
+	}
+	return r.getActions()
+}
+
+// broadcastUrgentCommit tells the followers at once of a commit that may change the descriptor. For
+// writes, the next append or heartbeat carries the commit index soon enough, and saves half the messages.
+func (l *Leader) broadcastUrgentCommit() {
+	r := l.replica
+	if r.log.Commit > l.seenCommit && (l.phase == phaseElected || l.adminEntry != nil) {
+		r.raft.BroadcastCommit()
+	}
+	l.seenCommit = r.log.Commit
+}
+
+func (l *Leader) handleApplied() {
+	if l.phase == phaseElected && l.replica.applied.Term() == l.term {
+		l.phase = phaseEstablished
+		l.replica.emit(EstablishLeadership{})
+	}
+	l.advanceReconfiguration()
+	l.advanceMerge()
+}
+
+func (l *Leader) tick(hasWaitingRequests bool) {
+	r := l.replica
+	l.transferIfGateIsBlocked()
+	l.updateAbsences()
+	l.advanceReconfiguration()
+	l.advanceMerge()
+	l.resumeAbandonedMerge()
+	r.replicatedIndex = max(r.replicatedIndex, r.raft.GetReplicatedIndex())
+	r.TruncateLog(r.replicatedIndex)
+	if l.idleTicks++; l.idleTicks >= quiesceTicks && !hasWaitingRequests && l.canQuiesce() {
+		// A follower that misses the last heartbeat times out, and its pre-vote wakes the leader.
+		r.lifecycle = Quiescent
+		r.raft.Quiesce()
+		return
+	}
+	wasTransferring := !r.raft.CanPropose()
+	r.raft.Tick()
+	r.handleRaftChanges()
+	if wasTransferring && l.CanPropose() {
+		r.emit(ResumeProposals{})
+	}
+}
+
+func (l *Leader) canQuiesce() bool {
+	r := l.replica
+	isLagging := func(member memberAddress) bool {
+		hasBacklog := l.applyBacklogs[member.replicaID] > 0 // Only heartbeats reveal its end.
+		return (hasBacklog || r.raft.GetMatchIndex(member.replicaID) < r.log.GetLastIndex()) && r.env.Peers.IsLive(member.storeID)
+	}
+	return l.CanPropose() && l.reconfiguration == nil && l.readRound == ReadRound{} &&
+		r.GetSummary().FrozenFor == nil && r.applied.Index() == r.log.GetLastIndex() &&
+		!slices.ContainsFunc(r.index.addresses, isLagging) && r.HasLiveQuorum()
+}

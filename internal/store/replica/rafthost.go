@@ -1,0 +1,91 @@
+package replica
+
+import "github.com/zephyrline/zephyr/internal/store/raft"
+
+// raftHost turns the effects of a replica's raft.Node into actions.
+type raftHost struct{ *Replica }
+
+func (r raftHost) SaveEntries(entries []raft.Entry) {
+	r.log.recordChanges(entries)
+	q := r.acquireQueue()
+	action := extend(&q.entrySaves)
+	action.Entries = q.copyEntries(entries)
+	r.emit(action)
+}
+
+func (r raftHost) SaveHardState(mustSync bool) {
+	action := extend(&r.acquireQueue().hardStateSaves)
+	action.State, action.MustSync = r.log.HardState, mustSync
+	r.emit(action)
+}
+
+func (r raftHost) Send(message raft.Message) bool { return r.send(&message) }
+
+func (r raftHost) SendAfterSync(message raft.Message) {
+	action := extend(&r.acquireQueue().syncs)
+	action.Message = message
+	r.emit(action)
+}
+
+func (r raftHost) SendSnapshot(to uint32) { r.emit(SendSnapshot{to}) }
+
+func (r raftHost) IsIgnored(id uint32) bool { return r.isIgnored(id) }
+
+// HandleSynced takes the message of an [AwaitSync] action.
+func (r *Replica) HandleSynced(message *raft.Message) Actions {
+	if message.To == r.id {
+		r.step(message)
+	} else if !r.IsStopped() {
+		r.send(message)
+	}
+	return r.getActions()
+}
+
+// HandleSnapshotSent takes the result of a [SendSnapshot] action.
+func (r *Replica) HandleSnapshotSent(replicaID uint32, isInstalled bool) Actions {
+	if !r.IsStopped() {
+		r.raft.FinishSnapshot(replicaID, isInstalled)
+		r.wake()
+	}
+	return r.getActions()
+}
+
+func (r *Replica) step(message *raft.Message) {
+	if !r.IsStopped() {
+		r.raft.Step(*message)
+		r.handleRaftChanges()
+	}
+}
+
+// handleRaftChanges brings the replica in line with the role and the commit index of its node.
+func (r *Replica) handleRaftChanges() {
+	if r.raft.GetLeaderID() != r.leaderID {
+		r.updateRole()
+	}
+	if l := r.leader; l != nil {
+		l.broadcastUrgentCommit()
+		l.sendCommitNotices()
+		l.finishReadRound()
+	}
+	if index := r.log.GetApplicableIndex(); index > r.applicableIndex {
+		r.applicableIndex = index
+		r.emit(Apply{})
+	}
+}
+
+// updateRole starts or ends the leadership to match the node's new leader.
+func (r *Replica) updateRole() {
+	r.leaderID = r.raft.GetLeaderID()
+	r.endLeadership()
+	if r.raft.IsLeader() {
+		r.startLeadership()
+	}
+	r.emit(ReportRoute{})
+	if r.leaderID == 0 {
+		r.expectElection()
+		return
+	}
+	r.election = electionTimer{}
+	r.ResetLeaderTimeout()
+	r.wake()
+}

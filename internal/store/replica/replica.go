@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+)
+
+// Lifecycle is the phase of a replica. The package documentation shows the transitions.
+type Lifecycle uint8
+
+const (
+	// Recovering means that the replica may have forgotten promises. It neither votes nor answers
+	// until the evidence of the other voters admits it.
+	Recovering Lifecycle = iota
+	// Awake means that the replica serves, and that a timeout is running.
+	Awake
+	// Quiescent means that the replica serves, and needs neither ticks nor heartbeats.
+	Quiescent
+	// Stopped means that the replica ignores all events, and only occupies its keys until it is removed.
+	Stopped
+)
+
+// Replica is a store's member of one range. It must not be copied after Start.
+type Replica struct {
+	env         *Environment
+	queue       *actionQueue
+	id, storeID uint32
+	lifecycle   Lifecycle
+
+	// leaderID is the replica that leads the current term, or 0 if it is unknown.
+	leaderID uint32
+	// leader is set while this replica leads.
+	leader   *Leader
+	election electionTimer
+
+	// state is the applied state. It is replaced and never modified, so workers may hold it.
+	state *wire.RangeState
+	// applied and index repeat parts of state.
+	applied routing.Position
+	index   descriptorIndex
+
+	// Every call to raft that can change its role, log or commit index is followed by handleRaftChanges.
+	raft raft.Node
+	log  memoryLog
+	// applicableIndex is that of the log at the last Apply action.
+	applicableIndex uint64
+	// replicatedIndex is the highest index that the leader knows all replicas to have.
+	replicatedIndex uint64
+	// awaitedIndex is the highest index for which the replica has requested a commit notice.
+	awaitedIndex uint64
+
+	// fence covers what the replica may have forgotten, if the store's disk is an old one.
+	fence     recovery.Fence
+	createdAt time.Duration
+	// unlistedSenders maps the senders that are not in the applied descriptor yet to their stores.
+	unlistedSenders map[uint32]uint32
+}
+
+// Start initializes the replica of the store with storeID from its applied state. It continues the
+// log recovered, which may be nil. Unless fence admits the replica, it starts as [Recovering].
+func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState, recovered *raftlog.Recovered, fence recovery.Fence) Actions {
+	*r = Replica{env: env, id: routing.FindReplicaOnStore(state.Range, storeID).GetId(), storeID: storeID, fence: fence, createdAt: env.Clock.Now()}
+	r.setState(state)
+	r.index.update(state.Range)
+	if r.isRemoved() { // It applied its own removal before the last shutdown.
+		return r.Destroy(state.Range.NextReplicaId - 1)
+	}
+	if fence.IsAdmitted {
+		r.lifecycle = Awake
+	}
+	var isContinued bool
+	if r.log, isContinued = newMemoryLog(recovered, r.applied); !isContinued {
+		r.emit(ResetLog{r.log.GetBase()})
+		raftHost{r}.SaveHardState(true)
+	}
+	r.raft.Start(r.id, &r.log.Log, getRaftMembers(state.Range), raftHost{r})
+	r.applicableIndex = r.applied.Index()
+	r.emit(StartTicks{})
+	r.emit(ReportRoute{})
+	r.expectElection()
+	r.handleRaftChanges()
+	return r.getActions()
+}
+
+// SetFence admits a recovering replica, or lowers the floor of an admitted one.
+func (r *Replica) SetFence(fence recovery.Fence) Actions {
+	if r.fence = fence; r.lifecycle == Recovering {
+		r.lifecycle = Awake
+	}
+	r.raft.AdoptTerm(fence.Term)
+	r.handleRaftChanges()
+	return r.getActions()
+}
+
+// Tick advances the timeouts. It requires NeedsTicks. The replica stays awake while hasWaitingRequests.
+func (r *Replica) Tick(hasWaitingRequests bool) Actions {
+	if r.leader != nil {
+		r.leader.tick(hasWaitingRequests)
+	} else {
+		r.tickElection(hasWaitingRequests)
+	}
+	return r.getActions()
+}
+
+// Stop ends the replica's part in Raft.
+func (r *Replica) Stop() Actions {
+	if r.lifecycle != Stopped {
+		r.lifecycle = Stopped
+		r.endLeadership()
+		r.emit(StopServing{})
+	}
+	return r.getActions()
+}
+
+// wake records activity, which ends or postpones quiescence.
+func (r *Replica) wake() {
+	if r.leader != nil {
+		r.leader.idleTicks = 0
+	}
+	r.endQuiescence()
+}
+
+func (r *Replica) endQuiescence() {
+	if r.lifecycle == Quiescent {
+		r.lifecycle = Awake
+		r.emit(StartTicks{})
+	}
+}
+
+// IsServing reports whether the replica may vote and answer.
+func (r *Replica) IsServing() bool { return r.lifecycle == Awake || r.lifecycle == Quiescent }
+
+// NeedsTicks reports whether a timeout is running.
+func (r *Replica) NeedsTicks() bool { return r.lifecycle == Awake || r.lifecycle == Recovering }
+
+// IsStopped reports whether the replica is [Stopped].
+func (r *Replica) IsStopped() bool { return r.lifecycle == Stopped }
+
+// GetID returns the replica's ID, or 0 if it was started after its removal.
+func (r *Replica) GetID() uint32 { return r.id }
+
+// GetRangeID returns the ID of the range, which never changes.
+func (r *Replica) GetRangeID() uint64 { return r.index.summary.RangeId }
+
+// GetLeaderID returns the replica that leads the current term, or 0 if it is unknown.
+func (r *Replica) GetLeaderID() uint32 { return r.leaderID }
+
+// GetLog returns the log. The caller must not modify it.
+func (r *Replica) GetLog() *raft.Log { return &r.log.Log }
+
+// GetFence returns the last fence that was passed to Start or SetFence.
+func (r *Replica) GetFence() recovery.Fence { return r.fence }
+
+// GetRoute names a term only together with its leader. A candidate's term may end with the
+// candidate, and would then outrank every later hint of the actual leader.
+func (r *Replica) GetRoute() *wire.Route {
+	route := &wire.Route{Range: r.GetDescriptor(), LeaderStoreId: r.getStoreID(r.leaderID)}
+	if route.LeaderStoreId != 0 {
+		route.Term = r.log.Term
+	}
+	return route
+}
+
+// GetEvidence returns what the replica tells a recovering voter.
+func (r *Replica) GetEvidence() *wire.ReplicaEvidence {
+	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition())}
+	for d, isCommitted := range r.log.listDescriptors(r.GetDescriptor()) {
+		if isCommitted {
+			evidence.Committed = d
+		} else {
+			evidence.Uncommitted = append(evidence.Uncommitted, d)
+		}
+	}
+	return evidence
+}
+
+// getStoreID returns the store of a replica of this range, or 0 if it is unknown.
+func (r *Replica) getStoreID(replicaID uint32) uint32 {
+	if storeID := r.index.findStoreID(replicaID); storeID != 0 {
+		return storeID
+	}
+	return r.unlistedSenders[replicaID]
+}
+
+// PrefetchIndirect starts loading what the replica points to into the CPU's cache.
+func (r *Replica) PrefetchIndirect() {
+	if r.log.Prefetch(); r.leader != nil {
+		prefetch.ForWrite(r.leader)
+	}
+}
