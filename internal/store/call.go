@@ -59,9 +59,9 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_GetRecoveryStatus:
 		c.Reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:
-		s.receiver.handleOffer(c, operation.OfferSnapshot)
+		s.receiver.HandleOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:
-		s.receiver.handleChunk(c, operation.SnapshotChunk)
+		s.receiver.HandleChunk(c, operation.SnapshotChunk)
 	default:
 		if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
 			s.handleReplicaRequest(c, r, request)

@@ -87,7 +87,7 @@ func (c *checkpointer) limitLogMemory() {
 			total += r.GetLog().CountBytes()
 		}
 	}
-	truncateLogs(s.config.MaxLogMemoryBytes*3/4, s.sender.getTruncationLimit)
+	truncateLogs(s.config.MaxLogMemoryBytes*3/4, func(r *localReplica) uint64 { return s.sender.GetTruncationLimit(r) })
 	truncateLogs(s.config.MaxLogMemoryBytes, func(r *localReplica) uint64 { return r.GetApplied().Index() })
 	s.applier.retainedBytes = total
 }

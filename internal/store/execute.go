@@ -58,7 +58,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.SendRequest:
 		s.calls.GetMember(action.Store).Send(wrapStoreRequest(action.Request))
 	case replica.SendSnapshot:
-		s.sender.request(r, action.ReplicaID)
+		s.sender.Send(r, action.ReplicaID)
 	case replica.ConfirmGeneration:
 		s.confirmGeneration(r.leader, action)
 	case replica.Reply:

@@ -32,8 +32,6 @@ type repairer struct {
 	store *Store
 	// stopped is the replica under repair, or nil.
 	stopped *localReplica
-	// clearing is a damaged span without a replica that is being deleted, or nil.
-	clearing *wire.Descriptor
 	// waitTicks counts down to the end of the current attempt, or else to the next.
 	waitTicks    int
 	failureCount int
@@ -54,7 +52,7 @@ func (p *repairer) tick() {
 	p.waitTicks = max(0, p.waitTicks-1)
 	if p.stopped != nil {
 		p.watchAttempt()
-	} else if p.waitTicks == 0 && p.clearing == nil {
+	} else if p.waitTicks == 0 {
 		p.startAttempt()
 	}
 }
@@ -69,13 +67,10 @@ func (p *repairer) startAttempt() {
 		return
 	}
 	for _, span := range spans {
-		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.receiver.isInstalling(d) {
+		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.replicas.isReserved(d) {
 			// A file can cover the gap between two replicas.
-			p.clearing = d
-			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() {
-				p.clearing = nil
-				s.replicas.changed.Signal()
-			})
+			s.replicas.reserve(d)
+			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { s.replicas.endReservation(d) })
 			return
 		}
 	}
@@ -127,8 +122,8 @@ func (p *repairer) watchAttempt() {
 	case s.replicas.get(r.GetRangeID()) != r:
 		s.logger.Info("replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks, p.failureCount = nil, 0, 0
-	case s.receiver.isInstalling(r.GetDescriptor()):
-	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.isReceiving(r.GetRangeID()):
+	case s.replicas.isReserved(r.GetDescriptor()):
+	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }):
 		s.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks = nil, repairRetryTicks
 		p.failureCount++

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/google/btree"
@@ -25,8 +26,10 @@ type replicaSet struct {
 	// recoveredLogs holds the logs that were found at boot and have no replica yet. Replaying a
 	// split that was not flushed creates such a replica.
 	recoveredLogs map[raftlog.GroupID]*raftlog.Recovered
+	// reserved has the spans that a worker is replacing or deleting. No snapshot may install into them.
+	reserved []*wire.Descriptor
 	// changed is signaled when a replica is added, removed or stopped, has applied entries or computed a
-	// checksum, or when its leadership or a member's liveness changes.
+	// checksum, when its leadership or a member's liveness changes, and when a reservation ends.
 	changed *event.Condition
 }
 
@@ -69,6 +72,18 @@ func (s *replicaSet) remove(r *localReplica, tombstone uint32) {
 		s.tombstones[r.GetRangeID()] = tombstone
 	}
 	s.changed.Signal()
+}
+
+func (s *replicaSet) reserve(span *wire.Descriptor) { s.reserved = append(s.reserved, span) }
+
+func (s *replicaSet) endReservation(span *wire.Descriptor) {
+	s.reserved = slices.DeleteFunc(s.reserved, func(other *wire.Descriptor) bool { return other == span })
+	s.changed.Signal()
+}
+
+// isReserved reports whether any key of span is reserved.
+func (s *replicaSet) isReserved(span *wire.Descriptor) bool {
+	return slices.ContainsFunc(s.reserved, func(other *wire.Descriptor) bool { return routing.IsOverlapping(other, span) })
 }
 
 // list returns all replicas in key order.

@@ -52,7 +52,7 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	}
 	report := &wire.StoreReport{
 		IsFirst: isFirst, IsStopping: s.isStopping, IsRecovering: !s.hasRecovered, ShedPerSecond: r.measureShedRate(),
-		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: s.receiver.refusesImports(),
+		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: !s.acceptsImports && !s.receiver.IsReceiving(s.isImport),
 	}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
@@ -100,7 +100,7 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
-	s.receiver.acceptsImports = !response.RefusesImports
+	s.acceptsImports = !response.RefusesImports
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	if r.hasReachedController && response.IsFullyReplicated && !r.hasRemovedQuarantine {

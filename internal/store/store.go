@@ -15,6 +15,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/store/snapshot"
 	"github.com/zephyrline/zephyr/internal/store/worker"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -30,8 +31,7 @@ type Store struct {
 	logger  *slog.Logger
 	metrics *metrics
 	// self has ID 0 until the store has joined a cluster.
-	self      *wire.Member
-	clusterID uint64
+	self *wire.Member
 
 	// workers is halted by a fatal error or by Close. No callback of the store runs afterwards.
 	workers   *worker.Runner
@@ -53,8 +53,8 @@ type Store struct {
 	applier     *applier
 	preVotes    *preVoteBuffer
 	reader      *reader
-	sender      *snapshotSender
-	receiver    *snapshotReceiver
+	sender      *snapshot.Sender
+	receiver    *snapshot.Receiver
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
 	disk        *diskMonitor
@@ -72,7 +72,9 @@ type Store struct {
 	isStopping bool
 	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
 	hasRecovered bool
-	isClosed     bool
+	// acceptsImports is from the last heartbeat response, and false before the first. See isImport.
+	acceptsImports bool
+	isClosed       bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -98,8 +100,8 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.applier = newApplier(s)
 	s.preVotes = &preVoteBuffer{store: s}
 	s.reader = newReader(s)
-	s.sender = &snapshotSender{store: s}
-	s.receiver = &snapshotReceiver{store: s}
+	s.sender = s.newSnapshotSender()
+	s.receiver = s.newSnapshotReceiver()
 	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
 	s.load = newLoadMonitor(s)
 	s.disk = newDiskMonitor(s)
@@ -127,7 +129,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 
 func (s *Store) adoptIdentity() {
 	identity := s.config.Identity.Get()
-	s.self, s.clusterID = &wire.Member{Id: identity.NodeId, Address: s.self.Address}, identity.ClusterId
+	s.self = &wire.Member{Id: identity.NodeId, Address: s.self.Address}
 	s.loop.SetIdentity(event.Identity{ClusterID: identity.ClusterId, NodeID: identity.NodeId})
 }
 
@@ -167,7 +169,7 @@ func (s *Store) HandleMessage(conn event.Conn, message *wire.Message) {
 func (s *Store) HandleClose(conn event.Conn, err error) {
 	if !s.workers.IsHalted() {
 		s.peers.HandleClose(conn)
-		s.receiver.abortTransfer(conn)
+		s.receiver.HandleClose(conn)
 		s.controllers.handleClose(conn, err)
 	}
 }
@@ -211,8 +213,8 @@ func (s *Store) Close(done func()) {
 	s.halt()
 	s.isClosed = true
 	s.workers.AwaitIdle(func() {
-		s.sender.releaseSnapshots()
-		s.receiver.releaseWriters()
+		s.sender.Close()
+		s.receiver.Close()
 		var err error
 		s.loop.Go(func() {
 			if isClean {

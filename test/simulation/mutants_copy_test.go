@@ -6,8 +6,8 @@ func init() { mutants = append(mutants, copyMutants...) }
 var copyMutants = []mutant{
 	{"lost-chunk-goes-unnoticed", scenariosPackage, replace("store/apply/snapshot_writer.go", "chunk.Index != w.chunkCount", "false")},
 	{"log-tail-is-not-flushed", "internal/store/apply", replace("store/apply/log_tail.go", "return t.machine.FlushGeneration()", "return nil")},
-	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshotsender.go", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
-	{"repair-moves-state-back", scenariosPackage, replace("store/snapshotreceiver.go", "if position < r.GetApplied() {", "if false {")},
+	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshot/sender.go", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
+	{"repair-moves-state-back", scenariosPackage, replace("store/install.go", "if position < r.GetApplied() {", "if false {")},
 	{"repair-forgets-log", scenariosPackage, replace("store/repair.go", ", Entries: log.GetEntriesAfter(log.GetBase().Index())", "")},
 	{"repair-outlasts-quorum", scenariosPackage, replace("store/repair.go", "len(p.listSources(r)) == 0 || ", "")},
 }
