@@ -14,20 +14,17 @@ const (
 	// rotationInterval is how long the same two witnesses of a set take all checks. Rotation keeps
 	// all three initialized.
 	rotationInterval = 50 * time.Millisecond
-	// A witness that refused a call, for example for lack of a lease, is avoided for refusalPenalty.
-	refusalPenalty = 250 * time.Millisecond
 )
 
 // witnessClient is one loop's view of a witness.
 type witnessClient struct {
 	remote
-	grant      *cellGrant // from the cell that issued the ID
-	avoidUntil time.Duration
-	openBatch  *checkBatch // the batch that this iteration is filling, or nil
+	grant     *cellGrant  // from the cell that issued the ID
+	openBatch *checkBatch // the batch that this iteration is filling, or nil
 }
 
 func (c *witnessClient) isPreferred(now time.Duration) bool {
-	return now >= c.avoidUntil && c.grant.includes(c.id) && c.isHealthy(now)
+	return c.grant.includes(c.id) && c.health.IsHealthy(now)
 }
 
 // checker sends each witness one CheckRequest per iteration. A batch is sent at the end of the
@@ -108,7 +105,6 @@ func (c *checker) flushBatches() {
 	sinceBoot, wallTime := c.loop.ReadClocks()
 	for _, batch := range c.open {
 		batch.witness.openBatch, batch.sentAt = nil, now
-		batch.witness.recordCall(now)
 		granted := &batch.witness.grant.grant
 		if !granted.lease.IsValid(sinceBoot, wallTime) {
 			*granted = grant{}
@@ -127,11 +123,11 @@ func (c *checker) flushBatches() {
 
 func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 	now := c.loop.Now()
-	batch.witness.recordReply(batch.sentAt, now)
+	batch.witness.health.RecordReply(batch.sentAt, now)
 	bounds := reply.GetCheckResponse().GetBounds()
 	isFailed := len(bounds) != len(batch.waiters)
 	if isFailed {
-		batch.witness.avoidUntil = now + refusalPenalty
+		batch.witness.health.Penalize(batch.sentAt, now)
 	}
 	for i, waiter := range batch.waiters {
 		prefetchAhead(batch.waiters, i)

@@ -37,7 +37,7 @@ type storeClient struct {
 
 func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
-	return &storeClient{remote: remote{id: id, peer: peer}, limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
+	return &storeClient{remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
 }
 
 // fetch reads one key or scan from a replica, for one or more reads.
@@ -63,7 +63,8 @@ type fetchState struct {
 	sentAt  time.Duration
 	// callCount counts the batches that hold the fetch. It is recycled when the last one ends.
 	callCount int
-	isHedged  bool
+	// hedgedAt is 0 unless a second replica was asked.
+	hedgedAt time.Duration
 }
 
 // fetcher sends reads to stores: it merges fetches of one key, picks replicas within their limits,
@@ -84,7 +85,7 @@ type fetcher struct {
 }
 
 func newFetcher(w *worker) *fetcher {
-	f := &fetcher{worker: w, fallbackLimiter: admission.NewFairLimiter(fallbackLimit)}
+	f := &fetcher{worker: w, fallbackLimiter: admission.NewFairLimiter(fallbackLimit), hedgeCredit: maxHedgeCredit}
 	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
 	return f
 }
@@ -100,9 +101,10 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 	var store *storeClient
 	switch {
 	case r.scan != nil && r.retryCount == 0:
-		store = f.acquireHealthyReplica(r.target, r.target.getScanReplicaIndex(r.key), r.account, r.cost, nil)
-	case minPosition == 0: // a follower learns of a commit a round trip after the leader
-		store = f.acquireHealthyReplica(r.target, r.target.leaderIndex, r.account, r.cost, nil)
+		store = f.acquireHealthyReplica(r.target, r.target.getScanReplicaIndex(r.key), r.account, r.cost)
+	case minPosition == 0 || !r.target.replicas[r.target.leaderIndex].health.IsHealthy(f.worker.loop.Now()):
+		// Otherwise the leader is better, because a follower learns of a commit a round trip later.
+		store = f.acquireHealthyReplica(r.target, r.target.leaderIndex, r.account, r.cost)
 	}
 	if store == nil {
 		// A replica that is only slow is still better than a refusal.
@@ -137,10 +139,10 @@ func (f *fetcher) startFallback(r *read) {
 
 // acquireHealthyReplica prefers the replica at firstIndex. For a key that is the leader, which is
 // freshest and so partitions the page caches.
-func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int, excluded *storeClient) *storeClient {
+func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int) *storeClient {
 	now := f.worker.loop.Now()
 	return target.pickReplica(firstIndex, func(store *storeClient) bool {
-		return store != excluded && store.isHealthy(now) && store.limiter.TryAcquire(account, cost)
+		return store.health.IsHealthy(now) && store.limiter.TryAcquire(account, cost)
 	})
 }
 
@@ -160,25 +162,36 @@ func (p *fetch) addWaiter(r *read) {
 	p.waiters = append(p.waiters, r.getHandle())
 }
 
-// hedgeIfSlow sends pending to a second replica. A hedge away from a silent store is free, because
+// hedgeIfSlow sends pending to a second replica. A hedge away from an unhealthy store is free, because
 // it replaces load and new fetches avoid that store. A fetch with a minimum position is hedged
 // late: it is probably waiting for a commit, which no other replica would see sooner.
 func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
-	if pending.isHedged || now-pending.sentAt < pending.store.getHedgeDelay() {
+	age, price := now-pending.sentAt, 0
+	if pending.hedgedAt != 0 || age < hedgePolicy.MinDelay {
 		return
 	}
-	price := 0
-	if pending.store.isHealthy(now) {
+	if pending.store.health.IsHealthy(now) {
 		price = hedgePrice * pending.cost
-		if price > f.hedgeCredit || pending.minPosition != 0 && now-pending.sentAt < maxHedgeDelay {
+		if price > f.hedgeCredit || pending.minPosition != 0 && age < hedgePolicy.MaxDelay {
 			return
 		}
 	}
-	if store := f.acquireHealthyReplica(pending.target, pending.target.leaderIndex, pending.account, pending.cost, pending.store); store != nil {
-		pending.isHedged = true
+	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) bool {
+		return store != pending.store && age >= store.getHedgeDelay() && store.health.IsHealthy(now) &&
+			store.limiter.TryAcquire(pending.account, pending.cost)
+	}); store != nil {
+		pending.hedgedAt = now
 		f.hedgeCredit -= price
 		f.worker.stats.hedgedFetches.Add(1)
 		f.enqueueFetch(pending, store)
+	}
+}
+
+// recordWinningHedge blames the first store and refunds the hedge, if winner has answered promptly.
+func (f *fetcher) recordWinningHedge(pending *fetch, winner *storeClient) {
+	if now := f.worker.loop.Now(); now-pending.hedgedAt < winner.getHedgeDelay() {
+		pending.store.health.Penalize(pending.sentAt, now)
+		f.hedgeCredit = min(f.hedgeCredit+hedgePrice*pending.cost, maxHedgeCredit)
 	}
 }
 
@@ -192,6 +205,9 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 	}
 	pending.callCount--
 	if len(pending.waiters) > 0 && (failure == nil || pending.callCount == 0) {
+		if store != pending.store && failure == nil {
+			f.recordWinningHedge(pending, store)
+		}
 		f.deliverOutcome(pending, result, failure)
 	}
 	if pending.callCount == 0 {

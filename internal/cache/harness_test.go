@@ -95,7 +95,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Zero(h.t, w.fetcher.fills.Len())
 		require.Zero(h.t, w.requestLimiter.GetTotalCost()+w.stallLimiter.GetTotalCost()+w.fetcher.fallbackLimiter.GetTotalCost())
 		for _, store := range w.router.stores {
-			require.Zero(h.t, store.limiter.GetTotalCost()+store.pendingCount)
+			require.Zero(h.t, store.limiter.GetTotalCost())
 		}
 		started.Close()
 	})

@@ -42,7 +42,7 @@ func (r *read) evaluateInheritance() {
 	for index, status := range r.check.statuses {
 		if status == witnessAnswered && r.check.bounds[index] <= r.candidate.position {
 			supportCount++
-		} else if status == witnessPending && r.worker.loop.Now()-r.checkedAt < maxTieBreakerSilence {
+		} else if r.isAnswerExpected(index) {
 			awaitedCount++
 		}
 	}

@@ -82,7 +82,7 @@ func (o *operation) poll(now time.Duration) {
 	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.hasResponsiveMajority():
-		o.failAsCutOff()
+		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
 	case age >= stallAge && !o.acquireStallShare():
 		o.shedAfterStall()
 	case o.isRetryDue:
@@ -168,14 +168,6 @@ func (o *operation) failWithCause(code wire.Code, text string) {
 		text = fmt.Sprintf("%s; last failure: %s", text, o.lastFailure)
 	}
 	o.fail(code, text)
-}
-
-// failAsCutOff lets the client try another cache, instead of waiting for a leader that this one
-// may never reach.
-func (o *operation) failAsCutOff() {
-	reply := o.worker.replies.buildError(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff())
-	reply.GetError().IsCutOff = true
-	o.finish(reply)
 }
 
 func (o *operation) fail(code wire.Code, text string) {

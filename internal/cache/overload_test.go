@@ -159,20 +159,3 @@ func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
 	}
 	require.Equal(t, maxCost/2, countAdmitted())
 }
-
-func TestRepliesReportOverloadOfTheLoopButNotOfAnAccount(t *testing.T) {
-	const maxCost = 100
-	h := newHarness(t, Config{MaxInFlightCost: maxCost})
-	h.warmKey("a")
-	for range 100 {
-		var calls []*call
-		for range 2 * maxCost {
-			calls = append(calls, h.startGetAs("flood", "a"))
-		}
-		h.world.RunFor(20 * time.Millisecond)
-		require.Zero(t, h.requireCode(calls[len(calls)-1], wire.Code_CODE_RESOURCE_EXHAUSTED).reply.OverloadPercent)
-	}
-
-	h.pauseBusyLoop("a", 80, 100*time.Millisecond)
-	require.InDelta(t, 47, h.requireSuccess(h.startGet("a")).reply.OverloadPercent, 5)
-}

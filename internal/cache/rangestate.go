@@ -88,7 +88,7 @@ func (s *rangeState) getPathLatency() time.Duration {
 	if len(s.witnesses) == 0 {
 		return 0
 	}
-	return getMedian(s.witnesses[0].latency, s.witnesses[1].latency, s.witnesses[2].latency)
+	return getMedian(s.witnesses[0].health.Latency.GetMean(), s.witnesses[1].health.Latency.GetMean(), s.witnesses[2].health.Latency.GetMean())
 }
 
 // getScanReplicaIndex spreads scans over the replicas. Those with one start key go to one replica,

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
@@ -13,9 +14,9 @@ import (
 // witnesses, which normally need one round trip to the leader, before they fall back to ReadIndex.
 const initializationTimeout = 50 * time.Millisecond
 
-// maxTieBreakerSilence is far above the silence at which a check is hedged. A witness that is
+// tieBreakerTimeout is far above the delay at which a check is hedged. A witness that is
 // descheduled for a few milliseconds would otherwise send every disputed read to the stores.
-const maxTieBreakerSilence = 50 * time.Millisecond
+const tieBreakerTimeout = 50 * time.Millisecond
 
 // reader is the part of a read that differs between a Get and one range of a LIST.
 type reader interface {
@@ -60,11 +61,14 @@ type read struct {
 type readAttempt struct {
 	check     check
 	checkedAt time.Duration // when a witness was last asked
-	candidate candidate
+	// overdueCheckedAt is the checkedAt from before the check was hedged at the witness with hedgeIndex, or 0.
+	overdueCheckedAt time.Duration
+	candidate        candidate
 	// fetch is the fetch that the read waits for, or nil.
 	fetch *fetch
 	// isFallback means that fetch uses ReadIndex, and that the check is abandoned.
 	isFallback  bool
+	hedgeIndex  uint8
 	inheritance inheritance
 }
 
@@ -118,6 +122,9 @@ func (r *read) askWitnesses(status witnessStatus) {
 
 func (r *read) handleBound(index int, status witnessStatus, bound routing.Position) {
 	r.check.statuses[index], r.check.bounds[index] = status, bound
+	if r.overdueCheckedAt != 0 && index == int(r.hedgeIndex) && r.check.getBarrier() != 0 {
+		r.penalizePendingWitness(r.target.witnesses[index])
+	}
 	r.evaluate()
 }
 
@@ -188,18 +195,16 @@ func (r *read) awaitTieBreaker() bool {
 	if index < 0 {
 		return false
 	}
-	now, witness := r.worker.loop.Now(), r.target.witnesses[index]
-	if !witness.isActiveWithin(maxTieBreakerSilence, now) {
-		return false
-	}
-	if r.check.statuses[index] == witnessNotQueried && now >= witness.avoidUntil {
+	if r.check.statuses[index] == witnessNotQueried {
 		r.askWitness(index)
 	}
-	return r.check.statuses[index] == witnessPending
+	return r.isAnswerExpected(index)
 }
 
-func (r *read) isOverdue(witnessIndex int, now time.Duration) bool {
-	return now-r.checkedAt >= r.target.witnesses[witnessIndex].getHedgeDelay()
+// isAnswerExpected reports whether to wait for a witness that the read could do without.
+func (r *read) isAnswerExpected(index int) bool {
+	return r.check.statuses[index] == witnessPending &&
+		max(r.worker.loop.Now()-r.checkedAt, r.target.witnesses[index].peer.GetSilence()) < tieBreakerTimeout
 }
 
 // seekQuorum makes sure that a read without a barrier is waiting for something.
@@ -254,10 +259,18 @@ func (r *read) pollAttempt(now time.Duration) {
 
 // hedgeCheck asks the spare witness if another is slow, and asks uninitialized witnesses again.
 func (r *read) hedgeCheck(now time.Duration) {
-	for index, status := range r.check.statuses {
-		if status == witnessPending && r.isOverdue(index, now) {
-			r.askWitnesses(witnessNotQueried)
-		}
+	spareIndex := slices.Index(r.check.statuses[:], witnessNotQueried)
+	if spareIndex >= 0 && now-r.checkedAt >= r.target.witnesses[spareIndex].getHedgeDelay() {
+		r.overdueCheckedAt, r.hedgeIndex = r.checkedAt, uint8(spareIndex)
+		r.askWitness(spareIndex)
 	}
 	r.askWitnesses(witnessUninitialized)
+}
+
+// penalizePendingWitness is called when the hedge of the check, at winner, has completed the quorum.
+func (r *read) penalizePendingWitness(winner *witnessClient) {
+	now, index := r.worker.loop.Now(), slices.Index(r.check.statuses[:], witnessPending)
+	if index >= 0 && now-r.checkedAt < winner.getHedgeDelay() {
+		r.target.witnesses[index].health.Penalize(r.overdueCheckedAt, now)
+	}
 }

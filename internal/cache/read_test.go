@@ -139,7 +139,7 @@ func TestLateThirdWitnessOverrulesOneHighFloor(t *testing.T) {
 	h.commitPut("b")
 	h.witnesses[1].floors[routing.GetTag(h.getRoutes()[0].Range)] = h.position
 	h.world.RunFor(routing.WitnessCount*rotationInterval - (h.world.Now()+rotationInterval)%(routing.WitnessCount*rotationInterval))
-	h.world.SetLinkDelay(h.witnesses[2].Address(), h.cache.Address(), silenceFactor*minHedgeDelay)
+	h.world.SetLinkDelay(h.witnesses[2].Address(), h.cache.Address(), 2*hedgePolicy.MinDelay)
 	h.requireHit("a", version) // witness 2 is the spare
 }
 

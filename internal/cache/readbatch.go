@@ -110,9 +110,6 @@ func (f *fetcher) flushBatches() {
 		if batch.request.MinPosition != 0 {
 			timeout = barrierTimeout
 		}
-		if batch.isImmediate() {
-			batch.store.recordCall(now)
-		}
 		batch.store.peer.Call(&batch.message, timeout, batch.onReply)
 	}
 	f.open = resetSlice(f.open)
@@ -161,7 +158,7 @@ func isValidResponse(request *wire.ReadRequest, response *wire.ReadResponse) boo
 func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, failure *wire.Error) {
 	now, store := f.worker.loop.Now(), batch.store
 	if batch.isImmediate() {
-		store.recordReply(batch.sentAt, now)
+		store.health.RecordReply(batch.sentAt, now)
 	}
 	switch code := failure.GetCode(); {
 	case code == wire.Code_CODE_RESOURCE_EXHAUSTED || len(response.GetShedIndexes()) > 0,

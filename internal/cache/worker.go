@@ -39,9 +39,7 @@ type worker struct {
 	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
 	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
 	stallLimiter *admission.FairLimiter
-	// overload tells clients, in every reply, how many keys to move to the cell's other caches.
-	overload   admission.OverloadMeter
-	isStopping bool
+	isStopping   bool
 
 	getPool   pool[get]
 	writePool pool[write]
@@ -69,7 +67,6 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, regis
 }
 
 func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
-	w.overload.RecordLateness(now-tickScheduledAt-tickInterval, now)
 	w.requestLimit.RecordSuccess(tickScheduledAt, now, punctualTickCost)
 	w.requestLimiter.SetCapacity(w.requestLimit.Get())
 	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
@@ -154,7 +151,7 @@ func (w *worker) refuse(reason shedReason) *wire.Message {
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {
 	w.stats.countReply(&r, reply.GetError().GetCode())
-	reply.CallId, reply.MayBeLost, reply.OverloadPercent = r.callID, r.mayBeLost, w.overload.GetPercent()
+	reply.CallId, reply.MayBeLost = r.callID, r.mayBeLost
 	r.client.SendWithin(reply, delay)
 }
 

@@ -116,7 +116,7 @@ var mutants = []mutant{
 		l.startCheck()
 	`)},
 
-	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore/retry.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
+	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore/hedge.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
 	{"datagram-is-accepted-twice", "internal/net/transport", replace("net/transport/datagram.go", "number <= path.receivedNumber", "number < path.receivedNumber")},
 	{"nonce-omits-direction", "internal/net/transport", replace("net/transport/datagram.go", "n[0] = 1", "n[0] = 0")},
 	{"positions-order-by-index", "internal/base/routing", slices.Concat(
@@ -173,7 +173,7 @@ var mutants = []mutant{
 	{"read-joins-sent-check", "internal/cache", slices.Concat(
 		replace("cache/checker.go", "type witnessClient struct {", "type witnessClient struct {\nsent *checkBatch"),
 		replace("cache/checker.go", "type checkBatch struct {", "type checkBatch struct {\nlate []checkWaiter"),
-		replace("cache/checker.go", "batch.witness.recordCall(now)", "batch.witness.recordCall(now)\nbatch.witness.sent = batch"),
+		replace("cache/checker.go", "batch.sentAt = nil, now", "batch.sentAt = nil, now\nbatch.witness.sent = batch"),
 		replace("cache/checker.go", "\tbatch := witness.openBatch\n", `
 			if sent := witness.sent; sent != nil && sent.request.KeyHashes[0] == r.keyHash && sent.request.RangeIds[0] == r.target.tag.RangeID {
 				sent.late = append(sent.late, checkWaiter{r.getHandle(), witnessIndex})

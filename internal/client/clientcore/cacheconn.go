@@ -15,17 +15,17 @@ const maxUnsentBytes = 16 << 20
 type cacheConn struct {
 	loop    event.Loop
 	peer    *rpc.Peer
-	onReply func(cache *cacheConn, o *Operation, reply *wire.Message)
+	onReply func(ended *attemptState, reply *wire.Message)
+
+	// health has the latency of gets.
+	health                    rpc.HealthTracker
+	writeLatency, listLatency rpc.LatencyEstimator
 
 	// attempts holds every attempt object, in flight or free. Reusing them saves a closure per call.
 	attempts     []*attempt
 	freeAttempts []*attempt
 	// inFlightCount counts the attempts that have an operation.
 	inFlightCount int
-	// avoidUntil is when a cache that was cut off from the stores gets its keys back.
-	avoidUntil time.Duration
-	// overloadPercent is from the cache's latest reply. admission.OverloadMeter defines it.
-	overloadPercent uint32
 
 	batch batch
 
@@ -36,19 +36,53 @@ type cacheConn struct {
 	lastSentAt time.Duration
 }
 
+// attempt is one call of an operation.
 type attempt struct {
-	// operation is nil while the attempt is free or abandoned.
-	operation   *Operation
+	attemptState
 	handleReply func(reply *wire.Message)
 }
 
-func newCacheConn(loop event.Loop, address string, onReply func(*cacheConn, *Operation, *wire.Message)) *cacheConn {
-	return &cacheConn{loop: loop, peer: rpc.NewPeer(loop, address), onReply: onReply}
+type attemptState struct {
+	cache *cacheConn
+	// operation is nil while the attempt is free, and after its twin has ended the operation.
+	operation *Operation
+	// twin is the operation's other attempt in flight, or nil. One of the two is a hedge.
+	twin               *attempt
+	sentAt             time.Duration
+	mayBeLost, isHedge bool
+}
+
+func newCacheConn(loop event.Loop, address string, onReply func(*attemptState, *wire.Message)) *cacheConn {
+	peer := rpc.NewPeer(loop, address)
+	return &cacheConn{
+		loop: loop, peer: peer, onReply: onReply, health: rpc.NewHealthTracker(peer, &hedgePolicy),
+		writeLatency: rpc.NewLatencyEstimator(&hedgePolicy), listLatency: rpc.NewLatencyEstimator(&hedgePolicy),
+	}
+}
+
+// getLatency returns the latency of the operations of o's type.
+func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
+	switch {
+	case o.getAllocation != nil:
+		return &c.health.Latency
+	case o.firstSentAt != nil:
+		return &c.writeLatency
+	default:
+		return &c.listLatency
+	}
+}
+
+// recordLatency records the success of an attempt of o.
+func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
+	if now := c.loop.Now(); o.getAllocation != nil {
+		c.health.RecordReply(sentAt, now)
+		c.congestion.recordLatency(now-sentAt, now)
+	} else {
+		c.getLatency(o).Record(now - sentAt)
+	}
 }
 
 func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
-
-func (c *cacheConn) isAvoided() bool { return c.loop.Now() < c.avoidUntil }
 
 // isAwaitingProbe reports whether the cache is unresponsive and already has an attempt. Like a
 // half-open circuit breaker, it then gets no further one.
@@ -90,22 +124,27 @@ func (c *cacheConn) releaseHeldAttempts() {
 }
 
 func (c *cacheConn) callPeer(o *Operation) {
-	o.sentAt = c.loop.Now()
-	c.lastSentAt = o.sentAt
+	c.lastSentAt = c.loop.Now()
 	if o.isCanceled {
-		c.loop.Post(func() { c.onReply(c, o, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
+		canceled := &attemptState{cache: c, operation: o, sentAt: c.loop.Now()}
+		c.loop.Post(func() { c.onReply(canceled, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
 		return
 	}
-	a := c.allocateAttempt()
-	a.operation = o
+	// A page fits no datagram, and a long attempt would notice a loss late.
+	c.startAttempt(o, o.message.GetList() == nil && !o.hasLongAttempts && c.peer.TryDatagrams())
+}
+
+func (c *cacheConn) startAttempt(o *Operation, mayBeLost bool) *attempt {
+	now, a := c.loop.Now(), c.allocateAttempt()
+	a.attemptState = attemptState{cache: c, operation: o, sentAt: now, mayBeLost: mayBeLost}
+	o.sentAt, o.message.MayBeLost = now, mayBeLost
 	c.inFlightCount++
 	timeout := maxAttemptTimeout
 	if o.hasLongAttempts {
 		timeout = longAttemptTimeout
 	}
-	// A page fits no datagram, and is too expensive to ask for twice. A long attempt would notice a loss late.
-	o.message.MayBeLost = o.message.GetList() == nil && !o.hasLongAttempts && c.peer.TryDatagrams()
-	c.peer.Call(&o.message, min(max(o.deadline-c.loop.Now(), time.Millisecond), timeout), a.handleReply)
+	c.peer.Call(&o.message, min(max(o.deadline-now, time.Millisecond), timeout), a.handleReply)
+	return a
 }
 
 func (c *cacheConn) allocateAttempt() *attempt {
@@ -116,36 +155,25 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
-		if reply.CallId != 0 { // A timeout or a connection error has none.
-			c.overloadPercent = reply.OverloadPercent
+		if a.operation != nil {
+			c.countEndedAttempt()
+			c.onReply(&a.attemptState, reply)
+			a.operation = nil
 		}
 		c.freeAttempts = append(c.freeAttempts, a)
-		c.finishAttempt(a, reply)
 	}
 	c.attempts = append(c.attempts, a)
 	return a
 }
 
-func (c *cacheConn) finishAttempt(a *attempt, reply *wire.Message) {
-	if o := a.operation; o != nil {
-		a.operation = nil
-		c.inFlightCount--
-		if reply.GetGetReply() != nil {
-			c.congestion.recordLatency(c.loop.Now()-o.sentAt, c.loop.Now())
-		}
-		if c.inFlightCount == 0 {
-			c.releaseHeldAttempts()
-		}
-		c.onReply(c, o, reply)
-	}
+// detachOperation makes the attempt ignore its reply.
+func (a *attempt) detachOperation() {
+	a.operation = nil
+	a.cache.countEndedAttempt()
 }
 
-// abandonAttempts fails the selected attempts in flight. Their replies, should they arrive, are ignored.
-func (c *cacheConn) abandonAttempts(isSelected func(*Operation) bool) {
-	reply := c.newSilenceError()
-	for _, a := range c.attempts {
-		if a.operation != nil && isSelected(a.operation) {
-			c.finishAttempt(a, reply)
-		}
+func (c *cacheConn) countEndedAttempt() {
+	if c.inFlightCount--; c.inFlightCount == 0 {
+		c.releaseHeldAttempts()
 	}
 }

@@ -21,17 +21,12 @@ const (
 )
 
 const (
-	// failoverCheckInterval is how often a client with outstanding operations looks for
-	// unresponsive caches.
-	failoverCheckInterval = 40 * time.Millisecond
 	// maxAttemptTimeout divides a long timeout into several attempts. The cache learns it as the
 	// request's deadline, so each attempt ends within a second, also one that waits for a leader.
 	maxAttemptTimeout = 900 * time.Millisecond
 	// longAttemptTimeout replaces it after a timeout without retry budget. A cache itself ends an
 	// attempt a second after reading it, unless the attempt waits for a leader.
 	longAttemptTimeout = 4 * time.Second
-	// cutOffAvoidance is how long operations start at other caches after one was cut off.
-	cutOffAvoidance = 5 * time.Second
 )
 
 // Config configures a Client. A zero field means the default.
@@ -73,12 +68,12 @@ type Client struct {
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
 	freeGets []*getAllocation
 
-	router        *router
-	watcher       *routingWatcher
-	batcher       batcher
-	retryBudgets  map[uint32]*retryBudget
-	windows       []*cellWindows
-	failoverCheck *event.Trigger
+	router       *router
+	watcher      *routingWatcher
+	batcher      batcher
+	retryBudgets map[uint32]*retryBudget
+	windows      []*cellWindows
+	hedgeCheck   *event.Trigger
 }
 
 // New returns a client and starts to watch routing. It panics if config has no cache address.
@@ -95,7 +90,7 @@ func New(loop event.Loop, config Config) *Client {
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
-	c.failoverCheck = event.NewTrigger(loop, c.failOverUnresponsiveCaches)
+	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
 	c.router = newRouter(loop, seeds, func(address string) *cacheConn {
 		return newCacheConn(loop, address, c.handleReply)
 	})
@@ -111,7 +106,7 @@ func (c *Client) IsReady() bool { return c.watcher.hasCompleted }
 func (c *Client) GetRoutingError() error { return c.watcher.lastError }
 
 // TakeLongestAttempt returns the duration of the longest attempt that has ended since the last call,
-// whether by a reply, a timeout or a failover.
+// whether by a reply, a timeout or the success of its hedge.
 func (c *Client) TakeLongestAttempt() time.Duration {
 	longest := c.longestAttempt
 	c.longestAttempt = 0
@@ -139,14 +134,14 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
-	cache := c.router.pickCache(o)
+	cache := c.router.pickCache(&o.cacheOrder)
 	if cache.isBackedUp() {
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
 	}
 	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
 	c.outstandingCount++
-	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
+	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
 	if c.tryEnterWindow(o) {
 		c.sendFirstAttempt(cache, o)
 	}
@@ -174,22 +169,21 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 	c.recycleOperation(o)
 }
 
-func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message) {
+func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
+	o, cache, failure := ended.operation, ended.cache, reply.GetError()
 	c.leaveWindow(o)
-	c.detectLoss(cache, o, reply)
 	c.batcher.recordReply(cache, o)
-	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-o.sentAt)
-	failure := reply.GetError()
-	if failure.GetIsCutOff() {
-		o.cutOffCache = cache
+	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
+	if twin := ended.twin; twin != nil {
+		if twin.twin = nil; isRetryable(failure.GetCode()) {
+			return
+		}
+		c.longestAttempt = max(c.longestAttempt, c.loop.Now()-twin.sentAt)
+		twin.detachOperation()
 	}
 	switch {
 	case failure == nil && o.receiver.isExpectedReply(reply):
-		// Only a success elsewhere blames the cache: a range without a majority fails at all of them.
-		if o.cutOffCache != nil && o.cutOffCache != cache {
-			o.cutOffCache.avoidUntil = c.loop.Now() + cutOffAvoidance
-		}
-		c.getRetryBudget(o.cell).recordSuccess(c.loop.Now())
+		c.recordSuccess(ended)
 		c.finishOperation(o, reply, nil)
 		if reply.GetGetReply() != nil {
 			c.loop.RecycleMessage(reply)
@@ -202,23 +196,7 @@ func (c *Client) handleReply(cache *cacheConn, o *Operation, reply *wire.Message
 	case c.isClosed:
 		c.finishOperation(o, nil, newClosedError())
 	default:
-		c.retryOperation(o, failure, !cache.peer.IsResponsive())
-	}
-}
-
-// failOverUnresponsiveCaches retries the attempts that a silent cache holds, if another cache can
-// take them. The connection stays open, because a cache that is only slow needs no new handshakes.
-func (c *Client) failOverUnresponsiveCaches() {
-	if c.isClosed || c.outstandingCount == 0 {
-		return
-	}
-	c.failoverCheck.ScheduleAfter(failoverCheckInterval)
-	c.endOverdueWaits()
-	for _, cache := range c.router.caches {
-		c.repeatOverdueAttempts(cache, 0)
-		if !c.isClosed && cache.inFlightCount > 0 && !cache.peer.IsResponsive() {
-			cache.abandonAttempts(func(o *Operation) bool { return !c.isClosed && c.tryFailOver(cache, o) })
-		}
+		c.retryOperation(ended, failure)
 	}
 }
 

@@ -70,12 +70,11 @@ func TestLostDatagramIsRepeatedOverTheStream(t *testing.T) {
 			first, last := f.received[0], f.received[len(f.received)-1]
 			require.Len(t, f.received, map[bool]int{true: 1, false: 2}[losesRequests])
 			require.False(t, last.message.MayBeLost)
-			require.Equal(t, first.cache, last.cache)
+			require.Equal(t, losesRequests, first.cache == last.cache)
 			require.True(t, first.message.GetPut().EqualVT(last.message.GetPut()), "the copies differ")
 			age := last.arrivedAt - startedAt
-			require.GreaterOrEqual(t, age, minOverdueAge)
-			require.LessOrEqual(t, age, minOverdueAge+failoverCheckInterval+oneWayLatency)
-			require.Less(t, last.message.TimeoutMilliseconds, uint32(maxAttemptTimeout.Milliseconds()))
+			require.GreaterOrEqual(t, age, hedgePolicy.MinDelay)
+			require.LessOrEqual(t, age, hedgePolicy.MinDelay+hedgeCheckInterval+oneWayLatency)
 		})
 	}
 }
@@ -130,7 +129,7 @@ func TestBudgetBoundsRepeats(t *testing.T) {
 			f.world.RunFor(time.Second)
 			repeatCount := len(f.received) - callCount
 			require.GreaterOrEqual(t, repeatCount, idleRetryTokens)
-			require.LessOrEqual(t, float64(repeatCount), warmRetryTokens+float64(lossCount)*(repeatsPerLoss+retryTokensPerSuccess))
+			require.LessOrEqual(t, float64(repeatCount), warmRetryTokens+float64(lossCount)*tokensPerUsefulHedge)
 		})
 	}
 }
@@ -158,7 +157,7 @@ func TestCallThatWasNeverADatagramProvesNoLoss(t *testing.T) {
 		f.startPut(index, 0)
 	}
 	const listCount = 10
-	f.world.RunFor(minOverdueAge + failoverCheckInterval)
+	f.world.RunFor(hedgePolicy.MinDelay + hedgeCheckInterval)
 	for range listCount {
 		f.client.List(&zephyrv1.ListRequest{Bucket: "clips"}, 0, recordResult[wire.ListReply](f))
 	}
@@ -175,7 +174,7 @@ func TestProvenLossIsRepairedBeyondTheBudget(t *testing.T) {
 			for range callCount {
 				f.startPut(1, 0) // One key has one cache.
 			}
-			f.world.RunFor(minOverdueAge + failoverCheckInterval + 20*oneWayLatency)
+			f.world.RunFor(80 * time.Millisecond)
 			require.Equal(t, callCount, f.successCount)
 		})
 	}
@@ -184,7 +183,7 @@ func TestProvenLossIsRepairedBeyondTheBudget(t *testing.T) {
 func TestCanceledCallIsNotRepeated(t *testing.T) {
 	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
 	operation := f.startPut(1, 0)
-	f.world.RunFor(minOverdueAge / 2)
+	f.world.RunFor(hedgePolicy.MinDelay / 2)
 	operation.Cancel()
 	f.world.RunFor(time.Minute)
 	require.Empty(t, f.received)

@@ -115,22 +115,35 @@ func TestLongAttemptSucceedsAtSlowCache(t *testing.T) {
 	require.Less(t, len(f.failures), 2*idleRetryTokens)
 }
 
-func TestSecondFailoverNeedsBudget(t *testing.T) {
+func TestHedgesThatDoNotHelpNeedBudget(t *testing.T) {
 	const getCount = 300
 	f := newFixture(t, Config{})
-	f.caches["a"].Pause()
+	for _, cache := range f.caches {
+		cache.Pause()
+		f.world.After(800*time.Millisecond, cache.Resume)
+	}
 	for index := range getCount {
 		f.startGet("clips", index)
 	}
-	f.world.RunFor(100 * time.Millisecond)
-	f.caches["b"].Pause()
-	f.takeCounts()
-	f.world.RunFor(300 * time.Millisecond)
-	f.takeCounts() // of the first failovers
-	f.world.RunFor(500 * time.Millisecond)
-	require.InDelta(t, 2*getCount/3*retryTokensPerSuccess+idleRetryTokens, f.takeCounts()["c"], 10)
 	f.waitForResults(getCount)
+	f.world.RunFor(time.Second)
 	require.Empty(t, f.failures)
+	require.InDelta(t, getCount+idleRetryTokens, len(f.received), 1)
+}
+
+func TestSlowCacheIsAvoidedAndUsedAgain(t *testing.T) {
+	const getCount = 3000
+	f := newFixture(t, Config{})
+	runGets := func() { f.runLoad(getCount, time.Millisecond, func(index int) { f.startGet("clips", index) }) }
+	f.world.SetLinkDelay("a", "client", 150*time.Millisecond) // It stays responsive.
+	runGets()
+	require.Less(t, f.client.TakeLongestAttempt(), 50*time.Millisecond)
+	require.Less(t, f.takeCounts()["a"], getCount/30)
+
+	f.world.Heal()
+	f.world.RunFor(2 * time.Second)
+	runGets()
+	require.InDelta(t, getCount/3, f.takeCounts()["a"], getCount/30)
 }
 
 func TestSilentCachesReceiveEachOperationOnce(t *testing.T) {

@@ -35,13 +35,13 @@ func (r *router) tryBypassCell(cell uint32) bool {
 
 // findFallbackCache returns a responsive cache of the cells that follow o's cell, or nil. The key
 // and the rank choose where the search starts, so all clients agree on a key's cache, and a retry takes another.
-func (r *router) findFallbackCache(o *Operation) *cacheConn {
+func (r *router) findFallbackCache(o *cacheOrder) *cacheConn {
 	cells := r.spans.Cells()
 	if index := slices.IndexFunc(cells, func(cell *wire.Cell) bool { return cell.Id == o.cell }); index >= 0 {
 		count := uint64(min(fallbackCellCount, len(cells)-1))
 		for offset := range count {
 			cell := cells[(index+1+int((o.keyHash+uint64(o.rank)+offset)%count))%len(cells)]
-			if cache := r.findResponsiveCache(cell.CacheAddresses, o.keyHash, o.rank, nil); cache != nil {
+			if cache := r.findResponsiveCache(cell.CacheAddresses, o); cache != nil {
 				return cache
 			}
 		}

@@ -10,7 +10,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -48,7 +47,8 @@ type fleetCounts struct {
 	// movedAttempts counts the attempts in the key's cell that are not at its first cache.
 	movedAttempts int
 	// dials counts the connections that caches have accepted from clients and other caches.
-	dials int
+	dials         int
+	queueDelaySum time.Duration
 }
 
 func (c fleetCounts) getRatio(count int) float64 { return float64(count) / float64(c.operations) }
@@ -63,7 +63,6 @@ type modelCache struct {
 	conns   map[event.Conn]bool
 
 	serviceTime, busyUntil time.Duration
-	overload               admission.OverloadMeter
 	foreignAttemptCount    int
 }
 
@@ -169,10 +168,7 @@ func (c *modelCache) handleMessage(conn event.Conn, request *wire.Message) {
 		c.enqueueWork(pingCost, func() { rpc.Reply(conn, request, &wire.Message{}) })
 		return
 	}
-	c.handleRequest(request, func(reply *wire.Message) {
-		reply.OverloadPercent = c.overload.GetPercent()
-		rpc.Reply(conn, request, reply)
-	})
+	c.handleRequest(request, func(reply *wire.Message) { rpc.Reply(conn, request, reply) })
 }
 
 func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.Message)) {
@@ -191,7 +187,7 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 		}
 	}
 	queueDelay := max(0, c.busyUntil-c.process.Now())
-	c.overload.RecordLateness(queueDelay, c.process.Now())
+	c.fleet.counts.queueDelaySum += queueDelay
 	if queueDelay > shedDelay || c.fleet.isShed != nil && c.fleet.isShed(keyIndex) {
 		c.enqueueWork(refusalCost, func() { sendReply(rpc.WrapError(&wire.Error{Code: exhausted, RetryAfterMilliseconds: 20})) })
 		return

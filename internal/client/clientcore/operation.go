@@ -20,13 +20,7 @@ type Operation struct {
 	// sentAt is the start of the latest attempt.
 	sentAt time.Duration
 
-	// cell and keyHash select the caches, and rank the first of them to try.
-	cell    uint32
-	keyHash uint64
-	rank    int
-	// hasAdvancedRank is set once a failure has raised rank. Overload then no longer moves the
-	// operation, which could return it to the cache that failed.
-	hasAdvancedRank bool
+	cacheOrder
 
 	// window is set while the operation waits for windowBytes of it, at most until latestStart, or holds them.
 	window      *window
@@ -36,12 +30,8 @@ type Operation struct {
 	// firstSentAt is nil for a read.
 	firstSentAt  *timestamppb.Timestamp
 	failureCount int
-	// cutOffCache is the last cache that said that it does not reach the key's range, or nil.
-	cutOffCache *cacheConn
 	// isOutcomeUnknown is set once an attempt of a write may have been applied.
 	isOutcomeUnknown bool
-	// isRepeated is set while the current attempt has a second copy in the stream.
-	isRepeated bool
 	// hasLongAttempts is set once an attempt has timed out without retry budget.
 	hasLongAttempts bool
 	isCanceled      bool

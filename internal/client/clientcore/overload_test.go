@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
 func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
@@ -21,7 +20,9 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.InDelta(t, 0.12, counts.getRatio(counts.movedAttempts), 0.02)
+		require.Less(t, counts.getRatio(counts.movedAttempts), 0.2) // A ninth has to move.
+		require.Less(t, counts.getRatio(counts.attempts), 1.04)
+		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
 	}
 	slow.serviceTime /= 3
 	f.world.RunFor(6 * time.Second)
@@ -52,20 +53,12 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 	}
 }
 
-func TestRetryOfMovedOperationReachesEveryCache(t *testing.T) {
+func TestRetryReachesPenalizedCache(t *testing.T) {
 	f := newFixture(t, Config{})
-	f.world.SetFilter(func(packet *simloop.Packet) bool {
-		if packet.From == "a" {
-			packet.Message.OverloadPercent = 75
-		}
-		return true
-	})
 	f.runLoad(30, time.Millisecond, func(index int) { f.startGet("clips", index) })
-	f.waitForResults(30)
-	f.takeCounts()
-	f.runLoad(1200, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.world.SetLinkDelay("a", "client", 150*time.Millisecond)
+	f.runLoad(1200, 3*time.Millisecond, func(index int) { f.startGet("clips", index) })
 	f.waitForResults(1230)
-	require.InDelta(t, 100, f.takeCounts()["a"], 30)
 
 	f.respond = func(cache string) *wire.Message {
 		if cache == "a" {

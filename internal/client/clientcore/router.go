@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -49,58 +48,6 @@ func (r *router) spreadHotKey(o *Operation) {
 	if cacheCount := r.hotKeys.recordRead(o.keyHash, r.loop.Now()); cacheCount > 1 {
 		o.rank = r.loop.Rand().IntN(min(cacheCount, len(r.getCellAddresses(o.cell))))
 	}
-}
-
-// pickCache returns the first responsive cache of o's cell from o's rank on, else a responsive
-// cache elsewhere if that is permitted, else the cache of o's rank.
-func (r *router) pickCache(o *Operation) *cacheConn {
-	listed := r.spans.GetCell(o.cell).GetCacheAddresses()
-	if cache := r.findResponsiveCache(listed, o.keyHash, o.rank, nil); cache != nil {
-		return r.substituteCache(cache, listed, o)
-	}
-	if len(listed) == 0 || r.tryBypassCell(o.cell) {
-		if cache := r.findFallbackCache(o); cache != nil {
-			return cache
-		}
-	}
-	addresses := r.getCellAddresses(o.cell)
-	return cmp.Or(r.findResponsiveCache(addresses, o.keyHash, o.rank, nil), r.getRankedCache(addresses, o.keyHash, o.rank))
-}
-
-// substituteCache returns cache, or the key's next one in addresses if cache is avoided, or is
-// overloaded and the key is among those that move. The hash selects these, so that all clients
-// move the same keys, and a key is cached in one place.
-func (r *router) substituteCache(cache *cacheConn, addresses []string, o *Operation) *cacheConn {
-	isAvoided := o.failureCount == 0 && cache.isAvoided()
-	if !isAvoided && (cache.overloadPercent == 0 || o.hasAdvancedRank) {
-		return cache
-	}
-	next := r.findResponsiveCache(addresses, o.keyHash, o.rank, func(other *cacheConn) bool { return other == cache || other.isAvoided() })
-	if next != nil && (isAvoided || uint32(o.keyHash%100)+next.overloadPercent < cache.overloadPercent) {
-		return next
-	}
-	return cache
-}
-
-// findResponsiveCache returns the key's first responsive cache in addresses from firstRank on, or nil.
-// isExcluded may be nil.
-func (r *router) findResponsiveCache(addresses []string, keyHash uint64, firstRank int, isExcluded func(*cacheConn) bool) *cacheConn {
-	for offset := range addresses {
-		cache := r.getRankedCache(addresses, keyHash, firstRank+offset)
-		if (isExcluded == nil || !isExcluded(cache)) && cache.peer.IsResponsive() {
-			return cache
-		}
-	}
-	return nil
-}
-
-func (r *router) getRankedCache(addresses []string, keyHash uint64, rank int) *cacheConn {
-	return r.getCache(addresses[routing.PickCache(keyHash, addresses, rank)])
-}
-
-// isInCell reports whether cache is listed in o's cell.
-func (r *router) isInCell(cache *cacheConn, o *Operation) bool {
-	return slices.Contains(r.spans.GetCell(o.cell).GetCacheAddresses(), cache.peer.Address())
 }
 
 // getKnownAddresses yields the caches of all cells, then the seeds. An address may repeat.

@@ -78,7 +78,7 @@ func (c *Client) leaveWindow(o *Operation) {
 		w.waiting[0], w.waiting = nil, w.waiting[1:]
 		if !c.tryEndWait(next) {
 			w.freeBytes -= next.windowBytes
-			c.sendFirstAttempt(c.router.pickCache(next), next)
+			c.sendFirstAttempt(c.router.pickCache(&next.cacheOrder), next)
 		}
 	}
 }

@@ -84,6 +84,9 @@ func (p *Peer) Address() string { return p.address }
 // GetLastError returns why the last connection ended, or nil if a message has arrived since.
 func (p *Peer) GetLastError() error { return p.lastError }
 
+// GetSilence returns for how long the peer has owed a reply and sent nothing.
+func (p *Peer) GetSilence() time.Duration { return p.silence }
+
 // BufferedBytes returns the number of bytes that are waiting to be sent.
 func (p *Peer) BufferedBytes() int {
 	if p.conn == nil {
@@ -128,16 +131,6 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 
 // TryDatagrams is event.Conn.TryDatagrams of the current connection.
 func (p *Peer) TryDatagrams() bool { return p.conn != nil && p.conn.TryDatagrams() }
-
-// RepeatCall sends the request of a pending call again, this time reliably. The first reply to
-// either copy ends the call.
-func (p *Peer) RepeatCall(request *wire.Message) {
-	if pending := p.calls.find(request.CallId); pending != nil {
-		request.MayBeLost = false
-		request.TimeoutMilliseconds = uint32(max(1, (pending.deadline - p.loop.Now()).Milliseconds()))
-		p.conn.Send(request)
-	}
-}
 
 // Close closes the connection and fails its calls in a later iteration, without OnDisconnect.
 // The next message dials again.

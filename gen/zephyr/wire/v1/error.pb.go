@@ -108,10 +108,8 @@ type Error struct {
 	Routes []*Route `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Stores to try instead for a Control message, most likely first.
 	RedirectAddresses []string `protobuf:"bytes,5,rep,name=redirect_addresses,json=redirectAddresses,proto3" json:"redirect_addresses,omitempty"`
-	// The cache reaches no majority of the range's replicas. Another cache may.
-	IsCutOff      bool `protobuf:"varint,6,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -179,26 +177,17 @@ func (x *Error) GetRedirectAddresses() []string {
 	return nil
 }
 
-func (x *Error) GetIsCutOff() bool {
-	if x != nil {
-		return x.IsCutOff
-	}
-	return false
-}
-
 var File_zephyr_wire_v1_error_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\x81\x02\n" +
+	"\x1azephyr/wire/v1/error.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"\xe3\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x128\n" +
 	"\x18retry_after_milliseconds\x18\x03 \x01(\rR\x16retryAfterMilliseconds\x12-\n" +
 	"\x06routes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.RouteR\x06routes\x12-\n" +
-	"\x12redirect_addresses\x18\x05 \x03(\tR\x11redirectAddresses\x12\x1c\n" +
-	"\n" +
-	"is_cut_off\x18\x06 \x01(\bR\bisCutOff*\x82\x02\n" +
+	"\x12redirect_addresses\x18\x05 \x03(\tR\x11redirectAddresses*\x82\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x1c\n" +

@@ -30,9 +30,6 @@ type Message struct {
 	CallId uint64 `protobuf:"varint,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// How long the caller waits for the reply, counted from when it was sent.
 	TimeoutMilliseconds uint32 `protobuf:"varint,2,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
-	// On a cache's reply: the percentage of its keys that clients should send to a cache of the same
-	// cell that reports 0. It is declared here to fill padding in the Go struct.
-	OverloadPercent uint32 `protobuf:"varint,33,opt,name=overload_percent,json=overloadPercent,proto3" json:"overload_percent,omitempty"`
 	// A reply without a body is a plain acknowledgement.
 	//
 	// Types that are valid to be assigned to Body:
@@ -119,13 +116,6 @@ func (x *Message) GetCallId() uint64 {
 func (x *Message) GetTimeoutMilliseconds() uint32 {
 	if x != nil {
 		return x.TimeoutMilliseconds
-	}
-	return 0
-}
-
-func (x *Message) GetOverloadPercent() uint32 {
-	if x != nil {
-		return x.OverloadPercent
 	}
 	return 0
 }
@@ -676,11 +666,10 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xcd\x11\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa2\x11\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
-	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12)\n" +
-	"\x10overload_percent\x18! \x01(\rR\x0foverloadPercent\x12-\n" +
+	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
 	"\x05error\x18\x03 \x01(\v2\x15.zephyr.wire.v1.ErrorH\x00R\x05error\x12)\n" +
 	"\x03get\x18\x04 \x01(\v2\x15.zephyr.v1.GetRequestH\x00R\x03get\x127\n" +
 	"\tget_reply\x18\x05 \x01(\v2\x18.zephyr.wire.v1.GetReplyH\x00R\bgetReply\x12)\n" +

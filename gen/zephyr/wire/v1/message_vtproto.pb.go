@@ -27,7 +27,6 @@ func (m *Message) CloneVT() *Message {
 	r := new(Message)
 	r.CallId = m.CallId
 	r.TimeoutMilliseconds = m.TimeoutMilliseconds
-	r.OverloadPercent = m.OverloadPercent
 	r.HopCount = m.HopCount
 	r.MayBeLost = m.MayBeLost
 	if m.Body != nil {
@@ -404,9 +403,6 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.MayBeLost != that.MayBeLost {
-		return false
-	}
-	if this.OverloadPercent != that.OverloadPercent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1294,13 +1290,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.OverloadPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverloadPercent))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x88
-	}
 	if m.MayBeLost {
 		i--
 		if m.MayBeLost {
@@ -2092,9 +2081,6 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.MayBeLost {
 		n += 3
-	}
-	if m.OverloadPercent != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverloadPercent))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3858,25 +3844,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeLost = bool(v != 0)
-		case 33:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverloadPercent", wireType)
-			}
-			m.OverloadPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OverloadPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 34:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryStatus", wireType)
@@ -5448,25 +5415,6 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeLost = bool(v != 0)
-		case 33:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OverloadPercent", wireType)
-			}
-			m.OverloadPercent = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OverloadPercent |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 34:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryStatus", wireType)

@@ -1,0 +1,67 @@
+package clientcore
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// cacheOrder says which caches an operation prefers.
+type cacheOrder struct {
+	// cell and keyHash select the caches, and rank the first of them to try.
+	cell    uint32
+	keyHash uint64
+	rank    int
+	// skippedCache is the last cache at which an attempt failed or was overdue, or nil. The attempt
+	// started at skippedSentAt.
+	skippedCache  *cacheConn
+	skippedSentAt time.Duration
+}
+
+// skipCache moves on to the next cache. The rank alone would not: the attempt may have been beyond it.
+func (o *cacheOrder) skipCache(cache *cacheConn, sentAt time.Duration) {
+	o.rank++
+	o.skippedCache, o.skippedSentAt = cache, sentAt
+}
+
+// pickCache returns the first that exists of: a healthy cache of the cell, a responsive one, a
+// responsive one of another cell if that is permitted, and the cache of o's rank.
+func (r *router) pickCache(o *cacheOrder) *cacheConn {
+	listed := r.spans.GetCell(o.cell).GetCacheAddresses()
+	if cache := r.findHealthyCache(listed, o); cache != nil {
+		return cache
+	}
+	if cache := r.findResponsiveCache(listed, o); cache != nil {
+		return cache
+	}
+	if len(listed) == 0 || r.tryBypassCell(o.cell) {
+		if cache := r.findFallbackCache(o); cache != nil {
+			return cache
+		}
+	}
+	addresses := r.getCellAddresses(o.cell)
+	return cmp.Or(r.findResponsiveCache(addresses, o), r.getRankedCache(addresses, o.keyHash, o.rank))
+}
+
+func (r *router) findHealthyCache(addresses []string, o *cacheOrder) *cacheConn {
+	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache != o.skippedCache && cache.health.IsHealthy(r.loop.Now()) })
+}
+
+func (r *router) findResponsiveCache(addresses []string, o *cacheOrder) *cacheConn {
+	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache.peer.IsResponsive() })
+}
+
+// findCache returns the key's first acceptable cache in addresses from o's rank on, or nil.
+func (r *router) findCache(addresses []string, o *cacheOrder, isAcceptable func(*cacheConn) bool) *cacheConn {
+	for offset := range addresses {
+		if cache := r.getRankedCache(addresses, o.keyHash, o.rank+offset); isAcceptable(cache) {
+			return cache
+		}
+	}
+	return nil
+}
+
+func (r *router) getRankedCache(addresses []string, keyHash uint64, rank int) *cacheConn {
+	return r.getCache(addresses[routing.PickCache(keyHash, addresses, rank)])
+}
