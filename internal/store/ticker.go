@@ -27,7 +27,7 @@ func (s *Store) scheduleTicks() {
 // sleeping does not delay the detection of its failure.
 func (s *Store) isIdle() bool {
 	return len(s.scheduler.ticking) == 0 && s.recovery.CountInquiries() == 0 && !s.log.isWriting && s.applier.jobCount == 0 && s.onDrained == nil &&
-		!s.peers.HasOverdueHeartbeat()
+		!s.peers.NeedsEveryTick()
 }
 
 // tick advances all timeouts. The ticks that an idle store catches up on do not count for a

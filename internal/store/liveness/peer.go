@@ -25,8 +25,8 @@ type peer struct {
 	unneededTicks int
 
 	// heartbeat is the last one received. It is nil while the peer is not heard.
-	heartbeat   *wire.StoreHeartbeat
-	silentTicks int
+	heartbeat *wire.StoreHeartbeat
+	timer     silenceTimer
 	// lag is the local wall clock at the arrival of heartbeat minus the one in it: the transit time
 	// less the peer's clock offset. The heartbeat has the same figure for the opposite direction.
 	lag time.Duration
@@ -41,12 +41,14 @@ type peer struct {
 	// which would replace the proof of a rollback.
 	hasConfirmed bool
 
-	isHeartbeatDue bool
+	// replicationTicksLeft counts down from the last append to the peer.
+	replicationTicksLeft int
+	isHeartbeatDue       bool
 }
 
 // newPeer copies member, whose address may alias a frame that will be recycled.
 func newPeer(loop event.Loop, member *wire.Member) *peer {
-	p := &peer{member: member.CloneVT()}
+	p := &peer{member: member.CloneVT(), timer: silenceTimer{intervalTicks: HeartbeatTicks}}
 	p.member.Address = strings.Clone(member.Address)
 	p.control.conn, p.bulk.conn = rpc.NewMemberPeer(loop, p.member), rpc.NewMemberPeer(loop, p.member)
 	return p

@@ -26,7 +26,8 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 		t.markSilent(p)
 	}
 	if !batch.IsBulk {
-		p.inbound, p.silentTicks = conn, 0
+		p.inbound = conn
+		p.timer.recordMessage()
 	}
 	if isNeeded {
 		p.unneededTicks = 0
@@ -53,6 +54,9 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 		t.sendHeartbeat(p)
 	}
 	p.heartbeat, p.hasConfirmed = heartbeat, p.hasConfirmed || hasSeenBoot
+	if p.timer.intervalTicks = HeartbeatTicks; heartbeat.IsReplicating {
+		p.timer.intervalTicks = 1
+	}
 	p.lag = time.Duration(t.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
 	t.LearnRoster(heartbeat.Roster)
 	t.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver && hasSeenBoot)

@@ -15,7 +15,11 @@ func (t *Tracker) CanSend(storeID uint32, isBulk bool) bool {
 // AddMessage queues a message with entries, and returns it for the caller to complete. It requires CanSend.
 func (t *Tracker) AddMessage(storeID uint32, isBulk bool, entries []raft.Entry) *wire.RaftMessage {
 	t.flusher.Schedule()
-	return t.findPeer(storeID).getOutbox(isBulk).addMessage(entries)
+	p := t.findPeer(storeID)
+	if len(entries) > 0 {
+		p.replicationTicksLeft = replicationTicks
+	}
+	return p.getOutbox(isBulk).addMessage(entries)
 }
 
 // SendNotice queues a message that is not one of Raft's, or drops it unless CanSend.
@@ -76,7 +80,7 @@ func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 		ReceiverBootEpoch: p.bootEpoch, ReceiverMark: t.GetMark(p.member.Id),
 		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping, IsDegraded: t.degradation.isDegraded(),
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
-		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0,
+		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell],
 	}
 }

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// HeartbeatTicks is the interval between two heartbeats to a peer.
-	HeartbeatTicks = 3
-	// timeoutTicks of silence make a peer suspect. A reset connection does so at once.
-	timeoutTicks = 14
+	// HeartbeatTicks is the interval between two heartbeats to a peer. It is 1 for replicationTicks after
+	// an append, so that followers notice the failure of a leader with writes sooner.
+	HeartbeatTicks   = 3
+	replicationTicks = 10
 	// redialTicks of silence replace the connection, which TCP's backoff may keep silent.
 	redialTicks = 40
 	// retentionTicks is how long a peer is kept after the last shared range.
@@ -144,14 +144,16 @@ func (t *Tracker) IsLongDown(storeID uint32) bool {
 // CountSilentTicks returns for how long storeID has sent nothing, or 0 if it is not a peer.
 func (t *Tracker) CountSilentTicks(storeID uint32) int {
 	if p := t.findPeer(storeID); p != nil {
-		return p.silentTicks
+		return p.timer.silentTicks
 	}
 	return 0
 }
 
-// HasOverdueHeartbeat reports whether a live peer has missed a heartbeat, so that its timeout is running.
-func (t *Tracker) HasOverdueHeartbeat() bool {
-	return slices.ContainsFunc(t.ordered, func(p *peer) bool { return p.isLive && p.silentTicks > HeartbeatTicks })
+// NeedsEveryTick reports whether entries flow to or from a live peer, or one has missed a heartbeat.
+func (t *Tracker) NeedsEveryTick() bool {
+	return slices.ContainsFunc(t.ordered, func(p *peer) bool {
+		return p.isLive && (p.replicationTicksLeft > 0 || p.heartbeat.IsReplicating || p.timer.silentTicks > HeartbeatTicks)
+	})
 }
 
 // ReachesWitnessQuorum reports whether the live peer storeID could open the commit gate for witnesses.
@@ -183,8 +185,12 @@ func (t *Tracker) Tick() {
 }
 
 func (t *Tracker) tickPeer(p *peer) {
-	if p.silentTicks++; p.silentTicks == timeoutTicks {
+	if p.timer.tick(); p.timer.isExpired() {
 		t.markSilent(p)
+	}
+	if p.replicationTicksLeft > 0 {
+		p.replicationTicksLeft--
+		t.sendHeartbeat(p)
 	}
 	if !p.isLive {
 		if p.downTicks++; p.downTicks == t.config.AbsenceTicks {

@@ -33,7 +33,9 @@ type electionTimer struct {
 	cause        electionCause
 	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
 	isLeaderQuiescent bool
-	transfer          *pendingTransfer
+	// hasIgnoredCandidate means that a vote request has arrived since the leader's last message.
+	hasIgnoredCandidate bool
+	transfer            *pendingTransfer
 }
 
 // pendingTransfer is a MsgTimeoutNow that waits until the replica has the leader's log and has applied
@@ -81,6 +83,7 @@ func (r *Replica) isLeaderQuiescent() bool { return r.election.isLeaderQuiescent
 // handleLeaderContact follows an append or a heartbeat of the current leader.
 func (r *Replica) handleLeaderContact(message *raft.Message) {
 	r.ResetLeaderTimeout()
+	r.election.hasIgnoredCandidate = false
 	// An append without entries says nothing, because the last heartbeat may have overtaken it.
 	if message.Type == raft.MsgHeartbeat || len(message.Entries) > 0 {
 		r.election.isLeaderQuiescent = message.IsQuiescing && r.log.GetLastIndex() == message.Commit
@@ -123,8 +126,14 @@ func (r *Replica) receiveVoteRequest(message *raft.Message) {
 		return
 	}
 	r.step(message)
-	if r.leaderID == 0 && message.Type == raft.MsgVote {
+	// A candidate retries only after a timeout. So a replica that cannot grant its pre-vote campaigns instead.
+	switch {
+	case r.leaderID != 0:
+		r.election.hasIgnoredCandidate = true
+	case message.Type == raft.MsgVote:
 		r.expectElection() // leave the candidate time to win
+	case message.Term > r.log.Term && message.Position < r.log.GetLastPosition():
+		r.campaign()
 	}
 }
 

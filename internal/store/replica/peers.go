@@ -40,7 +40,7 @@ func (r *Replica) handleMemberDown(member *wire.Replica) {
 		}
 	case r.leaderID == member.Id:
 		r.forgetLeader()
-		if r.isFirstCandidate() {
+		if r.isFirstCandidate() || r.election.hasIgnoredCandidate {
 			r.campaign()
 		}
 	}

@@ -140,7 +140,9 @@ type StoreHeartbeat struct {
 	// heartbeat. Meaningful only with hears_receiver.
 	ReceiverLagNanoseconds int64 `protobuf:"zigzag64,10,opt,name=receiver_lag_nanoseconds,json=receiverLagNanoseconds,proto3" json:"receiver_lag_nanoseconds,omitempty"`
 	// The sender's clock is wrong or its network is slow, so other stores should lead.
-	IsDegraded    bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsDegraded bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// The sender has recently sent entries, and sends a heartbeat in every tick until one says otherwise.
+	IsReplicating bool `protobuf:"varint,12,opt,name=is_replicating,json=isReplicating,proto3" json:"is_replicating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *StoreHeartbeat) GetReceiverLagNanoseconds() int64 {
 func (x *StoreHeartbeat) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *StoreHeartbeat) GetIsReplicating() bool {
+	if x != nil {
+		return x.IsReplicating
 	}
 	return false
 }
@@ -1633,7 +1642,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xef\x03\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x96\x04\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x129\n" +
 	"\rreceiver_mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\freceiverMark\x12\x1d\n" +
@@ -1649,7 +1658,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x18receiver_lag_nanoseconds\x18\n" +
 	" \x01(\x12R\x16receiverLagNanoseconds\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
-	"isDegraded\"\xef\x04\n" +
+	"isDegraded\x12%\n" +
+	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\"\xef\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

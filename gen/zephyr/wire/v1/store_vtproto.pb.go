@@ -66,6 +66,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.UnixNanoseconds = m.UnixNanoseconds
 	r.ReceiverLagNanoseconds = m.ReceiverLagNanoseconds
 	r.IsDegraded = m.IsDegraded
+	r.IsReplicating = m.IsReplicating
 	if rhs := m.ReachableWitnessIds; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -722,6 +723,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if this.IsDegraded != that.IsDegraded {
+		return false
+	}
+	if this.IsReplicating != that.IsReplicating {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1847,6 +1851,16 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReplicating {
+		i--
+		if m.IsReplicating {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsDegraded {
 		i--
@@ -3426,6 +3440,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.IsDegraded {
 		n += 2
 	}
+	if m.IsReplicating {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4599,6 +4616,26 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDegraded = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicating", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicating = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8026,6 +8063,26 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDegraded = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicating", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicating = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
