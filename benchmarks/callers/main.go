@@ -91,6 +91,12 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	if err := cpuset.Exclude(cpus); err != nil {
 		return err
 	}
+	// A new process pays for the first touch of each page of its heap. Large gRPC replies touch them quickly.
+	warmup := &series{options: o, cluster: cluster, interfaceName: "grpc", metadataBytes: keys.MaxUserMetadataBytes}
+	warmup.isGetOnly = true
+	if err := warmup.measureOperations(ctx, io.Discard); err != nil {
+		return fmt.Errorf("warm up the heaps: %w", err)
+	}
 	fmt.Fprintln(output, "interface  bytes  operation  per second  server µs  caller µs  shed %")
 	for _, size := range o.metadataSizes {
 		for _, name := range o.interfaces {

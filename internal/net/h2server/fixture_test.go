@@ -2,6 +2,7 @@ package h2server
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log"
 	"net"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
 // startServer returns a plaintext server. configure may be nil.
@@ -23,11 +26,26 @@ func startServer(t *testing.T, handler http.HandlerFunc, configure func(*http.Se
 	if configure != nil {
 		configure(server.Config)
 	}
-	Install(server.Config)
+	Install(server.Config, echoHandler{})
 	server.Start()
 	server.Client().Transport.(*http.Transport).Protocols = server.Config.Protocols
 	t.Cleanup(func() { require.NoError(t, server.Config.Close()) })
 	return server
+}
+
+// echoHandler serves only the path /unary.
+type echoHandler struct{}
+
+func (echoHandler) TryServe(_ context.Context, request *unary.Request, writer unary.ResponseWriter) bool {
+	if request.Path != "/unary" {
+		return false
+	}
+	body, _ := io.ReadAll(request.Body)
+	writer.WriteResponse(&unary.Response{
+		Status: http.StatusAccepted, Body: body,
+		Headers: []unary.Field{{Name: "echoed-host", Value: request.Host}}, Trailers: []unary.Field{{Name: "result", Value: "ok"}},
+	})
+	return true
 }
 
 // rawClient sends single frames. A failed write shows as a missing reply.

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2"
+
+	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
 // isConnectionHeader reports whether HTTP/2 forbids the field with the lowercase name.
@@ -19,58 +21,67 @@ func isConnectionHeader(name string) bool {
 	return name == "connection" || name == "keep-alive" || name == "proxy-connection" || name == "transfer-encoding" || name == "upgrade"
 }
 
-func refuseLongHeaders(writer http.ResponseWriter, _ *http.Request) {
-	http.Error(writer, "the request headers are too large", http.StatusRequestHeaderFieldsTooLarge)
+// requestHead is a valid request, before a handler is chosen for it.
+type requestHead struct {
+	unary.Request
+	method string
+	// url is nil if the headers exceed their limit.
+	url             *url.URL
+	expectsContinue bool
 }
 
-// newRequest returns a request without a body and its handler, or an error if frame is malformed.
-func (c *conn) newRequest(ctx context.Context, frame *http2.MetaHeadersFrame) (*http.Request, http.Handler, error) {
-	request := http.Request{
-		Method: frame.PseudoValue("method"), RequestURI: frame.PseudoValue("path"), ContentLength: -1,
-		Proto: "HTTP/2.0", ProtoMajor: 2, RemoteAddr: c.remoteAddress, TLS: c.tlsState,
+// parseHead returns an error if frame is malformed.
+func parseHead(frame *http2.MetaHeadersFrame) (head requestHead, err error) {
+	head.method, head.Path, head.Host = frame.PseudoValue("method"), frame.PseudoValue("path"), frame.PseudoValue("authority")
+	if head.ContentLength = -1; frame.Truncated {
+		return head, nil
 	}
-	if frame.Truncated {
-		return request.WithContext(ctx), http.HandlerFunc(refuseLongHeaders), nil
+	head.Headers = frame.RegularFields()
+	for _, field := range head.Headers {
+		switch {
+		case isConnectionHeader(field.Name) || field.Name == "te" && field.Value != "trailers":
+			return head, fmt.Errorf("HTTP/2 forbids the header %s: %s", field.Name, field.Value)
+		case field.Name == "host":
+			head.Host = cmp.Or(head.Host, field.Value)
+		case field.Name == "expect":
+			head.expectsContinue = field.Value == "100-continue"
+		case field.Name == "content-length":
+			length, err := strconv.ParseUint(field.Value, 10, 63)
+			if err != nil || head.ContentLength >= 0 || length > 0 && frame.StreamEnded() {
+				return head, fmt.Errorf("content-length %q is invalid or repeated", field.Value)
+			}
+			head.ContentLength = int64(length)
+		}
 	}
-	var err error
-	if request.Header, err = convertHeaders(frame); err != nil {
-		return nil, nil, err
+	if frame.StreamEnded() {
+		head.ContentLength = 0
 	}
-	request.Host = cmp.Or(frame.PseudoValue("authority"), request.Header.Get("Host"))
 	scheme := frame.PseudoValue("scheme")
-	if !httpguts.ValidHeaderFieldName(request.Method) || scheme != "https" && scheme != "http" || !httpguts.ValidHostHeader(request.Host) ||
-		!strings.HasPrefix(request.RequestURI, "/") && request.RequestURI != "*" || frame.PseudoValue("protocol") != "" {
-		return nil, nil, errors.New("a pseudo-header is missing or invalid")
+	if !httpguts.ValidHeaderFieldName(head.method) || scheme != "https" && scheme != "http" || !httpguts.ValidHostHeader(head.Host) ||
+		!strings.HasPrefix(head.Path, "/") && head.Path != "*" || frame.PseudoValue("protocol") != "" {
+		return head, errors.New("a pseudo-header is missing or invalid")
 	}
-	if request.URL, err = url.ParseRequestURI(request.RequestURI); err != nil {
-		return nil, nil, err
-	}
-	if values := request.Header["Content-Length"]; len(values) > 0 {
-		length, err := strconv.ParseUint(values[0], 10, 63)
-		if err != nil || len(values) > 1 || length > 0 && frame.StreamEnded() {
-			return nil, nil, fmt.Errorf("content-length is %q", values)
-		}
-		request.ContentLength = int64(length)
-	} else if frame.StreamEnded() {
-		request.ContentLength = 0
-	}
-	return request.WithContext(ctx), c.handler, nil
+	head.url, err = url.ParseRequestURI(head.Path)
+	return head, err
 }
 
-func convertHeaders(frame *http2.MetaHeadersFrame) (http.Header, error) {
-	fields := frame.RegularFields()
-	header, values := make(http.Header, len(fields)), make([]string, len(fields))
-	for index, field := range fields {
-		if isConnectionHeader(field.Name) || field.Name == "te" && field.Value != "trailers" {
-			return nil, fmt.Errorf("HTTP/2 forbids the header %s: %s", field.Name, field.Value)
+// serveRequest runs the unary handler, and the server's if that declines.
+func (s *stream) serveRequest(ctx context.Context) {
+	c, head := s.conn, &s.head
+	switch {
+	case head.url == nil:
+		http.Error(&s.response, "the request headers are too large", http.StatusRequestHeaderFieldsTooLarge)
+	case head.method == http.MethodPost && c.unaryHandler != nil && c.unaryHandler.TryServe(ctx, &head.Request, &s.response):
+	default:
+		request := http.Request{
+			Method: head.method, Host: head.Host, RequestURI: head.Path, URL: head.url, Header: make(http.Header, len(head.Headers)),
+			ContentLength: head.ContentLength, Body: requestBody{s},
+			Proto: "HTTP/2.0", ProtoMajor: 2, RemoteAddr: c.remoteAddress, TLS: c.tlsState,
 		}
-		name := http.CanonicalHeaderKey(field.Name)
-		if earlier := header[name]; earlier != nil {
-			header[name] = append(earlier, field.Value)
-		} else {
-			values[index] = field.Value
-			header[name] = values[index : index+1 : index+1]
+		for _, field := range head.Headers {
+			request.Header.Add(field.Name, field.Value)
 		}
+		head.Headers = nil // A waiting handler would hold both copies.
+		c.handler.ServeHTTP(&s.response, request.WithContext(ctx))
 	}
-	return header, nil
 }

@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+
+	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
-// responseWriter implements http.ResponseWriter and http.Flusher. It belongs to the handler. Data leaves
+// responseWriter implements http.ResponseWriter, http.Flusher and unary.ResponseWriter. Data leaves
 // as soon as the writer goroutine runs, and the headers with the first data or flush.
 type responseWriter struct {
 	*stream
@@ -36,11 +39,38 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	if _, hasType := w.header["Content-Type"]; !w.hasSentHeaders && !hasType && len(data) > 0 && w.header.Get("Content-Encoding") == "" {
 		w.Header().Set("Content-Type", http.DetectContentType(data))
 	}
+	w.conn.mutex.Lock()
+	defer w.conn.mutex.Unlock()
+	if w.sendHeaders(); w.isHead {
+		return len(data), nil
+	}
+	return w.sendData(data)
+}
+
+func (w *responseWriter) Flush() {
+	if !w.hasSentHeaders {
+		w.conn.mutex.Lock()
+		defer w.conn.mutex.Unlock()
+		w.sendHeaders()
+	}
+}
+
+func (*responseWriter) SupportsTrailers() bool { return true }
+
+func (w *responseWriter) WriteResponse(response *unary.Response) {
+	w.conn.mutex.Lock()
+	defer w.conn.mutex.Unlock()
+	w.status = response.Status
+	w.sendHeaders(response.Headers...)
+	_, _ = w.sendData(response.Body) // It fails only with the stream.
+	w.finish(response.Trailers...)
+}
+
+// The remaining methods need the connection's mutex.
+
+func (w *responseWriter) sendData(data []byte) (int, error) {
 	c := w.conn
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	w.sendHeaders()
-	for rest := data; len(rest) > 0 && !w.isHead; {
+	for rest := data; len(rest) > 0; {
 		c.output.waitForRoom(&w.failure)
 		if w.failure != nil {
 			return len(data) - len(rest), w.failure
@@ -55,17 +85,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (w *responseWriter) Flush() {
-	if !w.hasSentHeaders {
-		w.conn.mutex.Lock()
-		defer w.conn.mutex.Unlock()
-		w.sendHeaders()
-	}
-}
-
-// The remaining methods need the connection's mutex.
-
-func (w *responseWriter) sendHeaders() {
+func (w *responseWriter) sendHeaders(fields ...unary.Field) {
 	if w.hasSentHeaders {
 		return
 	}
@@ -76,9 +96,9 @@ func (w *responseWriter) sendHeaders() {
 	}
 	w.WriteHeader(http.StatusOK)
 	output.addField(":status", strconv.Itoa(w.status))
-	w.addFields(false)
+	w.addFields(fields, false)
 	if _, hasDate := w.header["Date"]; !hasDate {
-		output.addField("date", w.conn.date.format(time.Now()))
+		output.addField("date", w.conn.date.FormatDate(time.Now()))
 	}
 	output.writeHeaders(w.id, false)
 	if w.header.Get("Connection") == "close" {
@@ -86,8 +106,12 @@ func (w *responseWriter) sendHeaders() {
 	}
 }
 
-// addFields encodes the valid trailers or headers, and reports whether there were any.
-func (w *responseWriter) addFields(areTrailers bool) (hasFields bool) {
+// addFields encodes fields and the valid trailers or headers of w.header, and reports whether there were any.
+func (w *responseWriter) addFields(fields []unary.Field, areTrailers bool) bool {
+	hasFields := len(fields) > 0
+	for _, field := range fields {
+		_ = w.conn.output.encoder.WriteField(field) // A bytes.Buffer does not fail.
+	}
 	for key, values := range w.header {
 		name, isTrailer := strings.CutPrefix(key, http.TrailerPrefix)
 		if isTrailer != areTrailers || !httpguts.ValidHeaderFieldName(name) {
@@ -104,27 +128,18 @@ func (w *responseWriter) addFields(areTrailers bool) (hasFields bool) {
 	return hasFields
 }
 
-// finish ends the response. Its last frame does not wait for room, because there is one for each
-// sendHeaders, which does.
-func (w *responseWriter) finish() {
+// finish ends the response and closes the stream, so that the client can open another at once. The last
+// frame does not wait for room, because there is one for each sendHeaders, which does.
+func (w *responseWriter) finish(trailers ...unary.Field) {
 	switch w.sendHeaders(); {
 	case w.failure != nil:
-	case w.addFields(true):
+	case w.addFields(trailers, true):
 		w.conn.output.writeHeaders(w.id, true)
 	default:
 		_ = w.conn.output.framer.WriteData(w.id, true, nil)
 	}
-}
-
-// dateCache holds the Date header of one second.
-type dateCache struct {
-	unixSeconds int64
-	text        string
-}
-
-func (d *dateCache) format(now time.Time) string {
-	if now.Unix() != d.unixSeconds {
-		d.unixSeconds, d.text = now.Unix(), now.UTC().Format(http.TimeFormat)
+	if !w.isRequestComplete {
+		w.reset(http2.ErrCodeNo)
 	}
-	return d.text
+	w.tryClose(errStreamFinished)
 }

@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/zephyrline/zephyr/internal/net/unary"
 )
 
 const (
@@ -38,7 +40,8 @@ const (
 
 // Install makes server use this package for HTTP/2, with its MaxHeaderBytes, timeouts, ConnContext and
 // ErrorLog. Its ConnState sees each connection become active once. Install must precede Serve.
-func Install(server *http.Server) {
+// Each POST is first offered to unaryHandler, unless that is nil.
+func Install(server *http.Server, unaryHandler unary.Handler) {
 	shutdown, beginShutdown := context.WithCancel(context.Background())
 	server.RegisterOnShutdown(beginShutdown)
 	serve := func(socket net.Conn, preface string, handler http.Handler) {
@@ -47,6 +50,7 @@ func Install(server *http.Server) {
 		}
 		_ = socket.SetDeadline(time.Time{})
 		c := newConn(handler.(interface{ BaseContext() context.Context }).BaseContext(), server, socket, handler)
+		c.unaryHandler = unaryHandler
 		defer context.AfterFunc(shutdown, c.drain)()
 		c.serve(preface)
 	}
@@ -63,9 +67,10 @@ func Install(server *http.Server) {
 
 // conn is one connection. Its goroutines are the reader, the writer and a handler for each stream.
 type conn struct {
-	server  *http.Server
-	socket  net.Conn
-	handler http.Handler
+	server       *http.Server
+	socket       net.Conn
+	handler      http.Handler
+	unaryHandler unary.Handler
 	// ctx has the values of ConnContext, and never ends.
 	ctx           context.Context
 	tlsState      *tls.ConnectionState
@@ -87,7 +92,7 @@ type conn struct {
 	sendWindowChanged sync.Cond
 	idleSince         time.Time
 	timeoutCheck      *time.Timer
-	date              dateCache
+	date              unary.DateCache
 	// isDraining is set once GOAWAY has been sent.
 	isDraining bool
 }

@@ -54,6 +54,22 @@ func TestConcurrentRequestsOfAllSizesAreEchoed(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
+func TestUnaryHandlerPrecedesTheServersHandler(t *testing.T) {
+	server := startServer(t, http.NotFound, nil)
+	for _, size := range []int{0, 100, 3 * receiveWindowBytes} {
+		sent := strings.Repeat("a", size)
+		response, err := server.Client().Post(server.URL+"/unary", "text/plain", strings.NewReader(sent))
+		require.NoError(t, err)
+		received, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusAccepted, response.StatusCode)
+		require.Equal(t, sent, string(received))
+		require.Equal(t, server.Listener.Addr().String(), response.Header.Get("Echoed-Host"))
+		require.Equal(t, "ok", response.Trailer.Get("Result"))
+	}
+}
+
 func TestTLSConnectionsAreServed(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		assert.IsType(t, &responseWriter{}, writer)
@@ -61,7 +77,7 @@ func TestTLSConnectionsAreServed(t *testing.T) {
 		_, _ = io.WriteString(writer, "<html>")
 	}))
 	server.EnableHTTP2 = true
-	Install(server.Config)
+	Install(server.Config, nil)
 	server.StartTLS()
 	defer server.Close()
 	response, err := server.Client().Head(server.URL)

@@ -21,7 +21,8 @@ var (
 	errReadTimeout      = fmt.Errorf("read the request body: %w", os.ErrDeadlineExceeded)
 )
 
-// stream is one request and its response. The connection's mutex guards its fields, except response.
+// stream is one request and its response. The connection's mutex guards its fields, except head
+// and response, which belong to the handler.
 type stream struct {
 	conn      *conn
 	id        uint32
@@ -40,37 +41,37 @@ type stream struct {
 	missingBytes      int64
 	isRequestComplete bool
 
+	head     requestHead
 	response responseWriter
 }
 
 func (c *conn) startStream(frame *http2.MetaHeadersFrame) error {
+	head, err := parseHead(frame)
+	if err != nil {
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeProtocol, Cause: err}
+	}
 	s := &stream{
+		head: head, missingBytes: head.ContentLength,
 		conn: c, id: frame.StreamID, startedAt: time.Now(), sendWindow: c.initialSendWindow,
 		receiveWindow: receiveWindow{freeBytes: receiveWindowBytes}, isRequestComplete: frame.StreamEnded(),
 	}
 	s.bodyChanged.L, s.response.stream = &c.mutex, s
 	ctx, cancel := context.WithCancel(c.ctx)
-	request, handler, err := c.newRequest(ctx, frame)
-	if err != nil {
-		cancel()
-		return http2.StreamError{StreamID: s.id, Code: http2.ErrCodeProtocol, Cause: err}
-	}
-	s.cancel, s.missingBytes, request.Body = cancel, request.ContentLength, requestBody{s}
-	s.response.isHead = request.Method == http.MethodHead
+	s.cancel, s.head.Body, s.response.isHead = cancel, requestBody{s}, head.method == http.MethodHead
 	if s.isRequestComplete {
 		s.bodyError = io.EOF
-	} else if request.Header.Get("Expect") == "100-continue" {
+	} else if head.expectsContinue {
 		c.output.addField(":status", "100")
 		c.output.writeHeaders(s.id, false)
 	}
 	c.streams[s.id], c.lastAcceptedID = s, s.id
 	c.openCount++
 	c.output.isShared = len(c.streams) > 1
-	go s.runHandler(handler, request)
+	go s.runHandler(ctx)
 	return nil
 }
 
-func (s *stream) runHandler(handler http.Handler, request *http.Request) {
+func (s *stream) runHandler(ctx context.Context) {
 	c, isComplete := s.conn, false
 	defer func() {
 		if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it too.
@@ -78,17 +79,16 @@ func (s *stream) runHandler(handler http.Handler, request *http.Request) {
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if !isComplete {
+		if isComplete {
+			s.response.finish()
+		} else {
 			s.reset(http2.ErrCodeInternal)
-		} else if s.response.finish(); !s.isRequestComplete {
-			s.reset(http2.ErrCodeNo)
 		}
-		s.tryClose(errStreamFinished)
 		delete(c.streams, s.id)
 		c.output.isShared = len(c.streams) > 1
 		c.checkIdle()
 	}()
-	handler.ServeHTTP(&s.response, request)
+	s.serveRequest(ctx)
 	isComplete = true
 }
 

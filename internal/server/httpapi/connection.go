@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/h2server"
 )
 
@@ -23,28 +24,26 @@ const (
 	decodedInputFactor   = 4
 )
 
-// LimitServer makes the connections and requests of server count against budgets, and returns the
-// listener to serve, with or without TLS around it. A connection moves from handshakes to clients
-// once it has shown a certificate, or without TLS at once.
-func LimitServer(server *http.Server, listener *net.TCPListener, handshakes, clients *budget.Budget) net.Listener {
+// NewServer returns a server that offers each call to direct before server.Handler, and whose requests
+// count against the budget clients. It must serve a result of NewListener, with or without TLS around it.
+// A connection moves to clients once it has shown a certificate, or without TLS at once.
+func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budget) *h1server.Server {
 	server.Handler = limitRequests(server.Handler)
-	h2server.Install(server)
+	h2server.Install(server, direct)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		establish := func() {
-			if isAuthenticated(conn) {
-				unwrapConnection(conn).establish(clients)
-			}
-		}
-		switch state {
-		case http.StateNew:
-			go establish() // A client's spare connection may send no request for long.
-		case http.StateActive:
-			establish()
+		// A client's spare connection may send no request for long, so it is established while it is new.
+		if (state == http.StateActive || state == http.StateNew) && isAuthenticated(conn) {
+			unwrapConnection(conn).establish(clients)
 		}
 	}
+	return h1server.New(server, direct)
+}
+
+// NewListener returns a listener whose connections count against the budget handshakes at first.
+func NewListener(listener *net.TCPListener, handshakes *budget.Budget) net.Listener {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &limitedListener{listener, handshakes, ctx, cancel}
 }
@@ -92,17 +91,30 @@ type connection struct {
 }
 
 func unwrapConnection(conn net.Conn) *connection {
-	if secured, ok := conn.(*tls.Conn); ok {
-		conn = secured.NetConn()
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return unwrapConnection(wrapper.NetConn())
 	}
 	return conn.(*connection)
 }
 
-// isAuthenticated waits for the TLS handshake, which it shares with the server.
+// isAuthenticated reports whether conn, whose handshake has ended, is plaintext or has a client certificate.
 func isAuthenticated(conn net.Conn) bool {
-	secured, isTLS := conn.(*tls.Conn)
-	//nolint:noctx // The server sets the connection's deadline.
-	return !isTLS || secured.Handshake() == nil && len(secured.ConnectionState().PeerCertificates) > 0
+	switch conn := conn.(type) {
+	case *tls.Conn:
+		state := conn.ConnectionState()
+		return state.HandshakeComplete && len(state.PeerCertificates) > 0
+	case interface{ NetConn() net.Conn }:
+		return isAuthenticated(conn.NetConn())
+	default:
+		return true
+	}
+}
+
+// isClient reports whether the connection is authenticated and within the budget for clients.
+func (c *connection) isClient() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isEstablished
 }
 
 func (c *connection) establish(clients *budget.Budget) {

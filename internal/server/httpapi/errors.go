@@ -37,15 +37,25 @@ func convertError(failure *wire.Error) *connect.Error {
 	return err
 }
 
-// convertCancellation replaces canceled, which the API does not define. A request's context is
-// canceled when the client closes its sending direction, and that client can still read the response.
-// Connect also checks the context before it calls the service, so this must be an interceptor.
-func convertCancellation(next connect.UnaryFunc) connect.UnaryFunc {
+// convertContextError gives the errors of a context their codes, and returns all others as they are.
+// A request's context is canceled when the client closes its sending direction. That client can still
+// read the response, and the API does not define the code canceled.
+func convertContextError(err error) error {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return connect.NewError(connect.CodeUnavailable, errors.New("the client closed the connection before the reply"))
+	case errors.Is(err, context.DeadlineExceeded):
+		return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+	default:
+		return err
+	}
+}
+
+// interceptContextErrors applies convertContextError. Connect also checks the context before it calls
+// the service, so this must be an interceptor.
+func interceptContextErrors(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		if errors.Is(err, context.Canceled) {
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the client closed the connection before the reply"))
-		}
-		return response, err
+		return response, convertContextError(err)
 	}
 }

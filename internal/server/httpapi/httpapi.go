@@ -32,7 +32,7 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	// response, which costs more CPU than the rest of the call (journal/http-interfaces.md).
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
 	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput(), withoutCompression,
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertCancellation)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors)))
 	mux.Handle(path, rejectOversized(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)

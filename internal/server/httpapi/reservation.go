@@ -38,7 +38,7 @@ func limitRequests(next http.Handler) http.Handler {
 		reserved := &reservation{lease: lease}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
-			reserved.shrink(int(reserved.byteCount.Load()))
+			reserved.release()
 			_, _ = conn.recordActivity()
 		}()
 
@@ -85,7 +85,7 @@ type reservation struct {
 	byteCount atomic.Int64
 }
 
-// getReservation returns nil for a server without LimitServer.
+// getReservation returns nil for a server that is not from NewServer.
 func getReservation(ctx context.Context) *reservation {
 	reserved, _ := ctx.Value(reservationKey{}).(*reservation)
 	return reserved
@@ -109,7 +109,16 @@ func (r *reservation) grow(byteCount int) {
 	}
 }
 
+// growTo does nothing if byteCount bytes are already reserved.
+func (r *reservation) growTo(byteCount int) {
+	if missingBytes := byteCount - int(r.byteCount.Load()); missingBytes > 0 {
+		r.grow(missingBytes)
+	}
+}
+
 func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
+
+func (r *reservation) release() { r.shrink(int(r.byteCount.Load())) }
 
 // limitedBody reserves memory for what it reads.
 type limitedBody struct {
@@ -138,9 +147,7 @@ type limitedWriter struct {
 
 func (w *limitedWriter) Write(data []byte) (int, error) {
 	// JSON escapes can make a response larger than all that was reserved for it.
-	if missingBytes := len(data) - int(w.reservation.byteCount.Load()); missingBytes > 0 {
-		w.reservation.grow(missingBytes)
-	}
+	w.reservation.growTo(len(data))
 	defer w.conn.endWait(w.conn.beginWait())
 	w.isFlushed = false
 	return w.ResponseWriter.Write(data)

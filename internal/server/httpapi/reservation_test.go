@@ -14,14 +14,31 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/budget"
 )
 
-// startLimitedServer returns the address of a plaintext server, and its budget for clients.
-func startLimitedServer(t *testing.T, config budget.Config) (string, *budget.Budget) {
+// startFunc returns the address of a new plaintext server, and its budget for clients.
+type startFunc func(config budget.Config) (string, *budget.Budget)
+
+// runWithEachHandler runs test once with calls that Connect serves, and once with DirectHandler.
+func runWithEachHandler(t *testing.T, test func(t *testing.T, startLimitedServer startFunc)) {
+	for name, directBackend := range map[string]Backend{"connect": nil, "direct": backendFunc(answerRequest)} {
+		t.Run(name, func(t *testing.T) {
+			test(t, func(config budget.Config) (string, *budget.Budget) {
+				return startServerWithBackends(t, config, backendFunc(answerRequest), directBackend)
+			})
+		})
+	}
+}
+
+func startServerWithBackends(t *testing.T, config budget.Config, connectBackend, directBackend Backend) (string, *budget.Budget) {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
 	mux := http.NewServeMux()
-	Register(mux, backendFunc(answerRequest))
+	Register(mux, connectBackend)
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	server, clients := &http.Server{Handler: mux}, budget.New(config)
-	limited := LimitServer(server, listener, budget.NewForHandshakes(1<<20, 10), clients)
+	clients := budget.New(config)
+	server := NewServer(&http.Server{Handler: mux, Protocols: &protocols}, newDirectHandler(directBackend), clients)
+	limited := NewListener(listener, budget.NewForHandshakes(1<<20, 10))
 	go func() { _ = server.Serve(limited) }()
 	t.Cleanup(func() {
 		require.NoError(t, server.Close())
@@ -41,43 +58,49 @@ func postJSON(t *testing.T, address, procedure, body string) (status int, conten
 }
 
 func TestRequestBeyondTheBudgetIsRefused(t *testing.T) {
-	address, _ := startLimitedServer(t, budget.Config{CapacityBytes: 512 << 10, MaxConnectionCount: 10, StallTimeout: time.Hour})
-	for procedure, body := range map[string]string{
-		zephyrv1connect.MetadataServiceListProcedure: "{}",
-		zephyrv1connect.MetadataServicePutProcedure:  "{" + strings.Repeat(" ", 64<<10) + "}",
-	} {
-		status, content := postJSON(t, address, procedure, body)
-		require.Equal(t, http.StatusTooManyRequests, status, content)
-		require.Contains(t, content, "share of the node's memory")
-	}
-	status, content := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"max_keys":1}`)
-	require.Equal(t, http.StatusOK, status, content)
+	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
+		address, _ := startLimitedServer(budget.Config{CapacityBytes: 512 << 10, MaxConnectionCount: 10, StallTimeout: time.Hour})
+		for procedure, body := range map[string]string{
+			zephyrv1connect.MetadataServiceListProcedure: "{}",
+			zephyrv1connect.MetadataServicePutProcedure:  "{" + strings.Repeat(" ", 64<<10) + "}",
+		} {
+			status, content := postJSON(t, address, procedure, body)
+			require.Equal(t, http.StatusTooManyRequests, status, content)
+			require.Contains(t, content, "share of the node's memory")
+		}
+		status, content := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"max_keys":1}`)
+		require.Equal(t, http.StatusOK, status, content)
+	})
 }
 
 func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {
-	address, _ := startLimitedServer(t, budget.Config{CapacityBytes: 8 << 20, MaxConnectionCount: 1, StallTimeout: time.Hour})
-	status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
-	require.Equal(t, http.StatusOK, status)
-	status, content := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
-	require.Equal(t, http.StatusTooManyRequests, status)
-	require.Contains(t, content, "limit with 1 active connections")
+	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
+		address, _ := startLimitedServer(budget.Config{CapacityBytes: 8 << 20, MaxConnectionCount: 1, StallTimeout: time.Hour})
+		status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
+		require.Equal(t, http.StatusOK, status)
+		status, content := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
+		require.Equal(t, http.StatusTooManyRequests, status)
+		require.Contains(t, content, "limit with 1 active connections")
+	})
 }
 
 func TestConnectionWithIncompleteBodyIsDisplaced(t *testing.T) {
-	address, clients := startLimitedServer(t, budget.Config{CapacityBytes: 8 << 20, MaxConnectionCount: 1})
-	conn, err := net.Dial("tcp", address)
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = io.WriteString(conn, "POST "+zephyrv1connect.MetadataServiceGetProcedure+
-		" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 100\r\n\r\n{")
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return clients.GetUsage().UsedBytes > connectionBytes+freeInputBytes }, time.Minute, time.Millisecond)
+	runWithEachHandler(t, func(t *testing.T, startLimitedServer startFunc) {
+		address, clients := startLimitedServer(budget.Config{CapacityBytes: 8 << 20, MaxConnectionCount: 1})
+		conn, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, "POST "+zephyrv1connect.MetadataServiceGetProcedure+
+			" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 100\r\n\r\n{")
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return clients.GetUsage().UsedBytes > connectionBytes+freeInputBytes }, time.Minute, time.Millisecond)
 
-	require.Eventually(t, func() bool {
-		status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
-		return status == http.StatusOK
-	}, time.Minute, time.Millisecond)
-	require.Equal(t, 1, clients.GetUsage().EvictionCount)
+		require.Eventually(t, func() bool {
+			status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceGetProcedure, "{}")
+			return status == http.StatusOK
+		}, time.Minute, time.Millisecond)
+		require.Equal(t, 1, clients.GetUsage().EvictionCount)
+	})
 }
 
 func TestBodyIsReservedAsItIsRead(t *testing.T) {

@@ -24,6 +24,7 @@ func openCacheService(env *environment) (service, error) {
 	if err != nil {
 		return nil, err
 	}
+	env.apiBackend = started
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
 	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
 	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput()))

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/net/transport"
+	"github.com/zephyrline/zephyr/internal/net/unary"
 	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
@@ -39,17 +39,14 @@ const (
 
 func (n *Node) startHTTPServer() {
 	n.registerRoutes()
-	handler := restrictToAdmin(n.adminRoutes, n.routes)
-	if n.config.isLoopbackOnly() {
-		handler = requireLoopbackHost(handler)
-	}
-	handler = http.NewCrossOriginProtection().Handler(handler)
+	// httpapi.DirectHandler must decline every call that this chain could refuse.
+	handler := http.NewCrossOriginProtection().Handler(n.requireAllowedHost(restrictToAdmin(n.adminRoutes, n.routes)))
 
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(n.credentials == nil)
-	n.httpServer = &http.Server{
+	server := &http.Server{
 		Handler: n.restrictAnonymous(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set(adminclient.AddressHeader, n.description.Address)
 			handler.ServeHTTP(writer, request)
@@ -62,7 +59,11 @@ func (n *Node) startHTTPServer() {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
 	}
-	listener := httpapi.LimitServer(n.httpServer, n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes, n.budgets.clients)
+	n.httpServer = httpapi.NewServer(server, &httpapi.DirectHandler{
+		Backend: n.apiBackend, IsHostAllowed: n.isHostAllowed,
+		Headers: []unary.Field{{Name: strings.ToLower(adminclient.AddressHeader), Value: n.description.Address}},
+	}, n.budgets.clients)
+	listener := httpapi.NewListener(n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes)
 	if n.credentials != nil {
 		config := n.credentials.AnonymousServerConfig()
 		config.NextProtos = []string{"h2", "http/1.1"}
@@ -136,10 +137,6 @@ func (n *Node) handlePartition(writer http.ResponseWriter, request *http.Request
 func restrictToAdmin(adminRoutes *http.ServeMux, next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, "/"+zephyrv1connect.MetadataServiceName+"/") {
-			next.ServeHTTP(writer, request) // A failed lookup in adminRoutes would be 3% of the cost of a Get.
-			return
-		}
 		switch _, pattern := adminRoutes.Handler(request); {
 		case pattern == "":
 			next.ServeHTTP(writer, request)
@@ -153,11 +150,15 @@ func restrictToAdmin(adminRoutes *http.ServeMux, next http.Handler) http.Handler
 	})
 }
 
-// requireLoopbackHost defeats DNS rebinding: a web page can point its own name at 127.0.0.1, and
+// isHostAllowed defeats DNS rebinding: a web page can point its own name at 127.0.0.1, and
 // the browser then treats this port as the page's origin, but still sends that name as Host.
-func requireLoopbackHost(next http.Handler) http.Handler {
+func (n *Node) isHostAllowed(host string) bool {
+	return !n.config.isLoopbackOnly() || isLoopback((&url.URL{Host: host}).Hostname())
+}
+
+func (n *Node) requireAllowedHost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !isLoopback((&url.URL{Host: request.Host}).Hostname()) {
+		if !n.isHostAllowed(request.Host) {
 			http.Error(writer, fmt.Sprintf("Host is %q; without TLS it must be localhost or a loopback address", request.Host),
 				http.StatusForbidden)
 			return

@@ -23,8 +23,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/goheap"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/net/h1server"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/net/transport"
+	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
 const (
@@ -59,6 +61,8 @@ type environment struct {
 	loops        []*transport.Loop
 	// routes is served to every authenticated peer, and adminRoutes to the admin role.
 	routes, adminRoutes *http.ServeMux
+	// apiBackend is set by a service that answers MetadataService.
+	apiBackend httpapi.Backend
 	// fatalErrors has room for the first error that the node cannot survive.
 	fatalErrors chan error
 }
@@ -80,7 +84,7 @@ type Node struct {
 	budgets      budgets
 	listener     *transport.Listener
 	httpListener net.Listener
-	httpServer   *http.Server
+	httpServer   *h1server.Server
 	service      service
 	isDraining   atomic.Bool
 }

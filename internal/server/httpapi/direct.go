@@ -1,0 +1,132 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/net/unary"
+)
+
+// DirectHandler serves the ordinary calls of Get, Put, Delete and List without net/http and Connect,
+// which would be half of their cost. It implements unary.Handler, for a server from NewServer.
+//
+// No middleware sees these calls. So it declines all that a middleware could refuse: those without a
+// client certificate, from a browser, or for another host. It also leaves compression, gRPC-Web and
+// invalid headers to Connect.
+type DirectHandler struct {
+	// Backend is nil on a node that does not serve the API.
+	Backend       Backend
+	IsHostAllowed func(host string) bool
+	// Headers are part of every response.
+	Headers []unary.Field
+}
+
+// directMethod decodes a request, and calls the service with it.
+type directMethod func(ctx context.Context, s service, format *protocol, body []byte) (message, error)
+
+var directMethods = map[string]directMethod{
+	zephyrv1connect.MetadataServiceGetProcedure:    newDirectMethod(service.Get),
+	zephyrv1connect.MetadataServicePutProcedure:    newDirectMethod(service.Put),
+	zephyrv1connect.MetadataServiceDeleteProcedure: newDirectMethod(service.Delete),
+	zephyrv1connect.MetadataServiceListProcedure:   newDirectMethod(service.List),
+}
+
+func newDirectMethod[Request, Response any](
+	method func(service, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+) directMethod {
+	return func(ctx context.Context, s service, format *protocol, body []byte) (message, error) {
+		request := new(Request)
+		if err := format.decodeRequest(body, any(request).(message)); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("unmarshal message: %w", err))
+		}
+		response, err := method(s, ctx, connect.NewRequest(request))
+		if err != nil {
+			return nil, err
+		}
+		return any(response.Msg).(message), nil
+	}
+}
+
+// directCall is the reusable memory of one call.
+type directCall struct {
+	reservation reservation
+	body        limitedBody
+	boundedBody io.LimitedReader
+	input       bytes.Buffer
+	response    unary.Response
+}
+
+// A small call may reuse the buffers of any other, so requestBytes must cover them.
+const maxPooledBufferBytes = requestBytes / 4
+
+var directCalls = sync.Pool{New: func() any { return new(directCall) }}
+
+// TryServe implements unary.Handler.
+func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, writer unary.ResponseWriter) bool {
+	method, conn := directMethods[request.Path], ctx.Value(connectionKey{}).(*connection)
+	if method == nil || h.Backend == nil || request.ContentLength > maxRequestBytes || !conn.isClient() || !h.IsHostAllowed(request.Host) {
+		return false
+	}
+	format, timeout := parseCallHeaders(request.Headers)
+	if format == nil || format.isGRPC && !writer.SupportsTrailers() {
+		return false
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+
+	c := directCalls.Get().(*directCall)
+	c.reservation.lease, _ = conn.recordActivity()
+	defer c.finish(conn)
+	c.response.Headers = append(c.response.Headers, h.Headers...)
+	var result message
+	err := c.readBody(conn, request)
+	if err == nil {
+		result, err = method(context.WithValue(ctx, reservationKey{}, &c.reservation), service{h.Backend}, format, c.input.Bytes())
+	}
+	format.encodeResponse(&c.response, result, err)
+	c.reservation.growTo(requestBytes + len(c.response.Body))
+	defer conn.endWait(conn.beginWait())
+	writer.WriteResponse(&c.response)
+	return true
+}
+
+// readBody reserves the memory of request, and reads its body into c.input.
+func (c *directCall) readBody(conn *connection, request *unary.Request) error {
+	byteCount := requestBytes
+	for _, header := range request.Headers {
+		byteCount += headerEntryBytes + len(header.Name) + len(header.Value)
+	}
+	if !c.reservation.tryGrow(byteCount) {
+		return newMemoryError()
+	}
+	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
+	c.boundedBody = io.LimitedReader{R: &c.body, N: maxRequestBytes + 1}
+	_, err := c.input.ReadFrom(&c.boundedBody)
+	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read the request: %w", err))
+	} else if c.input.Len() > maxRequestBytes {
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request exceeds the limit of %d bytes", maxRequestBytes))
+	}
+	return err
+}
+
+func (c *directCall) finish(conn *connection) {
+	c.reservation.release()
+	_, _ = conn.recordActivity()
+	if c.input.Cap()+cap(c.response.Body) <= maxPooledBufferBytes {
+		c.input.Reset()
+		c.body = limitedBody{}
+		c.response = unary.Response{Headers: c.response.Headers[:0], Body: c.response.Body[:0], Trailers: c.response.Trailers[:0]}
+		directCalls.Put(c)
+	}
+}
