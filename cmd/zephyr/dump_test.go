@@ -24,7 +24,7 @@ func TestDumpPrintsFilesAndReportsDamage(t *testing.T) {
 	state := filepath.Join(directory, "state")
 	engine, err := lsm.Open(storage.Options{Directory: state, IsDeterministic: true})
 	require.NoError(t, err)
-	_, err = apply.New(engine, 0)
+	_, err = apply.New(engine)
 	require.NoError(t, err)
 	require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte("bucket\x00key"), Value: []byte{0xab}}}}))
 	require.NoError(t, engine.Flush(storage.Urgent))

@@ -71,6 +71,9 @@ type Engine interface {
 	// except for what views pin.
 	Compact(span Span) error
 
+	// SetLentMemory makes the caches leave byteCount of Options.MemoryBytes unused, as far as they can.
+	// It returns once that memory is released.
+	SetLentMemory(byteCount int64)
 	// GetStatus never waits.
 	GetStatus() Status
 	// Close releases the engine without flushing it, and makes a blocked Flush or Commit fail. Every

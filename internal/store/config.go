@@ -35,6 +35,8 @@ type Config struct {
 	MemoryBytes int64
 	// EngineBytes is the part of MemoryBytes that the storage engine may use. The default is half.
 	EngineBytes int64
+	// OnBorrow, unless it is nil, is told on a worker how much of EngineBytes the Go heap may use now.
+	OnBorrow func(borrowedBytes int64)
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
 	// concurrent apply batches.
 	WorkerCount int

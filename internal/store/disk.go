@@ -92,7 +92,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.log.Close())
 	}
-	if d.machine, err = apply.New(d.engine, getMaxRecordBytes(config.MemoryBytes)); err == nil {
+	if d.machine, err = apply.New(d.engine); err == nil {
 		err = d.beginEpoch(wallTime)
 	}
 	if err != nil {

@@ -40,6 +40,7 @@ func (m *diskMonitor) refresh() {
 		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil { // Some file systems do not report it.
 			capacity, available = usage.TotalBytes, usage.AvailBytes
 		}
+		s.config.borrowMemory(s.engine, s.machine.GetRequestMemoryBytes())
 		return s.machine.ExpireRequests(now, wallTime)
 	}, func(err error) {
 		m.isRefreshing = false

@@ -1,19 +1,35 @@
 package store
 
-import "github.com/zephyrline/zephyr/internal/store/dedup"
-
-// This file divides a store's memory. The parts below are on the Go heap, and the storage engine gets
-// what they and the rest of the node leave.
-
-const (
-	recordMemoryDivisor = 3
-	// minRecordLimit lets even a small store keep the deduplication records of 20,000 writes per second.
-	minRecordLimit = 1 << 20
+import (
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-// GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap.
+// This file divides a store's memory. The parts below are on the Go heap, and the storage engine gets
+// what they and the rest of the node leave. The index of the deduplication records is large only
+// in a flood of writes, so it borrows its memory from the engine.
+
+const (
+	recordMemoryDivisor = 4
+	// minRecordLimit lets even a small store keep the deduplication records of 20,000 writes per second.
+	minRecordLimit = 1 << 20
+	// Memory is borrowed in steps, because each evicts cached pages whatever their use.
+	borrowingStepDivisor = 64
+)
+
+// GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap,
+// apart from what it reports to Config.OnBorrow.
 func GetHeapBytes(memoryBytes int64) int64 {
-	return getMaxRecordBytes(memoryBytes) + getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes)
+	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes)
+}
+
+// borrowMemory lends indexBytes of the engine's memory to the heap. It may block.
+func (c Config) borrowMemory(engine storage.Engine, indexBytes int64) {
+	stepBytes := c.MemoryBytes/borrowingStepDivisor + 1
+	borrowedBytes := (indexBytes/stepBytes + 1) * stepBytes
+	if engine.SetLentMemory(borrowedBytes); c.OnBorrow != nil {
+		c.OnBorrow(borrowedBytes)
+	}
 }
 
 // getMaxRecordBytes limits the deduplication records.
@@ -34,5 +50,5 @@ func (c Config) getMemTableBytes() int64 {
 	if c.IsDeterministic {
 		return 1 << 20
 	}
-	return min(max(c.EngineBytes/8, 2<<20), 256<<20)
+	return min(max(c.EngineBytes/10, 2<<20), 256<<20)
 }

@@ -59,6 +59,8 @@ type proposer struct {
 	// delayed is in arrival order.
 	delayed      []delayedRequest
 	delayLimiter *admission.FairLimiter
+
+	isLoadingRecords bool
 }
 
 func newProposer(s *Store) *proposer {
@@ -72,7 +74,7 @@ func newProposer(s *Store) *proposer {
 
 func (p *proposer) tick() {
 	p.rounds.UpdateInterval(p.store.loop.Now())
-	p.throttle.tick(p.store.machine.GetRequestMemoryUse())
+	p.throttle.tick(p.store.machine.GetRequestSizes())
 	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
 }
 

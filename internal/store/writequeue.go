@@ -98,6 +98,9 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 				continue
 			}
 			if batch.results[index] = s.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
+				if batch.results[index].Code == wire.Code_CODE_UNAVAILABLE {
+					p.loadRequestedRecords()
+				}
 				continue
 			}
 			p.inFlight.Set(write.RequestHashLow, true)
@@ -113,6 +116,14 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		entry.batches = append(entry.batches, batch)
 	}
 	return byteCount
+}
+
+// loadRequestedRecords lets the next retry of a write find its deduplication record in memory.
+func (p *proposer) loadRequestedRecords() {
+	if !p.isLoadingRecords {
+		p.isLoadingRecords = true
+		p.store.workers.MustRun("read deduplication records", p.store.machine.LoadRequestedRecords, func() { p.isLoadingRecords = false })
+	}
 }
 
 // finishWrites answers the oldest proposal, which has been applied at position.

@@ -18,8 +18,8 @@ const (
 	usageSlotCount = 1024
 )
 
-// writeThrottle bounds the memory of the deduplication records, at the expense of the accounts that
-// add the most.
+// writeThrottle bounds the deduplication records, at the expense of the accounts that add the most.
+// Their index takes memory, and their previous values are written to disk and copied by snapshots.
 //
 // Every write leaves a record that must stay for dedup.MinRetention, so only the write rate can bound
 // them. While a store has many records, each account may add one share of bytes per tick. The share
@@ -46,7 +46,7 @@ func newWriteThrottle(memoryBytes int64) *writeThrottle {
 	return &writeThrottle{burstBytes: burstBytes, maxBytesPerTick: maxBytesPerTick, shareBytes: float64(maxBytesPerTick)}
 }
 
-// tick takes the results of dedup.Table.GetMemoryUse.
+// tick takes the results of dedup.Table.GetSizes.
 func (t *writeThrottle) tick(liveBytes, insertedBytes int64) {
 	ledBytes, followedBytes := t.chargedBytes, max(0, insertedBytes-t.lastInsertedBytes-t.chargedBytes)
 	t.chargedBytes, t.lastInsertedBytes = 0, insertedBytes
@@ -78,7 +78,7 @@ func (t *writeThrottle) isThrottled(write *wire.Write) bool {
 func (t *writeThrottle) chargeWrite(write *wire.Write) {
 	byteCount := dedup.RecordBytes
 	if write.ReturnPrevious {
-		byteCount += len(write.Body)
+		byteCount = dedup.GetRecordSize(len(write.Body))
 	}
 	t.chargeBytes(write.Account, byteCount)
 }
@@ -86,7 +86,7 @@ func (t *writeThrottle) chargeWrite(write *wire.Write) {
 // correctCharge replaces the estimate of chargeWrite with the size of the write's result.
 func (t *writeThrottle) correctCharge(write *wire.Write, result *wire.WriteResult) {
 	if write.ReturnPrevious {
-		t.chargeBytes(write.Account, len(result.Previous)-len(write.Body))
+		t.chargeBytes(write.Account, dedup.GetRecordSize(len(result.Previous))-dedup.GetRecordSize(len(write.Body)))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-const throttleMemoryBytes = 1 << 30
+const throttleMemoryBytes = 256 << 20
 
 // tenant offers writes at a fixed rate. With account 0, each write has a random account.
 type tenant struct {
@@ -44,7 +44,7 @@ func simulateThrottle(memoryBytes int64, tenants ...*tenant) (peakBytes int64) {
 					throttle.chargeWrite(write)
 					throttle.correctCharge(write, result)
 				}
-				total += int64(dedup.RecordBytes + t.previousBytes)
+				total += int64(dedup.GetRecordSize(t.previousBytes))
 			}
 		}
 		totals = append(totals, total)

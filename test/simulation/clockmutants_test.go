@@ -14,7 +14,7 @@ var clockMutants = []mutant{
 	{"history-is-not-loaded", statePackage, replace("store/apply/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
 	{"future-horizon-is-kept", statePackage, replace("store/apply/request_history.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
-	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", "b.finished = b.Finish(nil)", "")},
+	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},
 	{"throttle-ignores-account", scenariosPackage, replace("store/writethrottle.go", "\treturn &t.usage[0]", "account = 0\nreturn &t.usage[0]")},
 	{"boot-epoch-repeats", "internal/store/raftlog", replace("store/raftlog/log.go", " + uint64(uint32(wallTime.UnixNano()))", "")},

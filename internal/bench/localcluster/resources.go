@@ -8,15 +8,18 @@ import (
 )
 
 const (
-	maxBytesPerWeight = 1 << 30
-	minNodeBytes      = 32 << 20
-	maxCacheThreads   = 8
+	minNodeBytes    = 32 << 20
+	maxCacheThreads = 8
 	// With fewer CPUs per store, the stores share theirs, or a store's workers would queue behind its loop.
 	minCPUsPerStore = 2
 )
 
-// memoryWeights are the relative memory sizes of the roles.
-var memoryWeights = map[string]int64{RoleStore: 8, RoleCache: 4, RoleWitness: 1}
+// memoryWeights are the relative memory sizes of the roles, up to maxMemoryBytes. Scarce memory saves more
+// disk reads in a cache, which keeps single objects, than in a store, which keeps whole pages.
+var (
+	memoryWeights  = map[string]int64{RoleStore: 6, RoleCache: 9, RoleWitness: 1}
+	maxMemoryBytes = map[string]int64{RoleStore: 8 << 30, RoleCache: 4 << 30, RoleWitness: 1 << 30}
+)
 
 // resources is the division of one machine among the nodes. Left to its defaults, each node would
 // size itself for the whole machine.
@@ -38,7 +41,8 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	// The rest is left to the page cache and to other programs.
 	budgetBytes := usableBytes / 2
 	if options.ServerMemoryBytes > 0 {
-		budgetBytes = min(options.ServerMemoryBytes, usableBytes) / 4 * 3
+		// The rest is for sockets and the cached pages of the logs.
+		budgetBytes = min(options.ServerMemoryBytes, usableBytes) / 16 * 15
 	}
 	var totalWeight int64
 	for _, node := range layout.Nodes {
@@ -49,7 +53,7 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 	// The caches do about half of the work. More loops would only send more and smaller batches.
 	threadsPerCache := min(max(cpuCount/2/cacheCount, 1), maxCacheThreads)
 	divided := resources{
-		bytesPerWeight:   min(budgetBytes/totalWeight, maxBytesPerWeight),
+		bytesPerWeight:   budgetBytes / totalWeight,
 		threadsPerCache:  threadsPerCache,
 		entriesPerCache:  options.CacheEntries,
 		cpusByName:       assignCPUs(options.ServerCPUs, layout, threadsPerCache),
@@ -87,5 +91,5 @@ func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 }
 
 func (r resources) getMemoryMiB(role string) int64 {
-	return max(r.bytesPerWeight*memoryWeights[role], minNodeBytes) >> 20
+	return min(max(r.bytesPerWeight*memoryWeights[role], minNodeBytes), maxMemoryBytes[role]) >> 20
 }

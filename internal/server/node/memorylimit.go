@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 )
 
 // A fixed limit below the live heap would make the runtime collect without pause. So the limit leaves
@@ -21,16 +22,19 @@ const overshootDivisor = 6
 
 // memoryLimiter sets the runtime's memory limit after each garbage collection.
 type memoryLimiter struct {
-	maxBytes   int64
-	liveBytes  [liveSampleCount]int64
-	cycleCount int
+	maxBytes int64
+	// borrowedBytes is memory that a storage engine has left to the heap.
+	borrowedBytes atomic.Int64
+	liveBytes     [liveSampleCount]int64
+	cycleCount    int
 }
 
-// limitRuntimeMemory makes the runtime collect earlier and return free pages as its memory nears
+// start makes the runtime collect earlier and return free pages as its memory nears
 // maxBytes, unless GOMEMLIMIT is set. Garbage thereby uses what the budgets leave unused.
-func limitRuntimeMemory(maxBytes int64) {
+func (l *memoryLimiter) start(maxBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		(&memoryLimiter{maxBytes: maxBytes - maxBytes/overshootDivisor}).adjustLimit()
+		l.maxBytes = maxBytes - maxBytes/overshootDivisor
+		l.adjustLimit()
 	}
 }
 
@@ -51,5 +55,5 @@ func (l *memoryLimiter) recordCycle(liveBytes, overheadBytes int64) int64 {
 	l.liveBytes[l.cycleCount%liveSampleCount] = liveBytes
 	l.cycleCount++
 	lowestBytes := slices.Min(l.liveBytes[:])
-	return max(l.maxBytes, overheadBytes+lowestBytes+lowestBytes/minGarbageDivisor)
+	return max(l.maxBytes+l.borrowedBytes.Load(), overheadBytes+lowestBytes+lowestBytes/minGarbageDivisor)
 }

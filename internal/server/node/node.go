@@ -52,6 +52,8 @@ type service interface {
 
 // environment is what a node provides to its service.
 type environment struct {
+	memoryLimiter memoryLimiter
+
 	config      *Config
 	description *wire.Node
 	logger      *slog.Logger
@@ -109,7 +111,7 @@ func Start(config Config) (*Node, error) {
 	}
 	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
 	if config.Role != wire.NodeRole_NODE_ROLE_WITNESS {
-		limitRuntimeMemory(config.getRuntimeBytes())
+		n.memoryLimiter.start(config.getRuntimeBytes())
 	}
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
 	for _, step := range []func() error{n.loadCertificates, n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {

@@ -41,7 +41,7 @@ func openStoreService(env *environment) (service, error) {
 	s.storeConfig = store.Config{
 		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
-		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(),
+		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{
 			DeadTimeout: settings.DeadTimeout, LeaseDuration: settings.WitnessLease,

@@ -132,5 +132,6 @@ func (d *Disk) Close() {
 func enableDirectIO(descriptor uintptr) {
 	if descriptor != vfs.InvalidFd {
 		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME) // Only the file's owner may.
 	}
 }

@@ -35,6 +35,7 @@ type Engine struct {
 	files     *table.Store
 	memTables memTablePool
 	versions  versionSet
+	lentBytes atomic.Int64
 	// commitMutex is held to write to a memtable or to publish a version, and shared to open a view.
 	commitMutex sync.RWMutex
 	// emptySpans learns of each batch while commitMutex is held, which orders that with every view.
@@ -117,6 +118,12 @@ func (e *Engine) removeFiles(files []*file) {
 			e.getLogger().Warn("an obsolete storage file stays until the next start", "error", err)
 		}
 	}
+}
+
+// SetLentMemory implements storage.Engine.
+func (e *Engine) SetLentMemory(byteCount int64) {
+	e.lentBytes.Store(byteCount)
+	e.memTables.addAllocatedBytes(0) // orders the new limit with those that memtables cause
 }
 
 // GetStatus implements storage.Engine.

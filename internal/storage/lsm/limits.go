@@ -52,8 +52,8 @@ func computeLimits(options storage.Options) limits {
 }
 
 // getCacheBytes returns what remains for the cache. The second memtable is counted from the start.
-func (l limits) getCacheBytes(memTableBytes int64) int64 {
-	return max(l.sharedBytes-max(memTableBytes, 2*int64(memtable.GetMemoryBytes(int(l.memTableBytes)))), l.sharedBytes/16)
+func (l limits) getCacheBytes(memTableBytes, lentBytes int64) int64 {
+	return max(l.sharedBytes-lentBytes-max(memTableBytes, 2*int64(memtable.GetMemoryBytes(int(l.memTableBytes)))), l.sharedBytes/16)
 }
 
 // getDebtShare returns the share of a base of baseBytes that the debt may reach under load. More debt

@@ -101,7 +101,7 @@ func isDataFile(name string) bool {
 
 // load builds the first version.
 func (e *Engine) load(names []string, content *manifestContent) (err error) {
-	cacheBytes := e.limits.getCacheBytes(0)
+	cacheBytes := e.limits.getCacheBytes(0, 0)
 	e.files, err = table.NewStore(table.Options{
 		FS: e.options.FS, Directory: e.options.Directory, CacheBytes: cacheBytes, MaxCacheBytes: cacheBytes, MaxOpenFiles: maxOpenFileCount,
 	})
@@ -134,7 +134,9 @@ func (e *Engine) load(names []string, content *manifestContent) (err error) {
 func (e *Engine) startMemTables() (first *memTable, err error) {
 	p := &e.memTables
 	p.capacity, p.unused = int(e.limits.memTableBytes), make(chan func() *memtable.Table, 1)
-	p.onResize = func(allocatedBytes int64) { e.files.SetCacheLimit(e.limits.getCacheBytes(allocatedBytes)) }
+	p.onResize = func(allocatedBytes int64) {
+		e.files.SetCacheLimit(e.limits.getCacheBytes(allocatedBytes, e.lentBytes.Load()))
+	}
 	if p.runInBackground = func(work func()) { work() }; e.hasGoroutines() {
 		p.runInBackground = e.goroutines.Go
 	}

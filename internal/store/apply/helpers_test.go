@@ -37,7 +37,7 @@ type testStore struct {
 func openStore(t require.TestingT, options storage.Options) *testStore {
 	engine, err := lsm.Open(options)
 	require.NoError(t, err)
-	machine, err := New(engine, 0)
+	machine, err := New(engine)
 	require.NoError(t, err)
 	s := &testStore{StateMachine: machine, t: t, states: map[uint64]*wire.RangeState{}}
 	ranges, _, err := machine.Load()

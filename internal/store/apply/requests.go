@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -12,12 +11,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-// requestStore keeps the deduplication table and its persistent copy equal. A blob's key starts
+// requestStore keeps the deduplication table and its stored blobs consistent. A blob's key starts
 // with the time bucket of its records, so one range deletion mirrors each eviction.
 type requestStore struct {
-	engine   storage.Engine
-	table    dedup.Table
-	lastBlob atomic.Uint64
+	engine storage.Engine
+	table  dedup.Table
+	blobs  blobReader
 
 	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
 	// and exclusively to change buckets or to change the history. Lookups do not take it.
@@ -27,48 +26,53 @@ type requestStore struct {
 	history           *historyStore
 }
 
-func loadRequestStore(engine storage.Engine, reader *Reader, maxBytes int64) (*requestStore, error) {
-	s := &requestStore{engine: engine, table: dedup.Table{MaxBytes: maxBytes}}
+func loadRequestStore(engine storage.Engine, reader *Reader) (*requestStore, error) {
+	s := &requestStore{engine: engine, blobs: blobReader{engine: engine, loaded: map[dedup.BlobID][]byte{}}}
 	var err error
 	if s.history, err = loadHistoryStore(reader); err != nil {
 		return nil, err
 	}
 	s.table.MergeHistory(s.history.committed)
 	start, end := getLocalSpan(kindRequestBlob)
-	var nextBucket uint64
 	scanErr := reader.visitSpan(start, end, func(key, blob []byte) bool {
-		if number := getKeyComponent(key, 0); number >= nextBucket {
-			s.table.StartBucket(number)
-			nextBucket = number + 1
-		}
-		err = s.table.Insert(blob)
+		id := dedup.BlobID{Bucket: getKeyComponent(key, 0), Number: getKeyComponent(key, 1)}
+		s.blobs.keepBlob(id, blob) // The last writes before a restart are those that are retried.
+		err = s.table.LoadBlob(id, blob)
 		return err == nil
 	})
-	// lastBlob starts at 0 again, so new blobs need a new bucket.
-	s.table.StartBucket(nextBucket)
-	s.firstStoredBucket, _ = s.table.GetBuckets()
+	s.table.CloseBucket()
+	s.firstStoredBucket = s.table.GetFirstBucket()
 	return s, errors.Join(scanErr, err)
 }
 
-// commitBatch commits batch together with blob, which may be empty.
-func (s *requestStore) commitBatch(batch *storage.Batch, blob []byte) error {
-	if len(blob) == 0 {
+// commitBatch commits batch together with sections, which may be empty.
+func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte) error {
+	if len(sections) == 0 {
 		return s.engine.Commit(*batch)
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	_, openBucket := s.table.GetBuckets()
-	batch.Set(encodeLocalKey(kindRequestBlob, openBucket, s.lastBlob.Add(1)), blob)
+	var memory [8]dedup.Blob
+	blobs, err := s.table.PrepareBlobs(memory[:0], sections)
+	if err != nil {
+		return err
+	}
+	for _, blob := range blobs {
+		batch.Set(encodeBlobKey(blob.ID), blob.Sections)
+	}
 	if err := s.engine.Commit(*batch); err != nil {
 		return err
 	}
-	return s.table.Insert(blob)
+	for _, blob := range blobs {
+		err = errors.Join(err, s.table.Insert(blob))
+	}
+	return err
 }
 
 // importRecords adds the history and the records of another store. The records describe committed
 // writes, so they are valid even if the snapshot that carried them is never installed.
 func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
-	unknown, err := s.table.SelectUnknown(blob)
+	unknown, err := s.table.SelectUnknown(blob, s.blobs.read)
 	if err != nil {
 		return err
 	}
@@ -92,7 +96,7 @@ func (s *requestStore) getHistoryCommitCount() int64 {
 // It requires the exclusive lock.
 func (s *requestStore) commitExpiry() error {
 	var batch storage.Batch
-	firstBucket, _ := s.table.GetBuckets()
+	firstBucket := s.table.GetFirstBucket()
 	if firstBucket != s.firstStoredBucket {
 		// The span includes the earlier ones, which it replaces in the memtable.
 		batch.DeletedSpans = []storage.Span{{Start: encodeLocalKey(kindRequestBlob), End: encodeLocalKey(kindRequestBlob, firstBucket)}}
@@ -127,50 +131,35 @@ func (m *StateMachine) readRequestBucket(number uint64, visit func(blob []byte) 
 	return errors.Join(scanErr, err)
 }
 
-// restoreSpilledRecords commits the spilled records of retried requests again, in the open bucket.
-func (m *StateMachine) restoreSpilledRecords() error {
-	misses := m.requests.table.TakeMisses()
-	if len(misses.BucketNumbers) == 0 {
-		return nil
-	}
-	var records []byte
-	for _, number := range misses.BucketNumbers {
-		err := m.readRequestBucket(number, func(blob []byte) (err error) {
-			records, err = misses.AppendRecords(records, blob)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return m.requests.commitBatch(&storage.Batch{}, records)
+// LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as
+// dedup.Table.Lookup does. It sees every committed batch and never waits for the disk. After
+// UNAVAILABLE, the caller has LoadRequestedRecords called.
+func (m *StateMachine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	return m.requests.table.Lookup(write, wallTime, m.requests.blobs.tryRead)
 }
 
-// LookupRequest returns nil if write is new and may be proposed, and otherwise its result, as
-// dedup.Table.Lookup does. It sees every committed batch and never waits for the disk.
-func (m *StateMachine) LookupRequest(write *wire.Write, wallTime time.Time) *wire.WriteResult {
-	return m.requests.table.Lookup(write, wallTime)
-}
+// LoadRequestedRecords reads what LookupRequest has lacked from the disk.
+func (m *StateMachine) LoadRequestedRecords() error { return m.requests.blobs.loadRequested() }
 
 // PrefetchRequests makes LookupRequest faster for each of writes, if it follows at once.
 func (m *StateMachine) PrefetchRequests(writes []*wire.Write) {
 	m.requests.table.PrefetchLookups(writes)
 }
 
-// GetRequestMemoryUse returns the size of the deduplication records, as dedup.Table.GetMemoryUse does.
-func (m *StateMachine) GetRequestMemoryUse() (liveBytes, insertedBytes int64) {
-	return m.requests.table.GetMemoryUse()
+// GetRequestSizes returns the sizes of the deduplication records, as dedup.Table.GetSizes does.
+func (m *StateMachine) GetRequestSizes() (liveBytes, insertedBytes int64) {
+	return m.requests.table.GetSizes()
 }
 
-// ExpireRequests evicts old deduplication records, spills those above the memory limit, and
-// then restores the spilled ones that LookupRequest has missed, which so stay until the next call. The
-// store calls it about once a second, with a monotonic now. It blocks during a write stall.
+// GetRequestMemoryBytes returns the memory of the index of the deduplication records.
+func (m *StateMachine) GetRequestMemoryBytes() int64 { return m.requests.table.GetMemoryBytes() }
+
+// ExpireRequests evicts old deduplication records. The store calls it about once a second, with a
+// monotonic now. It blocks during a write stall.
 func (m *StateMachine) ExpireRequests(now time.Duration, wallTime time.Time) error {
 	if err := m.requests.expireRecords(now, wallTime, m.readRequestBucket); err != nil {
 		return fmt.Errorf("expire deduplication records: %w", err)
 	}
-	if err := m.restoreSpilledRecords(); err != nil {
-		return fmt.Errorf("restore spilled deduplication records: %w", err)
-	}
+	m.requests.table.Shrink()
 	return nil
 }

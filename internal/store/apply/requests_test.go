@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/storage"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -13,8 +11,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
-func TestBootWithLessMemorySpillsRecordsAndRestoresRetriedOnes(t *testing.T) {
-	const secondCount, writesPerSecond, maxBytes = 10, 100, 300 * dedup.RecordBytes
+func TestRetryWaitsForItsRecordToBeRead(t *testing.T) {
+	const secondCount, writesPerSecond = 10, 10_000
 	s := newStore(t)
 	var writes []*wire.Write
 	var expectedResults []*wire.WriteResult
@@ -30,36 +28,28 @@ func TestBootWithLessMemorySpillsRecordsAndRestoresRetriedOnes(t *testing.T) {
 	}
 	require.NoError(t, s.Flush())
 
-	small := openStore(t, storage.Options{FS: s.fs.CrashClone(vfs.CrashCloneCfg{}), Directory: testDirectory, IsDeterministic: true})
-	var err error
-	small.StateMachine, err = New(small.engine, maxBytes)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, small.Close()) }()
-	liveBytes, _ := small.GetRequestMemoryUse()
-	require.LessOrEqual(t, liveBytes, int64(maxBytes))
-	require.Equal(t, expectedResults[len(writes)-1], small.LookupRequest(writes[len(writes)-1], testTime))
-	require.Nil(t, small.LookupRequest(newRequest("b\x00new", testTime), testTime))
+	s = s.openAfterCrash(t)
+	require.LessOrEqual(t, s.GetRequestMemoryBytes(), int64(len(writes)*dedup.RecordBytes))
+	require.Equal(t, expectedResults[len(writes)-1], s.LookupRequest(writes[len(writes)-1], testTime))
+	require.Nil(t, s.LookupRequest(newRequest("b\x00new", testTime), testTime))
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, s.LookupRequest(writes[0], testTime).GetCode())
 
-	// The second round finds the restored records spilled again.
-	const retriedCount = 7 * writesPerSecond
-	for _, now := range []time.Duration{0, 2 * time.Second} {
-		for _, write := range writes[:retriedCount] {
-			require.Equal(t, wire.Code_CODE_UNAVAILABLE, small.LookupRequest(write, testTime).GetCode())
+	requireResults := func(s *testStore) {
+		for index, write := range writes {
+			if s.LookupRequest(write, testTime).GetCode() == wire.Code_CODE_UNAVAILABLE {
+				require.NoError(t, s.LoadRequestedRecords())
+			}
+			require.True(t, expectedResults[index].EqualVT(s.LookupRequest(write, testTime)), index)
 		}
-		require.NoError(t, small.ExpireRequests(now, testTime))
-		for index, write := range writes[:retriedCount] {
-			require.Equal(t, expectedResults[index], small.LookupRequest(write, testTime))
-		}
-		require.NoError(t, small.ExpireRequests(now+time.Second, testTime))
+		require.Less(t, s.requests.blobs.loadedBytes, maxLoadedBlobBytes*11/10)
 	}
-
+	requireResults(s)
 	target := openMemoryStore(t, vfs.NewMem())
-	target.installSnapshot(small.takeSnapshot(1))
-	for index, write := range writes {
-		require.Equal(t, expectedResults[index], target.LookupRequest(write, testTime))
-	}
+	target.installSnapshot(s.takeSnapshot(1))
+	requireResults(target)
 
-	require.NoError(t, small.ExpireRequests(time.Hour, testTime))
-	require.Zero(t, small.countBlobs())
-	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, small.LookupRequest(writes[0], testTime).GetCode())
+	require.NoError(t, s.ExpireRequests(0, testTime))
+	require.NoError(t, s.ExpireRequests(time.Hour, testTime))
+	require.Zero(t, s.countBlobs())
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, s.LookupRequest(writes[0], testTime).GetCode())
 }

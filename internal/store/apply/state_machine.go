@@ -27,9 +27,8 @@ type StateMachine struct {
 	lastLogTailID atomic.Uint64
 }
 
-// New loads the state machine in engine, which stays the caller's to flush and to close. Above
-// maxRequestBytes, unless that is 0, the oldest deduplication records stay only on disk.
-func New(engine storage.Engine, maxRequestBytes int64) (*StateMachine, error) {
+// New loads the state machine in engine, which stays the caller's to flush and to close.
+func New(engine storage.Engine) (*StateMachine, error) {
 	m := &StateMachine{engine: engine}
 	reader, err := m.NewReader(storage.AllKeys)
 	if err != nil {
@@ -47,7 +46,7 @@ func New(engine storage.Engine, maxRequestBytes int64) (*StateMachine, error) {
 		return nil, err
 	}
 	m.generation.durable.Store(stamp.Generation)
-	if m.requests, err = loadRequestStore(engine, reader, maxRequestBytes); err != nil {
+	if m.requests, err = loadRequestStore(engine, reader); err != nil {
 		return nil, err
 	}
 	return m, nil

@@ -78,7 +78,7 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 		engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: testDirectory})
 		require.NoError(t, err)
 		require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: []byte("2")}}}))
-		_, err = New(engine, 0)
+		_, err = New(engine)
 		require.NoError(t, engine.Close())
 		require.ErrorContains(t, err, expectedError)
 	}

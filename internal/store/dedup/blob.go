@@ -25,11 +25,29 @@ const (
 	// maxSectionSpread bounds, in milliseconds, how much the first-sent times in a section differ. The
 	// highest one is the section's time.
 	maxSectionSpread = 2 * windowMilliseconds
+	// A lookup decodes a whole blob, so blobs are small. Several fit a page of the storage engine.
+	targetSectionBytes = 1 << 10
+	targetBlobBytes    = 1300
 )
+
+type requestHash struct{ high, low uint64 }
+
+func getRequestHash(write *wire.Write) requestHash {
+	return requestHash{high: write.RequestHashHigh, low: write.RequestHashLow}
+}
+
+// record is the first result of one request, without its previous value.
+type record struct {
+	hash                    requestHash
+	payloadHash             uint64
+	version                 uint64
+	modifiedUnixNanoseconds int64
+	code                    wire.Code
+}
 
 // SectionBuilder collects the records of one range. The zero value is empty.
 type SectionBuilder struct {
-	// finished holds the sections that a jump of the first-sent time has ended.
+	// finished holds the sections that their size or a jump of the first-sent time has ended.
 	finished                   []byte
 	minKey, maxKey             []byte
 	minFirstSent, maxFirstSent int64
@@ -45,8 +63,8 @@ func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
 		return
 	}
 	firstSent := write.FirstSentUnixMilliseconds
-	if b.recordCount > 0 && max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread {
-		b.finished = b.Finish(nil)
+	if len(b.records) >= targetSectionBytes || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread {
+		b.finished = b.finishSection(b.finished)
 	}
 	if b.recordCount == 0 {
 		b.minFirstSent, b.maxFirstSent = firstSent, firstSent
@@ -80,16 +98,20 @@ func (b *SectionBuilder) addRecord(r record, previous []byte) {
 
 // Finish appends the collected sections to blob, and resets the builder.
 func (b *SectionBuilder) Finish(blob []byte) []byte {
+	blob, b.finished = append(blob, b.finished...), b.finished[:0]
+	return b.finishSection(blob)
+}
+
+func (b *SectionBuilder) finishSection(blob []byte) []byte {
 	if b.recordCount == 0 {
 		return blob
 	}
 	maxBoundBytes := boundBytesPerRecord * (b.recordCount + 1)
-	blob = append(blob, b.finished...)
 	blob = protowire.AppendBytes(blob, truncateKey(b.minKey, maxBoundBytes))
 	blob = protowire.AppendBytes(blob, truncateKey(b.maxKey, maxBoundBytes))
 	blob = protowire.AppendVarint(blob, uint64(b.maxFirstSent))
 	blob = protowire.AppendBytes(blob, b.records)
-	*b = SectionBuilder{minKey: b.minKey[:0], maxKey: b.maxKey[:0], records: b.records[:0]}
+	*b = SectionBuilder{finished: b.finished, minKey: b.minKey[:0], maxKey: b.maxKey[:0], records: b.records[:0]}
 	return blob
 }
 
@@ -107,6 +129,35 @@ func AppendOverlapping(output, blob, start, end []byte) ([]byte, error) {
 		return nil
 	})
 	return output, err
+}
+
+// splitSections divides sections into blobs of at most targetBlobBytes, or of one section.
+func splitSections(sections []byte, visit func(blob []byte)) error {
+	length := 0
+	err := visitSections(sections, func(s section) error {
+		if length > 0 && length+len(s.encoded) > targetBlobBytes {
+			visit(sections[:length])
+			sections, length = sections[length:], 0
+		}
+		length += len(s.encoded)
+		return nil
+	})
+	if length > 0 {
+		visit(sections[:length])
+	}
+	return err
+}
+
+// searchBlob returns the last record of hash, or nil. previous aliases blob.
+func searchBlob(blob []byte, hash requestHash) (found *record, previous []byte, err error) {
+	err = visitSections(blob, func(s section) error {
+		return s.visitRecords(func(r record, value []byte) {
+			if r.hash == hash {
+				found, previous = new(r), value
+			}
+		})
+	})
+	return found, previous, err
 }
 
 // section is a decoded header. Its slices alias the blob.

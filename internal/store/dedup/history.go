@@ -46,6 +46,9 @@ type expiredWrite struct {
 	time   int64
 }
 
+// getDigest identifies a listed write. A collision refuses a new one.
+func (h requestHash) getDigest() uint64 { return h.high ^ h.low | 1 }
+
 func compareWrites(a, b expiredWrite) int {
 	return cmp.Or(cmp.Compare(a.digest, b.digest), cmp.Compare(a.time, b.time))
 }

@@ -83,7 +83,7 @@ func TestFutureWriteInABatchPinsNoMemoryAndRefusesNoOther(t *testing.T) {
 	c := newLoadedTable(t)
 	c.applyWrites(c.getWallTime(), c.getWallTime().Add(5*time.Minute), c.getWallTime())
 	c.runLoad(MinRetention+time.Second, writesPerSecond)
-	liveBytes, _ := c.GetMemoryUse()
+	liveBytes, _ := c.GetSizes()
 	require.EqualValues(t, MinRetention/time.Second*writesPerSecond*RecordBytes, liveBytes)
 	require.Len(t, c.GetHistory().writes, 1)
 	c.runLoad(6*time.Minute, writesPerSecond)

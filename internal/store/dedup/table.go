@@ -2,18 +2,21 @@
 //
 // Every replica records results when it applies them, and the leader looks a write up before it
 // proposes it. The invariant is: for each write applied to a range that the store hosts, either
-// the table has its record or its digest, or its [History] contains the write, which is then refused.
+// the table finds its record, or its [History] contains the write, which is then refused.
 // No clock takes part in that invariant, so a wrong clock never causes a second application.
+//
+// Nearly all writes are new, so memory has only an index, which proves that. The records are in blobs
+// that the caller stores, and a retry reads one of them.
 package dedup
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
 const (
@@ -27,14 +30,17 @@ const (
 
 	windowMilliseconds = int64(Window / time.Millisecond)
 
-	// RecordBytes is about the memory of one record without a previous value, with its index slots.
-	RecordBytes = 72
+	// RecordBytes is the memory that the index takes for one record.
+	RecordBytes = 14
+	// previousValueDivisor discounts a previous value, which takes only disk space.
+	previousValueDivisor = 5
 
-	// shardCount keeps the rebuild of one index, which blocks lookups in its shard, short.
-	shardCount = 256
 	// insertionGroupSize is the number of insertions whose cache misses overlap.
 	insertionGroupSize = 32
 )
+
+// GetRecordSize returns what a record with a previous value of previousBytes counts towards a limit.
+func GetRecordSize(previousBytes int) int { return RecordBytes + previousBytes/previousValueDivisor }
 
 // bucket is the records that were inserted between two calls of Expire.
 type bucket struct {
@@ -46,56 +52,70 @@ type bucket struct {
 	times timeSpan
 	// insertedBytes is that of the table after the bucket's last record.
 	insertedBytes int64
-	// endSequences has, for each shard, the sequence number after the bucket's last record.
-	endSequences [shardCount]uint32
-	// digests is set when the bucket is spilled.
-	digests digestSet
 }
 
-// Table holds the records of one store. The zero value is an empty table. It is safe for
-// concurrent use, except that Expire, StartBucket and MergeHistory must not overlap with Insert or
-// each other.
+// Table finds the records of one store. The zero value is an empty table. It is safe for concurrent
+// use, except that Expire, LoadBlob and MergeHistory must not overlap with each other, or with the time
+// from PrepareBlobs to Insert.
 type Table struct {
-	// MaxBytes is the memory above which closed buckets are spilled, or 0 for no limit. It is set
-	// before the first use.
-	MaxBytes int64
-
-	shards [shardCount]shard
+	index     index
+	directory blobDirectory
 	// history is replaced before the records that it gains are evicted. It is nil while empty.
 	history atomic.Pointer[History]
-	// openMutex guards openTimes, the times of the open bucket, which are nil while it is empty.
+	// openMutex guards nextBlob, and openTimes, the times of its bucket, which are nil while that is empty.
 	openMutex                   sync.Mutex
 	openTimes                   *timeSpan
+	nextBlob                    BlobID
 	insertedBytes, evictedBytes atomic.Int64
-	// closedBuckets is in insertion order, and its numbers ascend to below openBucket.
+	// closedBuckets is in insertion order, and its numbers ascend to below the open one.
 	closedBuckets []*bucket
-	openBucket    uint64
-	spilled       spillIndex
 }
 
-func (t *Table) getShard(hash requestHash) *shard { return &t.shards[hash.high%shardCount] }
+// BlobReader returns a blob, which is nil if it has been deleted, unless it cannot tell now.
+type BlobReader func(BlobID) (blob []byte, isKnown bool)
+
+var errUnknownBlob = errors.New("a blob of deduplication records is not available")
+
+// findRecord returns the newest record of hash, or nil.
+func (t *Table) findRecord(hash requestHash, readBlob BlobReader) (found *record, previous []byte, err error) {
+	sequences := t.index.findSequences(hash.getFingerprint())
+	slices.Sort(sequences)
+	for _, sequence := range slices.Backward(sequences) {
+		id, exists := t.directory.findBlob(sequence)
+		if !exists {
+			break
+		}
+		blob, isKnown := readBlob(id)
+		if !isKnown {
+			return nil, nil, errUnknownBlob
+		}
+		if found, previous, err = searchBlob(blob, hash); found != nil || err != nil {
+			break
+		}
+	}
+	return found, previous, err
+}
 
 // Lookup returns nil if write is new and may be proposed. Otherwise it returns the first result,
-// INVALID_ARGUMENT if the request ID was used with another payload, UNAVAILABLE if its record is
-// spilled, or DEADLINE_EXCEEDED if its first-sent time is outside the window or its record has expired.
-func (t *Table) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+// INVALID_ARGUMENT if the request ID was used with another payload, UNAVAILABLE if readBlob lacks a blob,
+// or DEADLINE_EXCEEDED if its first-sent time is outside the window or its record has expired.
+func (t *Table) Lookup(write *wire.Write, wallTime time.Time, readBlob BlobReader) *wire.WriteResult {
 	if !hasRequestHash(write) {
 		return nil
 	}
 	hash := getRequestHash(write)
-	if r, previous, exists := t.getShard(hash).findRecord(hash); exists {
-		if r.payloadHash != write.PayloadHash {
-			return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
-		}
-		return &wire.WriteResult{
-			Code: r.code, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: previous,
-		}
-	}
-	// The digests and then the history are read after the shard, so they cover a record that was
-	// spilled or evicted concurrently.
-	if t.spilled.requestRecord(hash) {
+	switch r, previous, err := t.findRecord(hash, readBlob); {
+	case err != nil:
 		return &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
+	case r == nil:
+	case r.payloadHash != write.PayloadHash:
+		return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
+	default:
+		return &wire.WriteResult{
+			Code: r.code, Version: r.version, ModifiedUnixNanoseconds: r.modifiedUnixNanoseconds, Previous: append([]byte(nil), previous...),
+		}
 	}
+	// The history is read last, so it covers a record that was evicted concurrently.
 	firstSent := write.FirstSentUnixMilliseconds
 	if !isInWindow(firstSent, wallTime) || t.GetHistory().mayContain(hash.getDigest(), firstSent) {
 		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
@@ -111,35 +131,61 @@ func isInWindow(firstSent int64, wallTime time.Time) bool {
 // PrefetchLookups starts loading the memory that Lookup will read for each of writes.
 func (t *Table) PrefetchLookups(writes []*wire.Write) {
 	for _, write := range writes {
-		prefetch.ForWrite(t.getShard(getRequestHash(write)))
+		t.index.prefetchShard(getRequestHash(write).getFingerprint())
 	}
 	for _, write := range writes {
-		hash := getRequestHash(write)
-		t.getShard(hash).prefetchFor(hash, false)
+		t.index.prefetchSlot(getRequestHash(write).getFingerprint())
 	}
 }
 
-type insertion struct {
-	record
-	previous []byte
+// Blob is sections that the caller stores under ID, and then inserts.
+type Blob struct {
+	ID       BlobID
+	Sections []byte
+	sequence uint64
 }
 
-// Insert adds the records of blob to the open bucket.
-func (t *Table) Insert(blob []byte) error {
-	var group [insertionGroupSize]insertion
-	count := 0
-	err := visitSections(blob, func(s section) error {
+// PrepareBlobs divides sections into blobs of the open bucket, which alias them, and appends those to blobs.
+func (t *Table) PrepareBlobs(blobs []Blob, sections []byte) ([]Blob, error) {
+	t.openMutex.Lock()
+	defer t.openMutex.Unlock()
+	err := splitSections(sections, func(part []byte) { blobs = append(blobs, t.addBlob(part)) })
+	return blobs, err
+}
+
+func (t *Table) addBlob(sections []byte) Blob {
+	id := t.nextBlob
+	t.nextBlob.Number++
+	return Blob{id, sections, t.directory.addBlob(id, &t.index.window)}
+}
+
+// LoadBlob inserts a blob that an earlier table has stored. id is above those of all others. The retention
+// of its records starts with the next Expire.
+func (t *Table) LoadBlob(id BlobID, sections []byte) error {
+	if id.Bucket != t.nextBlob.Bucket {
+		t.CloseBucket()
+	}
+	t.nextBlob = id
+	return t.Insert(t.addBlob(sections))
+}
+
+// Insert adds the records of blob, which a BlobReader can read by now.
+func (t *Table) Insert(blob Blob) error {
+	group, byteCount := make([]fingerprint, 0, insertionGroupSize), 0
+	err := visitSections(blob.Sections, func(s section) error {
 		t.extendOpenTimes(s.maxFirstSent)
 		return s.visitRecords(func(r record, previous []byte) {
-			prefetch.ForWrite(t.getShard(r.hash))
-			group[count] = insertion{r, previous}
-			if count++; count == len(group) {
-				t.insertGroup(group[:])
-				count = 0
+			f := r.hash.getFingerprint()
+			t.index.prefetchShard(f)
+			byteCount += GetRecordSize(len(previous))
+			if group = append(group, f); len(group) == insertionGroupSize {
+				t.insertGroup(group, blob.sequence)
+				group = group[:0]
 			}
 		})
 	})
-	t.insertGroup(group[:count])
+	t.insertGroup(group, blob.sequence)
+	t.insertedBytes.Add(int64(byteCount))
 	return err
 }
 
@@ -152,28 +198,25 @@ func (t *Table) extendOpenTimes(sectionTime int64) {
 	*t.openTimes = timeSpan{min(t.openTimes.first, sectionTime), max(t.openTimes.last, sectionTime)}
 }
 
-func (t *Table) insertGroup(group []insertion) {
-	for index := range group {
-		t.getShard(group[index].hash).prefetchFor(group[index].hash, true)
+func (t *Table) insertGroup(group []fingerprint, sequence uint64) {
+	for _, f := range group {
+		t.index.prefetchSlot(f)
 	}
-	byteCount := 0
-	for index := range group {
-		t.getShard(group[index].hash).insertRecord(group[index].record, group[index].previous)
-		byteCount += RecordBytes + len(group[index].previous)
+	for _, f := range group {
+		t.index.insert(f, sequence)
 	}
-	t.insertedBytes.Add(int64(byteCount))
 }
 
 // SelectUnknown validates blob and returns the sections that have a record which the table lacks.
 // Without this filter, the snapshots of adjacent ranges would multiply the sections that they share.
-func (t *Table) SelectUnknown(blob []byte) ([]byte, error) {
+func (t *Table) SelectUnknown(blob []byte, readBlob BlobReader) ([]byte, error) {
 	var selected []byte
 	err := visitSections(blob, func(s section) error {
 		isKnown := true
 		err := s.visitRecords(func(r record, _ []byte) {
 			if isKnown {
-				existing, _, _ := t.getShard(r.hash).findRecord(r.hash)
-				isKnown = existing == r
+				existing, _, _ := t.findRecord(r.hash, readBlob) // An error only stores the section twice.
+				isKnown = existing != nil && *existing == r
 			}
 		})
 		if !isKnown {
@@ -184,12 +227,21 @@ func (t *Table) SelectUnknown(blob []byte) ([]byte, error) {
 	return selected, err
 }
 
-// GetMemoryUse returns the approximate size of the records, with their previous values and the
-// digests, and that of all records that were ever inserted.
-func (t *Table) GetMemoryUse() (liveBytes, insertedBytes int64) {
+// GetSizes returns the sum of GetRecordSize for the retained records, and for all that were ever inserted.
+func (t *Table) GetSizes() (liveBytes, insertedBytes int64) {
 	evictedBytes := t.evictedBytes.Load()
 	insertedBytes = t.insertedBytes.Load()
-	return insertedBytes - evictedBytes + t.spilled.byteCount.Load(), insertedBytes
+	return insertedBytes - evictedBytes, insertedBytes
+}
+
+// GetMemoryBytes returns the size of the index.
+func (t *Table) GetMemoryBytes() int64 { return t.index.slotCount.Load() * slotBytes }
+
+// Shrink frees the memory of evicted records if that is most of the index. Insertions do that too.
+func (t *Table) Shrink() {
+	if liveBytes, _ := t.GetSizes(); t.GetMemoryBytes() > 2*(liveBytes+shardCount*minSlotCount*slotBytes) {
+		t.index.rebuildAll()
+	}
 }
 
 // GetHistory returns the writes whose records have expired.
@@ -205,49 +257,35 @@ func (t *Table) MergeHistory(others ...History) {
 	t.history.Store(new(t.GetHistory().Merge(others...)))
 }
 
-// GetBuckets returns the numbers of the oldest retained bucket and of the open one. Numbers start
-// at 0. It must not overlap with Expire.
-func (t *Table) GetBuckets() (first, open uint64) {
+// GetFirstBucket returns the number below which all buckets are evicted. Numbers start at 0. It must not
+// overlap with Expire.
+func (t *Table) GetFirstBucket() uint64 {
 	if len(t.closedBuckets) == 0 {
-		return t.openBucket, t.openBucket
+		return t.nextBlob.Bucket
 	}
-	return t.closedBuckets[0].number, t.openBucket
+	return t.closedBuckets[0].number
 }
 
-// StartBucket closes the open bucket and opens the one with the given number, which must be higher.
-// It serves to load stored blobs, whose retention starts with the next Expire.
-func (t *Table) StartBucket(number uint64) {
-	t.closeBucket()
-	t.openBucket = number
-	t.spillBuckets()
-}
-
-// closeBucket has no effect on an empty bucket.
-func (t *Table) closeBucket() {
+// CloseBucket opens the next bucket, unless the open one is empty. It is exclusive like Expire.
+func (t *Table) CloseBucket() {
 	if t.openTimes != nil {
-		closed := &bucket{number: t.openBucket, times: *t.openTimes, insertedBytes: t.insertedBytes.Load()}
-		t.openTimes = nil
-		for index := range t.shards {
-			closed.endSequences[index] = t.shards[index].getNextSequence()
-		}
-		t.closedBuckets = append(t.closedBuckets, closed)
-		t.openBucket++
+		t.closedBuckets = append(t.closedBuckets, &bucket{number: t.nextBlob.Bucket, times: *t.openTimes, insertedBytes: t.insertedBytes.Load()})
+		t.openTimes, t.nextBlob = nil, BlobID{Bucket: t.nextBlob.Bucket + 1}
 	}
 }
 
 // BucketReader calls visit with each blob that was inserted into the bucket with the given number.
 type BucketReader func(number uint64, visit func(blob []byte) error) error
 
-// Expire closes the open bucket, unless it is empty, evicts the buckets whose retention has ended,
-// and spills those that exceed MaxBytes. now is monotonic.
+// Expire closes the open bucket, unless it is empty, and evicts the buckets whose retention has ended.
+// now is monotonic.
 func (t *Table) Expire(now time.Duration, wallTime time.Time, readBucket BucketReader) error {
-	t.closeBucket()
+	t.CloseBucket()
 	for _, b := range t.closedBuckets {
 		if !b.hasClosedAt {
 			b.closedAt, b.hasClosedAt = now, true
 		}
 	}
-	defer t.spillBuckets()
 	windowStart := wallTime.Add(-Window).UnixMilli()
 	for len(t.closedBuckets) > 0 {
 		oldest := t.closedBuckets[0]
@@ -259,21 +297,10 @@ func (t *Table) Expire(now time.Duration, wallTime time.Time, readBucket BucketR
 			return err
 		}
 		t.history.Store(&history)
-		if oldest.digests != nil {
-			t.spilled.removeOldestBucket()
-		} else {
-			t.evictRecords(oldest)
-		}
+		t.directory.removeBucketsBefore(oldest.number+1, &t.index.window)
+		t.evictedBytes.Store(oldest.insertedBytes)
 		t.closedBuckets = slices.Delete(t.closedBuckets, 0, 1)
 	}
 	t.history.Store(new(t.GetHistory().limitWrites(windowStart)))
 	return nil
-}
-
-// evictRecords requires that b is the oldest bucket with records in the shards.
-func (t *Table) evictRecords(b *bucket) {
-	for index, endSequence := range b.endSequences {
-		t.shards[index].evictBefore(endSequence)
-	}
-	t.evictedBytes.Store(b.insertedBytes)
 }

@@ -1,9 +1,9 @@
 package dedup
 
 import (
+	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -43,27 +43,56 @@ func newBlob(firstNumber, count uint64, firstSent time.Time) []byte {
 	return builder.Finish(nil)
 }
 
-// testTable keeps the blobs of its buckets, as a store's disk does.
+// testTable keeps its blobs, as a store's disk does.
 type testTable struct {
 	Table
 	mutex sync.Mutex
-	blobs map[uint64][]byte
+	blobs map[BlobID][]byte
 }
 
-func (t *testTable) Insert(blob []byte) error {
-	t.mutex.Lock()
-	if t.blobs == nil {
-		t.blobs = map[uint64][]byte{}
+func (t *testTable) Insert(sections []byte) error {
+	blobs, err := t.PrepareBlobs(nil, sections)
+	for _, blob := range blobs {
+		t.mutex.Lock()
+		if t.blobs == nil {
+			t.blobs = map[BlobID][]byte{}
+		}
+		t.blobs[blob.ID] = blob.Sections
+		t.mutex.Unlock()
+		err = errors.Join(err, t.Table.Insert(blob))
 	}
-	t.blobs[t.openBucket] = append(t.blobs[t.openBucket], blob...)
-	t.mutex.Unlock()
-	return t.Table.Insert(blob)
+	return err
+}
+
+func (t *testTable) readBlob(id BlobID) (blob []byte, isKnown bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.blobs[id], true
+}
+
+func (t *testTable) Lookup(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	return t.Table.Lookup(write, wallTime, t.readBlob)
+}
+
+func (t *testTable) SelectUnknown(blob []byte) ([]byte, error) {
+	return t.Table.SelectUnknown(blob, t.readBlob)
+}
+
+func (t *testTable) readBucket(number uint64, visit func([]byte) error) (err error) {
+	for id, blob := range t.blobs {
+		if id.Bucket == number {
+			err = errors.Join(err, visit(blob))
+		}
+	}
+	return err
 }
 
 func (t *testTable) expire(test require.TestingT, now time.Duration, wallTime time.Time) {
-	require.NoError(test, t.Expire(now, wallTime, func(number uint64, visit func([]byte) error) error { return visit(t.blobs[number]) }))
-	firstBucket, _ := t.GetBuckets()
-	maps.DeleteFunc(t.blobs, func(number uint64, _ []byte) bool { return number < firstBucket })
+	require.NoError(test, t.Expire(now, wallTime, t.readBucket))
+	t.Shrink()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.blobs, func(id BlobID, _ []byte) bool { return id.Bucket < t.GetFirstBucket() })
 }
 
 func TestLookupOutcomes(t *testing.T) {
@@ -78,6 +107,7 @@ func TestLookupOutcomes(t *testing.T) {
 
 	sameFingerprint := newWrite(2, startTime)
 	sameFingerprint.RequestHashLow ^= 1 << 40
+	table.index.insert(getRequestHash(sameFingerprint).getFingerprint(), 0)
 	require.Nil(t, table.Lookup(sameFingerprint, startTime))
 
 	require.Nil(t, table.Lookup(newWrite(9, startTime.Add(-Window)), startTime))
@@ -91,7 +121,7 @@ func TestWriteWithoutRequestHashIsNotRecorded(t *testing.T) {
 	write := &wire.Write{Key: []byte("key")}
 	builder.Add(write, newResult(2))
 	require.Empty(t, builder.Finish(nil))
-	require.Nil(t, new(Table).Lookup(write, startTime))
+	require.Nil(t, new(testTable).Lookup(write, startTime))
 }
 
 func TestRetentionUnderClockJumps(t *testing.T) {
@@ -114,10 +144,8 @@ func TestRetentionUnderClockJumps(t *testing.T) {
 func TestSteadyStateAcrossSequenceWraparound(t *testing.T) {
 	const recordsPerSecond, retainedSeconds = 1500, 35
 	var table testTable
-	for index := range table.shards {
-		table.shards[index].firstSequence = math.MaxUint32 - 4*recordsPerChunk + 1
-		table.shards[index].nextSequence = table.shards[index].firstSequence
-	}
+	table.index.window.first.Store(sequenceMask - 3000)
+	table.index.window.next.Store(sequenceMask - 3000)
 	getTime := func(second uint64) time.Time { return startTime.Add(time.Duration(second) * time.Second) }
 	for second := range uint64(150) {
 		require.NoError(t, table.Insert(newBlob(second*recordsPerSecond, recordsPerSecond, getTime(second))))
@@ -130,10 +158,7 @@ func TestSteadyStateAcrossSequenceWraparound(t *testing.T) {
 			require.Equal(t, expected, table.Lookup(newWrite(number, getTime(number/recordsPerSecond)), getTime(second)))
 		}
 	}
-	for index := range table.shards {
-		require.LessOrEqual(t, len(table.shards[index].chunks), 6)
-		require.LessOrEqual(t, len(table.shards[index].slots), 1024)
-	}
+	require.LessOrEqual(t, table.GetMemoryBytes(), int64((retainedSeconds+2)*recordsPerSecond*RecordBytes))
 }
 
 func TestNewerRecordOutlivesOlderRecordOfSameRequest(t *testing.T) {
@@ -250,18 +275,18 @@ func BenchmarkTable(b *testing.B) {
 	})
 }
 
-func TestMemoryUseIncludesPreviousValuesUntilEviction(t *testing.T) {
+func TestSizeIncludesPreviousValuesUntilEviction(t *testing.T) {
 	const previousBytes = 2000
 	var table testTable
 	var section SectionBuilder
 	section.Add(newWrite(1, startTime), &wire.WriteResult{Previous: make([]byte, previousBytes)})
 	require.NoError(t, table.Insert(section.Finish(nil)))
 	table.expire(t, 0, startTime)
-	liveBytes, _ := table.GetMemoryUse()
-	require.EqualValues(t, RecordBytes+previousBytes, liveBytes)
+	liveBytes, _ := table.GetSizes()
+	require.EqualValues(t, GetRecordSize(previousBytes), liveBytes)
 
 	table.expire(t, MaxRetention, startTime)
-	liveBytes, insertedBytes := table.GetMemoryUse()
+	liveBytes, insertedBytes := table.GetSizes()
 	require.Zero(t, liveBytes)
-	require.EqualValues(t, RecordBytes+previousBytes, insertedBytes)
+	require.EqualValues(t, GetRecordSize(previousBytes), insertedBytes)
 }

@@ -19,22 +19,21 @@ func measureHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-func TestLoadedRecordsStayWithinMaxBytes(t *testing.T) {
-	const bucketCount, recordsPerBucket, maxBytes = 30, 20_000, 10 << 20
+func TestLoadedRecordsTakeOnlyTheirIndex(t *testing.T) {
+	const blobsPerBucket, recordsPerBlob, recordCount = 1000, 20, 600_000
+	table := &testTable{blobs: map[BlobID][]byte{}}
+	var ids []BlobID
+	for number := range uint64(recordCount / recordsPerBlob) {
+		// Earlier releases number blobs across buckets, from each boot on, and failed commits leave gaps.
+		ids = append(ids, BlobID{Bucket: 7 + 2*(number/blobsPerBucket), Number: 1 + 3*(number%(4*blobsPerBucket))})
+		table.blobs[ids[number]] = newBlob(number*recordsPerBlob, recordsPerBlob, startTime)
+	}
 	initialBytes := measureHeapBytes()
-	table := &testTable{Table: Table{MaxBytes: maxBytes}}
-	for number := range uint64(bucketCount) {
-		require.NoError(t, table.Insert(newBlob(number*recordsPerBucket, recordsPerBucket, startTime)))
-		table.StartBucket(number + 1)
-		liveBytes, _ := table.GetMemoryUse()
-		require.LessOrEqual(t, liveBytes, int64(maxBytes))
+	for _, id := range ids {
+		require.NoError(t, table.LoadBlob(id, table.blobs[id]))
 	}
-	for _, blob := range table.blobs {
-		initialBytes += int64(cap(blob))
-	}
-	require.Less(t, measureHeapBytes()-initialBytes, int64(maxBytes*3/2))
+	require.Less(t, measureHeapBytes()-initialBytes, int64(recordCount*RecordBytes))
 
-	const recordCount = bucketCount * recordsPerBucket
 	// A retry may carry a later first-sent time, which no span would refuse.
 	retryTime := startTime.Add(time.Second)
 	for number := range uint64(recordCount) {
@@ -43,43 +42,41 @@ func TestLoadedRecordsStayWithinMaxBytes(t *testing.T) {
 		}
 	}
 	require.Equal(t, newResult(recordCount-1), table.Lookup(newWrite(recordCount-1, startTime), startTime))
-	require.Len(t, table.TakeMisses().hashes, maxMissCount)
 
 	table.expire(t, time.Hour, startTime)
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Lookup(newWrite(0, startTime), startTime).GetCode())
+	require.Equal(t, newResult(0), table.Lookup(newWrite(0, startTime), startTime))
 	table.expire(t, time.Hour+MinRetention, startTime.Add(MinRetention))
 	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(newWrite(0, startTime), startTime).GetCode())
-	liveBytes, _ := table.GetMemoryUse()
+	liveBytes, _ := table.GetSizes()
 	require.Zero(t, liveBytes)
+	require.Less(t, table.GetMemoryBytes(), int64(100<<10))
 }
 
-func TestMissesSelectOnlyRetriedRecords(t *testing.T) {
-	table, blob := &testTable{Table: Table{MaxBytes: 1}}, newBlob(0, 100, startTime)
-	table.StartBucket(7)
-	require.NoError(t, table.Insert(blob))
-	table.expire(t, 0, startTime)
-	retried := []uint64{4, 5, 10, 15}
-	for _, number := range retried {
-		require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Lookup(newWrite(number, startTime), startTime).GetCode())
+func TestOnlyARetryNeedsABlob(t *testing.T) {
+	var table testTable
+	require.NoError(t, table.Insert(newBlob(0, 100, startTime)))
+	require.Greater(t, len(table.blobs), 2)
+	readNothing := func(BlobID) ([]byte, bool) { return nil, false }
+	for number := range uint64(100) {
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Table.Lookup(newWrite(number, startTime), startTime, readNothing).GetCode())
+		require.Nil(t, table.Table.Lookup(newWrite(100+number, startTime), startTime, readNothing))
 	}
-	misses := table.TakeMisses()
-	require.Equal(t, []uint64{7}, misses.BucketNumbers)
-	require.Empty(t, table.TakeMisses().BucketNumbers)
+}
 
-	selected, err := misses.AppendRecords(nil, blob)
-	require.NoError(t, err)
-	overlapping, err := AppendOverlapping(nil, selected, []byte("bucket\x00key"), []byte("bucket\x00kez"))
-	require.NoError(t, err)
-	require.NoError(t, table.Insert(overlapping))
-	for _, number := range retried {
+func TestMoreBlobsThanASlotCanNumber(t *testing.T) {
+	var table testTable
+	for number := range uint64(3) {
+		table.nextBlob.Number = number << sequenceBits
+		require.NoError(t, table.Insert(newBlob(number, 1, startTime)))
+	}
+	for number := range uint64(3) {
 		require.Equal(t, newResult(number), table.Lookup(newWrite(number, startTime), startTime))
 	}
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, table.Lookup(newWrite(6, startTime), startTime).GetCode())
 }
 
-func TestRetryIsNeverAdmittedWhileItsBucketIsSpilledOrEvicted(t *testing.T) {
+func TestRetryIsNeverAdmittedWhileItsBucketIsEvicted(t *testing.T) {
 	const secondCount, recordsPerSecond = 200, 500
-	table := &testTable{Table: Table{MaxBytes: 8 * recordsPerSecond * RecordBytes}}
+	table := &testTable{}
 	getTime := func(second uint64) time.Time { return startTime.Add(time.Duration(second) * time.Second) }
 	var insertedCount atomic.Uint64
 	var readers sync.WaitGroup
