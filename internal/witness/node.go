@@ -50,6 +50,8 @@ type Node struct {
 	link     *member.Link
 	logger   *slog.Logger
 	marks    *markKeeper
+	// releasedID is the last ID that this process has given up, or 0.
+	releasedID uint32
 }
 
 // New starts a witness, which joins its cell and keeps renewing its lease.
@@ -69,7 +71,7 @@ func New(loop event.Loop, config Config) *Node {
 		JoinAddresses: config.JoinAddresses,
 		ClusterID:     config.ClusterID,
 		Logger:        n.logger,
-		FillHeartbeat: func(*wire.Heartbeat, bool) {},
+		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) { heartbeat.ReleasedWitnessId = n.releasedID },
 		OnResponse:    n.handleHeartbeatResponse,
 	})
 	return n
@@ -99,12 +101,14 @@ func (n *Node) handleHeartbeatResponse(response *wire.HeartbeatResponse, sentSin
 // rejoin gives up a revoked ID. Stores have stopped announcing to it, so it must never answer
 // another check.
 func (n *Node) rejoin() {
-	n.logger.Warn("witness ID is revoked; rejoining under a new ID", "witness_id", n.identity.Get().NodeId)
+	revokedID := n.identity.Get().NodeId
+	n.logger.Warn("witness ID is revoked; rejoining under a new ID", "witness_id", revokedID)
 	n.setID(0)
 	if err := n.identity.Reset(); err != nil {
 		// The next heartbeat carries the revoked ID again, which repeats this attempt.
 		n.logger.Error("cannot reset the identity", "error", err)
 		return
 	}
+	n.releasedID = revokedID
 	n.link.Expedite()
 }

@@ -133,11 +133,8 @@ func TestElectionAfterAKillWaitsForNoTimeout(t *testing.T) {
 	}
 }
 
-// On a busy host every process is descheduled at random, mostly briefly and sometimes for longer than
-// the timeout of a punctual store.
-func TestBusyHostCausesNoElection(t *testing.T) {
-	s := newScenario(t, simulation.Options{CacheCount: 3})
-	load, before := s.startSteadyLoad(), s.getRoute(leftKey)
+// runBusyHost deschedules targets at random for 9 s, in the end for longer than the timeout of a punctual store.
+func (s *scenario) runBusyHost(targets []*node) {
 	startedAt := s.Now()
 	var deschedule func(target *node)
 	deschedule = func(target *node) {
@@ -150,11 +147,24 @@ func TestBusyHostCausesNoElection(t *testing.T) {
 		s.After(pause, target.Process.Resume)
 		s.After(pause+s.Draw(simloop.Interval{Min: 20 * time.Millisecond, Max: 200 * time.Millisecond}), func() { deschedule(target) })
 	}
-	for _, target := range s.Nodes {
+	for _, target := range targets {
 		deschedule(target)
 	}
 	s.RunFor(9 * time.Second)
-	s.stopLoad(load)
-	s.RunFor(settleDelay)
-	require.Equal(t, before.Term, s.getRoute(leftKey).Term)
+}
+
+func TestBusyHostCausesNoElection(t *testing.T) {
+	for name, findTargets := range map[string]func(s *scenario) []*node{
+		"of the leader": func(s *scenario) []*node { return []*node{s.getLeader(leftKey)} },
+		"of all nodes":  func(s *scenario) []*node { return s.Nodes },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{CacheCount: 3})
+			load, before := s.startSteadyLoad(), s.getRoute(leftKey)
+			s.runBusyHost(findTargets(s))
+			s.stopLoad(load)
+			s.RunFor(settleDelay)
+			require.Equal(t, before.Term, s.getRoute(leftKey).Term)
+		})
+	}
 }

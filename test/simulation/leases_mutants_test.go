@@ -7,6 +7,8 @@ const leasesFile, registryFile = "control/controller/leases.go", "control/contro
 // leaseMutants remove the rules of cache registrations and of revocation without a wait.
 var leaseMutants = []mutant{
 	{"revocation-without-confirmations", simulationPackage, replace(leasesFile, " && m.registry.haveAllConfirmed(n.intentVersion)", "")},
+	{"witness-answers-for-released-id", simulationPackage,
+		replace("witness/node.go", "\tn.setID(0)\n\tif err := n.identity.Reset(); err != nil {", "\tif err := error(nil); err != nil {")},
 	{"roster-before-intent-confirms", simulationPackage, replace(leasesFile, "n.intentVersion = m.record.Version", "n.intentVersion = m.record.Version - 1")},
 	{"cache-roster-lists-revoking-witness", simulationPackage, replace(leasesFile, "return !witness.IsRevoking", "return true")},
 	{"store-roster-omits-revoking-witness", simulationPackage, replace("control/controller/membership.go", "m.getStoreRoster()", "m.getCacheRoster()")},

@@ -123,6 +123,21 @@ func TestScriptWritesResumeAfterTwoWitnessesAreLost(t *testing.T) {
 	}
 }
 
+// The cache keeps its lease and its roster, and still reaches the witnesses.
+func TestScriptWitnessesThatReturnEndTheWaitForASilentCache(t *testing.T) {
+	const downtime = 2 * time.Second
+	s := newLeaseScript(t, Options{})
+	for _, store := range s.GetNodes(1, RoleStore) {
+		s.SetPartition(store.Address, s.readerCache.Address, true)
+	}
+	for _, witness := range s.witnesses[:2] {
+		witness.Process.Pause()
+		s.After(downtime, witness.Process.Resume)
+	}
+	require.InDelta(t, downtime, s.measureWrite(), float64(100*time.Millisecond))
+	s.requireFreshReads()
+}
+
 func TestScriptOneLostWitnessDelaysNoWriteAndKeepsItsID(t *testing.T) {
 	s := newLeaseScript(t, Options{})
 	s.witnesses[0].CutPower()

@@ -9,12 +9,13 @@ import (
 )
 
 // revocationMonitor checks that no cache asks a witness after its revocation, unless the cache's
-// clocks were stopped.
+// clocks were stopped or the witness has released its ID.
 type revocationMonitor struct {
 	cluster *Cluster
 	// publications holds each roster that was the newest of its cell when it reached a store.
 	publications map[uint32][]publication
 	wasSuspended map[string]bool // by address
+	isReleased   map[uint32]bool // by witness ID
 }
 
 type publication struct {
@@ -23,7 +24,7 @@ type publication struct {
 }
 
 func newRevocationMonitor(c *Cluster) *revocationMonitor {
-	return &revocationMonitor{cluster: c, publications: map[uint32][]publication{}, wasSuspended: map[string]bool{}}
+	return &revocationMonitor{cluster: c, publications: map[uint32][]publication{}, wasSuspended: map[string]bool{}, isReleased: map[uint32]bool{}}
 }
 
 func (m *revocationMonitor) inspectPacket(packet *simloop.Packet) {
@@ -33,7 +34,10 @@ func (m *revocationMonitor) inspectPacket(packet *simloop.Packet) {
 			m.publications[roster.Cell] = append(known, publication{roster.CloneVT(), packet.SentAt})
 		}
 	}
-	if m.isLateCheck(packet) && !m.wasSuspended[packet.From] {
+	if id := packet.Message.GetControl().GetHeartbeat().GetReleasedWitnessId(); id != 0 {
+		m.isReleased[id] = true
+	}
+	if m.isLateCheck(packet) && !m.wasSuspended[packet.From] && !m.isReleased[packet.Message.GetCheckRequest().WitnessId] {
 		m.cluster.Failf("%s asks witness %d after its revocation", packet.From, packet.Message.GetCheckRequest().WitnessId)
 	}
 }

@@ -18,6 +18,7 @@ import (
 //  3. It waits until every registered cache has confirmed such a roster, which needs no clock. If
 //     one is silent, it waits out the leases instead, counted from the commit, or from its own
 //     start if an earlier controller committed the intent. Either end's clock then suffices.
+//     A witness that reports that it has given up the ID ends the wait too.
 //  4. It commits the removal of the ID, and only then sends stores a roster without it.
 
 // The margin is the lease divided by driftMarginDivisor. It tolerates a node whose clocks run a
@@ -71,6 +72,12 @@ func (m *membership) finishConfirmedRevocations() {
 		if n.IsRevoking && m.registry.haveAllConfirmed(n.intentVersion) {
 			m.finishRevocation(n, "no cache asks it")
 		}
+	}
+}
+
+func (m *membership) finishReleasedRevocation(witnessID uint32) {
+	if n := m.find(witnessID); n != nil && n.IsRevoking {
+		m.finishRevocation(n, "it has given up the ID")
 	}
 }
 

@@ -77,6 +77,7 @@ func (m *membership) find(id uint32) *node {
 }
 
 func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
+	m.finishReleasedRevocation(heartbeat.ReleasedWitnessId)
 	if heartbeat.NodeId == 0 {
 		m.register(r, heartbeat)
 		return

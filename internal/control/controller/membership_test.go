@@ -102,7 +102,7 @@ func TestRevocationWaitsOutTheLastLeaseAcrossAFailover(t *testing.T) {
 		if response.NodeId == lost[0].Id && response.LeaseMilliseconds > 0 {
 			lastLeaseAt = f.Now()
 		}
-		if revokedAt == 0 && isRevocation(response, lost[0].Id) {
+		if revokedAt == 0 && isRevocation(response, lost[1].Id) { // The other one returns, and gives up its ID.
 			revokedAt = f.Now()
 		}
 	})

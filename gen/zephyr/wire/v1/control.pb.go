@@ -871,8 +871,10 @@ type Heartbeat struct {
 	ConfirmedRosterVersion uint64 `protobuf:"varint,7,opt,name=confirmed_roster_version,json=confirmedRosterVersion,proto3" json:"confirmed_roster_version,omitempty"`
 	// For a cache: none of its loops will ever ask a witness under this incarnation's registration.
 	ReleasesRegistration bool `protobuf:"varint,8,opt,name=releases_registration,json=releasesRegistration,proto3" json:"releases_registration,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For a witness: the previous ID of its data directory, under which it will answer no further check.
+	ReleasedWitnessId uint32 `protobuf:"varint,20,opt,name=released_witness_id,json=releasedWitnessId,proto3" json:"released_witness_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -959,6 +961,13 @@ func (x *Heartbeat) GetReleasesRegistration() bool {
 		return x.ReleasesRegistration
 	}
 	return false
+}
+
+func (x *Heartbeat) GetReleasedWitnessId() uint32 {
+	if x != nil {
+		return x.ReleasedWitnessId
+	}
+	return 0
 }
 
 // RosterChange is sent without a call. It asks a store or cache for its next heartbeat at once.
@@ -2635,7 +2644,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"storeMarks\"P\n" +
 	"\tStoreMark\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
-	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\xe4\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\x94\x03\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2645,7 +2654,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05store\x18\x05 \x01(\v2\x1b.zephyr.wire.v1.StoreReportR\x05store\x121\n" +
 	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\x128\n" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
-	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\"\x0e\n" +
+	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
+	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\"\x0e\n" +
 	"\fRosterChange\"\xd9\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +

@@ -438,6 +438,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Cache = m.Cache.CloneVT()
 	r.ConfirmedRosterVersion = m.ConfirmedRosterVersion
 	r.ReleasesRegistration = m.ReleasesRegistration
+	r.ReleasedWitnessId = m.ReleasedWitnessId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1895,6 +1896,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.ReleasesRegistration != that.ReleasesRegistration {
+		return false
+	}
+	if this.ReleasedWitnessId != that.ReleasedWitnessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3711,6 +3715,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedWitnessId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedWitnessId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ReleasesRegistration {
 		i--
@@ -5848,6 +5859,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ReleasesRegistration {
 		n += 2
+	}
+	if m.ReleasedWitnessId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedWitnessId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8679,6 +8693,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReleasesRegistration = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedWitnessId", wireType)
+			}
+			m.ReleasedWitnessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedWitnessId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14542,6 +14575,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReleasesRegistration = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedWitnessId", wireType)
+			}
+			m.ReleasedWitnessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedWitnessId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
