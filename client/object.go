@@ -52,6 +52,9 @@ type PutRequest struct {
 	IfAbsent bool
 	// ReturnPrevious asks for the object that the write replaces.
 	ReturnPrevious bool
+	// EnqueuePrevious adds that object to the garbage queue, atomically with the write, unless it has a
+	// Location and the write keeps it. See [Client.ListGarbage].
+	EnqueuePrevious bool
 
 	// RequestID, of up to 64 bytes, identifies the write: sending it again within 30 s of
 	// FirstSentAt returns the first result, and a later attempt is never applied. The client
@@ -72,8 +75,9 @@ type PutResult struct {
 type DeleteRequest struct {
 	Bucket, Key, Account string
 
-	IfVersion      *uint64
-	ReturnPrevious bool
+	IfVersion       *uint64
+	ReturnPrevious  bool
+	EnqueuePrevious bool
 
 	RequestID   string
 	FirstSentAt time.Time
@@ -107,7 +111,7 @@ func (c *Client) Put(ctx context.Context, request PutRequest) (*PutResult, error
 	call.request = zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
-		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
 	}
 	reply, err := putMethod.execute(ctx, c, call)
@@ -130,7 +134,7 @@ func (c *Client) Delete(ctx context.Context, request DeleteRequest) (*DeleteResu
 	call := deleteMethod.allocateCall()
 	call.request = zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
-		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious,
+		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: request.RequestID, FirstSentAt: encodeTime(request.FirstSentAt),
 	}
 	reply, err := deleteMethod.execute(ctx, c, call)

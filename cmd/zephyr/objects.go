@@ -19,9 +19,10 @@ import (
 const (
 	requestTimeout = 10 * time.Second
 
-	accountHelp        = "unit of fair queueing (default: the bucket)"
-	ifVersionHelp      = "write only if the object has this `VERSION`"
-	returnPreviousHelp = "also print the object as it was before"
+	accountHelp         = "unit of fair queueing (default: the bucket)"
+	ifVersionHelp       = "write only if the object has this `VERSION`"
+	returnPreviousHelp  = "also print the object as it was before"
+	enqueuePreviousHelp = "add the replaced object to the garbage queue"
 )
 
 func newGetCommand() *cobra.Command {
@@ -60,6 +61,7 @@ func newPutCommand() *cobra.Command {
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
 	flags.BoolVar(&request.IfAbsent, "if-absent", false, "write only if the object does not exist")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
+	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 
@@ -98,6 +100,7 @@ func newDeleteCommand() *cobra.Command {
 	flags := command.Flags()
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
+	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
 	flags.StringVar(&request.Account, "account", "", accountHelp)
 

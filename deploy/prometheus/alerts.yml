@@ -113,6 +113,14 @@ groups:
         annotations:
           summary: "A read on store {{ $labels.instance }} consults {{ $value }} sorted runs."
 
+      # Keep the threshold above the min_age of your collectors.
+      - alert: ZephyrGarbageUncollected
+        expr: max by (cell) (zephyr_store_garbage_age_seconds) > 8 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The oldest entry of the garbage queue in cell {{ $labels.cell }} is {{ $value | humanizeDuration }} old."
+
       - alert: ZephyrElectionsFrequent
         expr: sum by (cell) (rate(zephyr_store_elections_total[5m])) > 0
         for: 15m

@@ -133,7 +133,9 @@ func (o *operation) recordUncertainAttempt() {
 	o.hasUncertainAttempt = o.isWrite()
 }
 
-func (o *operation) isWrite() bool { return o.kind == putKind || o.kind == deleteKind }
+func (o *operation) isWrite() bool {
+	return o.kind == putKind || o.kind == deleteKind || o.kind == ackGarbageKind
+}
 
 // retryLater abandons the current attempt. The next poll starts another.
 func (o *operation) retryLater(cause string) {

@@ -16,9 +16,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-// decodeWrite returns a Put or Delete that a cache encodes as write.
+// decodeWrite returns a request that a cache encodes as write.
 func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message {
 	bucket, key := keys.Decode(write.Key)
+	if write.AcknowledgesGarbage {
+		entries := []*zephyrv1.ObjectVersion{{Bucket: string(bucket), Key: string(key), Version: write.IfVersion}}
+		return &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: &zephyrv1.AckGarbageRequest{Entries: entries, Account: accountName}}}
+	}
 	firstSentAt := timestamppb.New(time.UnixMilli(write.FirstSentUnixMilliseconds))
 	var ifVersion *uint64
 	if write.IfVersion != 0 {
@@ -26,7 +30,7 @@ func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message
 	}
 	if write.IsDelete {
 		return &wire.Message{Body: &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
-			Bucket: string(bucket), Key: string(key), Account: accountName,
+			Bucket: string(bucket), Key: string(key), Account: accountName, EnqueuePrevious: write.EnqueuePrevious,
 			IfVersion: ifVersion, ReturnPrevious: write.ReturnPrevious, RequestId: requestID, FirstSentAt: firstSentAt,
 		}}}
 	}
@@ -35,7 +39,7 @@ func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message
 		panic(fmt.Sprintf("the body that appendBody encoded for key %s is malformed: %v", keys.Format(write.Key), err))
 	}
 	return &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{
-		Bucket: string(bucket), Key: string(key), Account: accountName,
+		Bucket: string(bucket), Key: string(key), Account: accountName, EnqueuePrevious: write.EnqueuePrevious,
 		Size: object.Size, Checksum: object.Checksum, Location: object.Location, UserMetadata: object.UserMetadata,
 		IfVersion: ifVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious, RequestId: requestID, FirstSentAt: firstSentAt,
 	}}}
@@ -61,5 +65,6 @@ func hashPayload(write *wire.Write) uint64 {
 	for i, flag := range [...]bool{write.IsDelete, write.IfAbsent, write.ReturnPrevious} {
 		options[8+i] = byte(protowire.EncodeBool(flag))
 	}
+	options[10] |= byte(protowire.EncodeBool(write.EnqueuePrevious)) << 1
 	return xxh3.HashSeed(write.Body, xxh3.Hash(options[:]))
 }

@@ -15,9 +15,13 @@ const (
 	listKind
 	putKind
 	deleteKind
+	listGarbageKind
+	ackGarbageKind // one entry of the request
 )
 
-var requestKindNames = [...]string{getKind: "get", listKind: "list", putKind: "put", deleteKind: "delete"}
+var requestKindNames = [...]string{
+	getKind: "get", listKind: "list", putKind: "put", deleteKind: "delete", listGarbageKind: "list_garbage", ackGarbageKind: "ack_garbage",
+}
 
 // lookupOutcome says why a Get did or did not need a store. A cache with perfect invalidation would
 // have had hits for the misses that are unchanged or unchecked.

@@ -12,7 +12,7 @@ import (
 // its messages to witnesses and stores. journal/http-interfaces.md has the measurements.
 const submitRunLength = 256
 
-// Submit handles a Get, Put, Delete or List that did not arrive on a connection. It takes ownership
+// Submit handles a call of MetadataService that did not arrive on a connection. It takes ownership
 // of request, and calls done exactly once, on a loop, with a reply that done may keep.
 func (c *Cache) Submit(request *wire.Message, done func(reply *wire.Message)) {
 	if isFirst := c.submissions.push(submission{request, callbackReplier{done}}); !isFirst {

@@ -79,7 +79,7 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.router.feed.addWatcher(conn)
 	case message.CallId != 0:
 		w.handleRequest(conn, message)
-		if message.GetList() == nil { // The other operations copy what they need.
+		if message.GetList() == nil && message.GetListGarbage() == nil { // The other operations copy what they need.
 			w.loop.RecycleMessage(message)
 		}
 	}
@@ -109,6 +109,12 @@ func (w *worker) handleRequest(client replier, message *wire.Message) {
 	case *wire.Message_List:
 		r.kind = listKind
 		w.startList(r, body.List)
+	case *wire.Message_ListGarbage:
+		r.kind = listGarbageKind
+		w.startListGarbage(r, body.ListGarbage)
+	case *wire.Message_AckGarbage:
+		r.kind = ackGarbageKind
+		w.startAckGarbage(r, body.AckGarbage)
 	default:
 		reply := rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "a cache does not handle %T", message.Body)
 		reply.CallId = message.CallId

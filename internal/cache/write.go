@@ -37,6 +37,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 		put.identify(body.RequestId, body.FirstSentAt)
 		e.Body = keys.AppendBody(pickLastBuffer(put.requestID, e.Body), body)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
+		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
 		e.PayloadHash = hashPayload(e)
 		put.startAttempt()
 	}
@@ -51,6 +52,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 		e := &deletion.encoded
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
+		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
 		e.PayloadHash = hashPayload(e)
 		deletion.startAttempt()
 	}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/store/apply"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
@@ -178,7 +176,7 @@ func (m *loadMonitor) estimateSizes() {
 	m.isEstimating = true
 	s.workers.Run(func() (err error) {
 		for index := 0; index < count && err == nil; index++ {
-			sizes[index], err = s.engine.EstimateSize(apply.GetSpan(descriptors[index]))
+			sizes[index], err = s.machine.EstimateSize(descriptors[index])
 		}
 		return err
 	}, func(err error) {

@@ -4,7 +4,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 // startHalving samples the range's load, and then splits the range at the median key.
@@ -42,7 +41,7 @@ func (s *Store) splitInMiddle(l *leadership, c call) {
 	d := l.replica.GetDescriptor()
 	var key []byte
 	s.workers.Run(func() (err error) {
-		key, err = s.engine.FindSplitKey(apply.GetSpan(d))
+		key, err = s.machine.FindSplitKey(d)
 		return err
 	}, func(err error) {
 		switch {

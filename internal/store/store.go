@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -123,6 +124,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.recovery = recovery.NewCollector(loop, recoveryHost{s}, countTicks(config.DeadTimeout))
 	s.replicaEnvironment, s.executor = s.newReplicaEnvironment(), s.execute
 	s.openReplicas(disk.Ranges)
+	garbagemeter.Start(loop, s.workers, s.engine, config.Metrics)
 	s.scheduleTicks()
 	return s, nil
 }

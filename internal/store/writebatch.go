@@ -57,6 +57,7 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 		b.values[index] = wire.Write{
 			Key: copyInto(&b.data, write.Key), Body: copyInto(&b.data, write.Body), IsDelete: write.IsDelete,
 			IfVersion: write.IfVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious,
+			EnqueuePrevious: write.EnqueuePrevious, AcknowledgesGarbage: write.AcknowledgesGarbage,
 			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow, PayloadHash: write.PayloadHash,
 			FirstSentUnixMilliseconds: write.FirstSentUnixMilliseconds, Account: write.Account,
 		}

@@ -20,7 +20,7 @@ func TestCorruptLeaderHandsOffSoThatSnapshotsSucceed(t *testing.T) {
 	}
 	s.RunFor(settleDelay)
 	id := leader.GetID()
-	s.damageKey(leader, "key7", simulation.FlipBit(0.01))
+	s.damageKey(leader, encodeKey("key7"), simulation.FlipBit(0.01))
 	wiped.Wipe()
 	wiped.Start()
 	s.controller.stop()

@@ -212,7 +212,7 @@ func TestConditionOnCorruptBlockChangesNothing(t *testing.T) {
 
 	id := damaged.GetID()
 	damaged.Kill()
-	s.damageKey(damaged, "key50", simulation.FlipBit(0.01))
+	s.damageKey(damaged, encodeKey("key50"), simulation.FlipBit(0.01))
 	offers := s.observeSnapshotOffers(damaged)
 	damaged.Start()
 	s.RunFor(settleDelay)

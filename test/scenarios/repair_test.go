@@ -17,8 +17,8 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// damageKey damages the newest table file of store that has a record of key.
-func (s *scenario) damageKey(store *node, key string, damage simulation.FileDamage) {
+// damageKey damages the newest table file of store that has a record of storageKey.
+func (s *scenario) damageKey(store *node, storageKey []byte, damage simulation.FileDamage) {
 	image := store.SaveDisk()
 	for _, filePath := range slices.Backward(store.ListFiles()) {
 		if _, isTable := table.ParseName(path.Base(filePath)); !isTable {
@@ -26,7 +26,7 @@ func (s *scenario) damageKey(store *node, key string, damage simulation.FileDama
 		}
 		hasKey := false
 		require.NoError(s.t, table.Dump(io.Discard, image, filePath, func(storedKey, _ []byte, _ bool) error {
-			hasKey = hasKey || bytes.Equal(storedKey, encodeKey(key))
+			hasKey = hasKey || bytes.Equal(storedKey, storageKey)
 			return nil
 		}))
 		if hasKey {
@@ -34,7 +34,7 @@ func (s *scenario) damageKey(store *node, key string, damage simulation.FileDama
 			return
 		}
 	}
-	require.Fail(s.t, "no table file has the key", key)
+	require.Fail(s.t, "no table file has the key", "%q", storageKey)
 }
 
 // repairScenario has two ranges, and a stopped follower that has lost a file with leftKey.
@@ -54,7 +54,7 @@ func newRepairScenario(t *testing.T) *repairScenario {
 	s.putValue(rightKey) // The next checkpoint flushes the first write.
 	s.RunFor(settleDelay)
 	s.damaged.CutPower()
-	s.damageKey(s.damaged, leftKey, simulation.LoseFile)
+	s.damageKey(s.damaged, encodeKey(leftKey), simulation.LoseFile)
 	return s
 }
 

@@ -48,6 +48,9 @@ func (c *Cluster) NewClient() *Client {
 		finishWrite := func(reply *wire.WriteReply, failure *wire.Error) {
 			finish(&wire.Message{Body: &wire.Message_WriteReply{WriteReply: reply.CloneVT()}}, failure)
 		}
+		finishList := func(reply *wire.ListReply, failure *wire.Error) {
+			finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: reply}}, failure)
+		}
 		switch body := request.CloneVT().Body.(type) {
 		case *wire.Message_Put:
 			core.Put(body.Put, timeout, finishWrite)
@@ -58,9 +61,11 @@ func (c *Cluster) NewClient() *Client {
 				finish(&wire.Message{Body: &wire.Message_GetReply{GetReply: reply.CloneVT()}}, failure)
 			})
 		case *wire.Message_List:
-			core.List(body.List, timeout, func(reply *wire.ListReply, failure *wire.Error) {
-				finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: reply}}, failure)
-			})
+			core.List(body.List, timeout, finishList)
+		case *wire.Message_ListGarbage:
+			core.ListGarbage(body.ListGarbage, timeout, finishList)
+		case *wire.Message_AckGarbage:
+			core.AckGarbage(body.AckGarbage, timeout, finishWrite)
 		}
 	}
 	return client
@@ -159,10 +164,13 @@ func (c *Client) NewWrite(operation Operation) *Write {
 	if operation.IsConditional && !put.IfAbsent {
 		put.IfVersion = new(history.versions[operation.Expected])
 	}
+	if history.garbage != nil {
+		history.garbage.preparePut(&operation, put)
+	}
 	write := &Write{Operation: &operation, request: &wire.Message{Body: &wire.Message_Put{Put: put}}}
 	if operation.Value == Absent {
 		write.request.Body = &wire.Message_Delete{Delete: &zephyrv1.DeleteRequest{
-			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, ReturnPrevious: put.ReturnPrevious,
+			Bucket: Bucket, Key: put.Key, IfVersion: put.IfVersion, ReturnPrevious: put.ReturnPrevious, EnqueuePrevious: put.EnqueuePrevious,
 			RequestId: put.RequestId, FirstSentAt: put.FirstSentAt,
 		}}
 	}

@@ -68,6 +68,8 @@ type History struct {
 	lastValue    Value
 	// versions holds the version of every value that a client has seen.
 	versions map[Value]uint64
+	// garbage is nil unless the writes have enqueue_previous.
+	garbage *garbageHistory
 }
 
 // NewValue returns a value that no other Put writes.

@@ -42,6 +42,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if datagramFaults != nil {
 		c.EnableDatagrams(*datagramFaults)
 	}
+	if seed%garbageSeedInterval == 1 {
+		c.History.enableGarbage(rand.New(rand.NewPCG(seed, 2)))
+	}
 	defer func() {
 		result = Result{c.GetDigest(), c.History.CountSuccesses(), len(c.firstReports), c.losses.totalCount, c.Now()}
 		if cause := recover(); cause != nil {
@@ -68,7 +71,7 @@ func runFaultsAndRecover(c *Cluster) error {
 	if isChosen(c.Rand(), 60) {
 		c.barriers.startProbing(30 * time.Millisecond)
 	}
-	clients := newWorkload(c)
+	clients, garbageCollectors := newWorkload(c), startCollectors(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
 		duration = 40 * time.Second // long enough for request records to expire
@@ -83,6 +86,9 @@ func runFaultsAndRecover(c *Cluster) error {
 		return err
 	}
 	if err := clients.stopAndCheckProgress(); err != nil {
+		return err
+	}
+	if err := garbageCollectors.stopAndCheck(); err != nil {
 		return err
 	}
 	return c.WaitUntilConsistent()

@@ -9,6 +9,7 @@ package zephyrv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -243,9 +244,12 @@ type PutRequest struct {
 	// Requires first_sent_at.
 	RequestId string `protobuf:"bytes,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// When the first attempt was sent. An attempt more than 30 s later is never applied.
-	FirstSentAt   *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstSentAt *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	// The replaced object enters the garbage queue atomically with the write, unless it has a
+	// location and the write keeps it.
+	EnqueuePrevious bool `protobuf:"varint,13,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutRequest) Reset() {
@@ -362,6 +366,13 @@ func (x *PutRequest) GetFirstSentAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *PutRequest) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
 type PutResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -416,16 +427,17 @@ func (x *PutResponse) GetPrevious() *Object {
 }
 
 type DeleteRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Bucket         string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key            string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Account        string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
-	IfVersion      *uint64                `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
-	ReturnPrevious bool                   `protobuf:"varint,5,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
-	RequestId      string                 `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	FirstSentAt    *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Bucket          string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key             string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Account         string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	IfVersion       *uint64                `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	ReturnPrevious  bool                   `protobuf:"varint,5,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
+	RequestId       string                 `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstSentAt     *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=first_sent_at,json=firstSentAt,proto3" json:"first_sent_at,omitempty"`
+	EnqueuePrevious bool                   `protobuf:"varint,8,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteRequest) Reset() {
@@ -505,6 +517,13 @@ func (x *DeleteRequest) GetFirstSentAt() *timestamppb.Timestamp {
 		return x.FirstSentAt
 	}
 	return nil
+}
+
+func (x *DeleteRequest) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
 }
 
 type DeleteResponse struct {
@@ -716,11 +735,354 @@ func (x *ListResponse) GetNextPageToken() string {
 	return ""
 }
 
+type ListGarbageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all buckets.
+	Bucket  string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// Leaves out the objects that were replaced more recently.
+	MinAge *durationpb.Duration `protobuf:"bytes,3,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
+	// 0 means 1,000, which is also the cap.
+	MaxEntries    int32  `protobuf:"varint,4,opt,name=max_entries,json=maxEntries,proto3" json:"max_entries,omitempty"`
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGarbageRequest) Reset() {
+	*x = ListGarbageRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGarbageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGarbageRequest) ProtoMessage() {}
+
+func (x *ListGarbageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGarbageRequest.ProtoReflect.Descriptor instead.
+func (*ListGarbageRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListGarbageRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ListGarbageRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ListGarbageRequest) GetMinAge() *durationpb.Duration {
+	if x != nil {
+		return x.MinAge
+	}
+	return nil
+}
+
+func (x *ListGarbageRequest) GetMaxEntries() int32 {
+	if x != nil {
+		return x.MaxEntries
+	}
+	return 0
+}
+
+func (x *ListGarbageRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListGarbageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One AckGarbageRequest can hold them all.
+	Entries []*GarbageEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Empty at the end of the queue. A page before the end may be short or empty.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListGarbageResponse) Reset() {
+	*x = ListGarbageResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListGarbageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListGarbageResponse) ProtoMessage() {}
+
+func (x *ListGarbageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListGarbageResponse.ProtoReflect.Descriptor instead.
+func (*ListGarbageResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListGarbageResponse) GetEntries() []*GarbageEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListGarbageResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type GarbageEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Object        *Object                `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	ReplacedAt    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=replaced_at,json=replacedAt,proto3" json:"replaced_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GarbageEntry) Reset() {
+	*x = GarbageEntry{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageEntry) ProtoMessage() {}
+
+func (x *GarbageEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageEntry.ProtoReflect.Descriptor instead.
+func (*GarbageEntry) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GarbageEntry) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *GarbageEntry) GetObject() *Object {
+	if x != nil {
+		return x.Object
+	}
+	return nil
+}
+
+func (x *GarbageEntry) GetReplacedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ReplacedAt
+	}
+	return nil
+}
+
+type AckGarbageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,000. One that is not in the queue has no effect.
+	Entries []*ObjectVersion `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Defaults to the bucket of each entry.
+	Account       string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AckGarbageRequest) Reset() {
+	*x = AckGarbageRequest{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AckGarbageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AckGarbageRequest) ProtoMessage() {}
+
+func (x *AckGarbageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AckGarbageRequest.ProtoReflect.Descriptor instead.
+func (*AckGarbageRequest) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AckGarbageRequest) GetEntries() []*ObjectVersion {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *AckGarbageRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+type ObjectVersion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectVersion) Reset() {
+	*x = ObjectVersion{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectVersion) ProtoMessage() {}
+
+func (x *ObjectVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectVersion.ProtoReflect.Descriptor instead.
+func (*ObjectVersion) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ObjectVersion) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *ObjectVersion) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ObjectVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type AckGarbageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AckGarbageResponse) Reset() {
+	*x = AckGarbageResponse{}
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AckGarbageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AckGarbageResponse) ProtoMessage() {}
+
+func (x *AckGarbageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_metadata_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AckGarbageResponse.ProtoReflect.Descriptor instead.
+func (*AckGarbageResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_metadata_proto_rawDescGZIP(), []int{14}
+}
+
 var File_zephyr_v1_metadata_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x02\n" +
+	"\x18zephyr/v1/metadata.proto\x12\tzephyr.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x02\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -739,7 +1101,7 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\"8\n" +
 	"\vGetResponse\x12)\n" +
-	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\x83\x04\n" +
+	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\"\xae\x04\n" +
 	"\n" +
 	"PutRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
@@ -756,14 +1118,15 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	" \x01(\bR\x0ereturnPrevious\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\v \x01(\tR\trequestId\x12>\n" +
-	"\rfirst_sent_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x1a?\n" +
+	"\rfirst_sent_at\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12)\n" +
+	"\x10enqueue_previous\x18\r \x01(\bR\x0fenqueuePrevious\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\r\n" +
 	"\v_if_version\"g\n" +
 	"\vPutResponse\x12)\n" +
 	"\x06object\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12-\n" +
-	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\x8e\x02\n" +
+	"\bprevious\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xb9\x02\n" +
 	"\rDeleteRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -773,7 +1136,8 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\x0freturn_previous\x18\x05 \x01(\bR\x0ereturnPrevious\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x06 \x01(\tR\trequestId\x12>\n" +
-	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAtB\r\n" +
+	"\rfirst_sent_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vfirstSentAt\x12)\n" +
+	"\x10enqueue_previous\x18\b \x01(\bR\x0fenqueuePreviousB\r\n" +
 	"\v_if_version\"?\n" +
 	"\x0eDeleteResponse\x12-\n" +
 	"\bprevious\x18\x01 \x01(\v2\x11.zephyr.v1.ObjectR\bprevious\"\xf3\x01\n" +
@@ -791,12 +1155,39 @@ const file_zephyr_v1_metadata_proto_rawDesc = "" +
 	"\fListResponse\x12+\n" +
 	"\aobjects\x18\x01 \x03(\v2\x11.zephyr.v1.ObjectR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x102\xf5\x01\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageTokenJ\x04\b\x0f\x10\x10\"\xba\x01\n" +
+	"\x12ListGarbageRequest\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x122\n" +
+	"\amin_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06minAge\x12\x1f\n" +
+	"\vmax_entries\x18\x04 \x01(\x05R\n" +
+	"maxEntries\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"p\n" +
+	"\x13ListGarbageResponse\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.zephyr.v1.GarbageEntryR\aentries\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x8e\x01\n" +
+	"\fGarbageEntry\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12)\n" +
+	"\x06object\x18\x02 \x01(\v2\x11.zephyr.v1.ObjectR\x06object\x12;\n" +
+	"\vreplaced_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"replacedAt\"a\n" +
+	"\x11AckGarbageRequest\x122\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.zephyr.v1.ObjectVersionR\aentries\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\"S\n" +
+	"\rObjectVersion\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x14\n" +
+	"\x12AckGarbageResponse2\x8e\x03\n" +
 	"\x0fMetadataService\x124\n" +
 	"\x03Get\x12\x15.zephyr.v1.GetRequest\x1a\x16.zephyr.v1.GetResponse\x124\n" +
 	"\x03Put\x12\x15.zephyr.v1.PutRequest\x1a\x16.zephyr.v1.PutResponse\x12=\n" +
 	"\x06Delete\x12\x18.zephyr.v1.DeleteRequest\x1a\x19.zephyr.v1.DeleteResponse\x127\n" +
-	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\x04List\x12\x16.zephyr.v1.ListRequest\x1a\x17.zephyr.v1.ListResponse\x12L\n" +
+	"\vListGarbage\x12\x1d.zephyr.v1.ListGarbageRequest\x1a\x1e.zephyr.v1.ListGarbageResponse\x12I\n" +
+	"\n" +
+	"AckGarbage\x12\x1c.zephyr.v1.AckGarbageRequest\x1a\x1d.zephyr.v1.AckGarbageResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_metadata_proto_rawDescOnce sync.Once
@@ -810,7 +1201,7 @@ func file_zephyr_v1_metadata_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_metadata_proto_rawDescData
 }
 
-var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_zephyr_v1_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*Object)(nil),                // 0: zephyr.v1.Object
 	(*GetRequest)(nil),            // 1: zephyr.v1.GetRequest
@@ -821,34 +1212,50 @@ var file_zephyr_v1_metadata_proto_goTypes = []any{
 	(*DeleteResponse)(nil),        // 6: zephyr.v1.DeleteResponse
 	(*ListRequest)(nil),           // 7: zephyr.v1.ListRequest
 	(*ListResponse)(nil),          // 8: zephyr.v1.ListResponse
-	nil,                           // 9: zephyr.v1.Object.UserMetadataEntry
-	nil,                           // 10: zephyr.v1.PutRequest.UserMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*ListGarbageRequest)(nil),    // 9: zephyr.v1.ListGarbageRequest
+	(*ListGarbageResponse)(nil),   // 10: zephyr.v1.ListGarbageResponse
+	(*GarbageEntry)(nil),          // 11: zephyr.v1.GarbageEntry
+	(*AckGarbageRequest)(nil),     // 12: zephyr.v1.AckGarbageRequest
+	(*ObjectVersion)(nil),         // 13: zephyr.v1.ObjectVersion
+	(*AckGarbageResponse)(nil),    // 14: zephyr.v1.AckGarbageResponse
+	nil,                           // 15: zephyr.v1.Object.UserMetadataEntry
+	nil,                           // 16: zephyr.v1.PutRequest.UserMetadataEntry
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_zephyr_v1_metadata_proto_depIdxs = []int32{
-	11, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
-	9,  // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
+	17, // 0: zephyr.v1.Object.modified_at:type_name -> google.protobuf.Timestamp
+	15, // 1: zephyr.v1.Object.user_metadata:type_name -> zephyr.v1.Object.UserMetadataEntry
 	0,  // 2: zephyr.v1.GetResponse.object:type_name -> zephyr.v1.Object
-	10, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
-	11, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	16, // 3: zephyr.v1.PutRequest.user_metadata:type_name -> zephyr.v1.PutRequest.UserMetadataEntry
+	17, // 4: zephyr.v1.PutRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	0,  // 5: zephyr.v1.PutResponse.object:type_name -> zephyr.v1.Object
 	0,  // 6: zephyr.v1.PutResponse.previous:type_name -> zephyr.v1.Object
-	11, // 7: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
+	17, // 7: zephyr.v1.DeleteRequest.first_sent_at:type_name -> google.protobuf.Timestamp
 	0,  // 8: zephyr.v1.DeleteResponse.previous:type_name -> zephyr.v1.Object
 	0,  // 9: zephyr.v1.ListResponse.objects:type_name -> zephyr.v1.Object
-	1,  // 10: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
-	3,  // 11: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
-	5,  // 12: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
-	7,  // 13: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
-	2,  // 14: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
-	4,  // 15: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
-	6,  // 16: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
-	8,  // 17: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	18, // 10: zephyr.v1.ListGarbageRequest.min_age:type_name -> google.protobuf.Duration
+	11, // 11: zephyr.v1.ListGarbageResponse.entries:type_name -> zephyr.v1.GarbageEntry
+	0,  // 12: zephyr.v1.GarbageEntry.object:type_name -> zephyr.v1.Object
+	17, // 13: zephyr.v1.GarbageEntry.replaced_at:type_name -> google.protobuf.Timestamp
+	13, // 14: zephyr.v1.AckGarbageRequest.entries:type_name -> zephyr.v1.ObjectVersion
+	1,  // 15: zephyr.v1.MetadataService.Get:input_type -> zephyr.v1.GetRequest
+	3,  // 16: zephyr.v1.MetadataService.Put:input_type -> zephyr.v1.PutRequest
+	5,  // 17: zephyr.v1.MetadataService.Delete:input_type -> zephyr.v1.DeleteRequest
+	7,  // 18: zephyr.v1.MetadataService.List:input_type -> zephyr.v1.ListRequest
+	9,  // 19: zephyr.v1.MetadataService.ListGarbage:input_type -> zephyr.v1.ListGarbageRequest
+	12, // 20: zephyr.v1.MetadataService.AckGarbage:input_type -> zephyr.v1.AckGarbageRequest
+	2,  // 21: zephyr.v1.MetadataService.Get:output_type -> zephyr.v1.GetResponse
+	4,  // 22: zephyr.v1.MetadataService.Put:output_type -> zephyr.v1.PutResponse
+	6,  // 23: zephyr.v1.MetadataService.Delete:output_type -> zephyr.v1.DeleteResponse
+	8,  // 24: zephyr.v1.MetadataService.List:output_type -> zephyr.v1.ListResponse
+	10, // 25: zephyr.v1.MetadataService.ListGarbage:output_type -> zephyr.v1.ListGarbageResponse
+	14, // 26: zephyr.v1.MetadataService.AckGarbage:output_type -> zephyr.v1.AckGarbageResponse
+	21, // [21:27] is the sub-list for method output_type
+	15, // [15:21] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_metadata_proto_init() }
@@ -864,7 +1271,7 @@ func file_zephyr_v1_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_metadata_proto_rawDesc), len(file_zephyr_v1_metadata_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

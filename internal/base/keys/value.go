@@ -15,14 +15,16 @@ const MaxValueOverheadBytes = 32
 func AppendValue(buffer []byte, version uint64, modifiedUnixNanoseconds int64, body []byte) []byte {
 	buffer = protowire.AppendTag(buffer, VersionField, protowire.VarintType)
 	buffer = protowire.AppendVarint(buffer, version)
+	return append(AppendTimestamp(buffer, ModifiedAtField, time.Unix(0, modifiedUnixNanoseconds)), body...)
+}
 
-	modifiedAt := time.Unix(0, modifiedUnixNanoseconds)
-	seconds, nanos := uint64(modifiedAt.Unix()), uint64(modifiedAt.Nanosecond())
-	buffer = protowire.AppendTag(buffer, ModifiedAtField, protowire.BytesType)
+// AppendTimestamp appends a field of type google.protobuf.Timestamp to buffer.
+func AppendTimestamp(buffer []byte, number protowire.Number, t time.Time) []byte {
+	seconds, nanos := uint64(t.Unix()), uint64(t.Nanosecond())
+	buffer = protowire.AppendTag(buffer, number, protowire.BytesType)
 	buffer = append(buffer, byte(2+protowire.SizeVarint(seconds)+protowire.SizeVarint(nanos)))
 	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, secondsField, protowire.VarintType), seconds)
-	buffer = protowire.AppendVarint(protowire.AppendTag(buffer, nanosField, protowire.VarintType), nanos)
-	return append(buffer, body...)
+	return protowire.AppendVarint(protowire.AppendTag(buffer, nanosField, protowire.VarintType), nanos)
 }
 
 // AppendWithVersion appends a stored value to buffer, with another version.

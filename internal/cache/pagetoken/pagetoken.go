@@ -37,8 +37,7 @@ var (
 // the request's bucket and prefix.
 func Encode(clusterID uint64, request *zephyrv1.ListRequest, resumeKey []byte) string {
 	_, key := keys.Decode(resumeKey)
-	payload := append(binary.BigEndian.AppendUint64([]byte{formatVersion}, clusterID), key[len(request.Prefix):]...)
-	return encoding.EncodeToString(binary.BigEndian.AppendUint64(payload, computeChecksum(request, payload)))
+	return getScope(request).encodeToken(clusterID, key[len(request.Prefix):])
 }
 
 // GetStartKey returns the inclusive lower bound of the page that request asks for. The key starts
@@ -48,18 +47,38 @@ func GetStartKey(clusterID uint64, request *zephyrv1.ListRequest) ([]byte, error
 	if request.PageToken == "" {
 		return getFirstStartKey(request), nil
 	}
-	token, err := encoding.DecodeString(request.PageToken)
+	suffix, err := getScope(request).decodeToken(clusterID, request.PageToken)
+	if err != nil {
+		return nil, err
+	}
+	return append(keys.Encode(request.Bucket, request.Prefix), suffix...), nil
+}
+
+// scope has the fields of a request that must be the same for all its pages.
+type scope []string
+
+func getScope(request *zephyrv1.ListRequest) scope {
+	return scope{request.Bucket, request.Prefix, request.Delimiter}
+}
+
+func (s scope) encodeToken(clusterID uint64, suffix []byte) string {
+	payload := append(binary.BigEndian.AppendUint64([]byte{formatVersion}, clusterID), suffix...)
+	return encoding.EncodeToString(binary.BigEndian.AppendUint64(payload, s.computeChecksum(payload)))
+}
+
+func (s scope) decodeToken(clusterID uint64, text string) (suffix []byte, err error) {
+	token, err := encoding.DecodeString(text)
 	if err != nil || len(token) < headerBytes+checksumBytes || token[0] != formatVersion {
 		return nil, errMalformed
 	}
 	payload := token[:len(token)-checksumBytes]
-	if binary.BigEndian.Uint64(token[len(payload):]) != computeChecksum(request, payload) {
+	if binary.BigEndian.Uint64(token[len(payload):]) != s.computeChecksum(payload) {
 		return nil, errMismatch
 	}
 	if issuerID := binary.BigEndian.Uint64(payload[1:]); clusterID != 0 && issuerID != clusterID {
 		return nil, fmt.Errorf("page_token was issued by cluster %016x, and this is cluster %016x", issuerID, clusterID)
 	}
-	return append(keys.Encode(request.Bucket, request.Prefix), payload[headerBytes:]...), nil
+	return payload[headerBytes:], nil
 }
 
 func getFirstStartKey(request *zephyrv1.ListRequest) []byte {
@@ -79,9 +98,9 @@ func getFirstStartKey(request *zephyrv1.ListRequest) []byte {
 	return append(keys.Encode(request.Bucket, request.StartAfter), 0)
 }
 
-func computeChecksum(request *zephyrv1.ListRequest, payload []byte) uint64 {
+func (s scope) computeChecksum(payload []byte) uint64 {
 	checksum := xxh3.Hash(payload)
-	for _, field := range [...]string{request.Bucket, request.Prefix, request.Delimiter} {
+	for _, field := range s {
 		checksum = xxh3.HashStringSeed(field, checksum)
 	}
 	return checksum

@@ -135,7 +135,7 @@ func (c *Client) Put(
 	a := &allocation[wire.Message_Put, zephyrv1.PutRequest]{request: zephyrv1.PutRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
-		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation
@@ -155,7 +155,7 @@ func (c *Client) Delete(
 	}
 	a := &allocation[wire.Message_Delete, zephyrv1.DeleteRequest]{request: zephyrv1.DeleteRequest{
 		Bucket: request.Bucket, Key: request.Key, Account: request.Account,
-		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious,
+		IfVersion: request.IfVersion, ReturnPrevious: request.ReturnPrevious, EnqueuePrevious: request.EnqueuePrevious,
 		RequestId: c.chooseRequestID(request.RequestId),
 	}}
 	o := &a.operation

@@ -27,6 +27,8 @@ const (
 	controlField         = 24
 	storeRequestField    = 26
 	lastBodyField        = 30
+	listGarbageField     = 41
+	ackGarbageField      = 42
 )
 
 const (

@@ -15,8 +15,9 @@ const (
 	// maxRefusedFrameBytes is for a sender that may send nothing. It lets the refusal name the call.
 	maxRefusedFrameBytes = 256
 
-	clientBodies = 1<<getField | 1<<putField | 1<<deleteField | 1<<listField | 1<<watchRoutingField | 1<<pingField
-	adminBodies  = clientBodies | 1<<controlField | 1<<storeRequestField
+	clientBodies = 1<<getField | 1<<putField | 1<<deleteField | 1<<listField | 1<<listGarbageField | 1<<ackGarbageField |
+		1<<watchRoutingField | 1<<pingField
+	adminBodies = clientBodies | 1<<controlField | 1<<storeRequestField
 )
 
 // FramePolicy says which frames a sender that is not a node may send. It works on the encoding,

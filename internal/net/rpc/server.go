@@ -33,7 +33,8 @@ func (s server) HandleMessage(conn event.Conn, message *wire.Message) {
 
 func getPermittedRoles(message *wire.Message) event.Role {
 	switch body := message.Body.(type) {
-	case *wire.Message_Get, *wire.Message_Put, *wire.Message_Delete, *wire.Message_List, *wire.Message_WatchRouting:
+	case *wire.Message_Get, *wire.Message_Put, *wire.Message_Delete, *wire.Message_List,
+		*wire.Message_ListGarbage, *wire.Message_AckGarbage, *wire.Message_WatchRouting:
 		return event.RoleAny
 	case *wire.Message_StoreRequest:
 		if body.StoreRequest.GetProbe() != nil || body.StoreRequest.GetBootstrap() != nil {

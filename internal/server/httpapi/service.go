@@ -116,5 +116,8 @@ func estimateReplyBytes(request *wire.Message) int {
 	if list := request.GetList(); list != nil {
 		return keys.EstimatePageBytes(list)
 	}
+	if request.GetListGarbage() != nil {
+		return keys.MaxPageBytes
+	}
 	return keys.MaxObjectBytes
 }

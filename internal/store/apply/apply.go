@@ -134,7 +134,7 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 	return results, nil
 }
 
-// applyWrite fills result. It returns the key's new state, or nil if the condition failed.
+// applyWrite fills result. It returns the key's new state, or nil if the key is unchanged.
 func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanoseconds int64, result *wire.WriteResult) *bufferedWrite {
 	if needsValue(write) {
 		value := b.conditions.takeValue()
@@ -148,6 +148,12 @@ func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanose
 		if write.ReturnPrevious && len(value) > 0 {
 			result.Previous = bytes.Clone(value)
 		}
+		if write.EnqueuePrevious && becomesGarbage(value, write) {
+			b.enqueueGarbage(write.Key, value, unixNanoseconds)
+		}
+	} else if write.AcknowledgesGarbage {
+		b.deleteGarbage(write.Key, write.IfVersion)
+		return nil
 	}
 	if !write.IsDelete && !keys.IsSystem(write.Key) {
 		state.LastVersion++

@@ -19,6 +19,8 @@ var errBatchEnded = errors.New("the batch has already ended")
 type batchBuffers struct {
 	writes     writeBuffer
 	conditions conditionReader
+	// garbage is scratch memory for the write of one garbage record.
+	garbage wire.Write
 	// changes has the deleted spans and the records of changed descriptors. Commit adds the rest.
 	changes storage.Batch
 	// states has the newest state of each range that the batch changed and did not destroy.

@@ -14,7 +14,7 @@ type conditionReader struct {
 }
 
 func needsValue(write *wire.Write) bool {
-	return write.IfVersion != 0 || write.IfAbsent || write.ReturnPrevious
+	return write.IfVersion != 0 && !write.AcknowledgesGarbage || write.IfAbsent || write.ReturnPrevious || write.EnqueuePrevious
 }
 
 // readValues invalidates the values of the previous call.

@@ -56,6 +56,9 @@ var scanners = sync.Pool{New: func() any { return new(scanner) }}
 // is exhausted. It is at or above rangeEnd if the listing continues in another range.
 // The items overwrite buffer, which may be nil, if they fit. cache may be nil.
 func (m *StateMachine) Scan(scan *wire.Scan, rangeEnd, buffer []byte, cache *listing.PageCache) (*wire.ScanPage, error) {
+	if scan.Garbage != nil {
+		return m.scanGarbage(scan, rangeEnd, buffer)
+	}
 	if bytes.IndexByte(scan.Prefix, 0) < 0 || string(scan.Prefix) < keys.UserStart || string(scan.Prefix) >= keys.UserEnd {
 		return nil, fmt.Errorf("scan prefix %q does not start with a bucket", scan.Prefix)
 	}

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"bytes"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -26,4 +28,43 @@ func GetOwnerSpan(stored storage.Span) storage.Span {
 		stored.Start, stored.End = keys.DecodeGarbageSpan(stored.Start, stored.End)
 	}
 	return stored
+}
+
+// EstimateSize returns the approximate bytes of a range on disk. They include its garbage, or the ranges
+// of a deleted bucket would merge into one that is too large to move.
+func (m *StateMachine) EstimateSize(d *wire.Descriptor) (uint64, error) {
+	_, totalBytes, err := m.measureSpans(d)
+	return totalBytes, err
+}
+
+// FindSplitKey returns a key that halves the objects of a range, or its garbage if that is larger. It
+// returns nil if there is none.
+func (m *StateMachine) FindSplitKey(d *wire.Descriptor) ([]byte, error) {
+	largest, _, err := m.measureSpans(d)
+	if err != nil {
+		return nil, err
+	}
+	key, err := m.engine.FindSplitKey(largest)
+	if !keys.IsGarbage(key) {
+		return key, err
+	}
+	if key = keys.DecodeGarbageKey(key); bytes.Equal(key, d.StartKey) {
+		// The versions of one key cannot be divided.
+		return m.engine.FindSplitKey(GetSpan(d))
+	}
+	return key, nil
+}
+
+func (m *StateMachine) measureSpans(d *wire.Descriptor) (largest storage.Span, totalBytes uint64, err error) {
+	var largestBytes uint64
+	for index, span := range GetSpans(d) {
+		byteCount, err := m.engine.EstimateSize(span)
+		if err != nil {
+			return largest, 0, err
+		}
+		if totalBytes += byteCount; index == 0 || byteCount > largestBytes {
+			largest, largestBytes = span, byteCount
+		}
+	}
+	return largest, totalBytes, nil
 }

@@ -6,6 +6,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
@@ -68,7 +69,7 @@ func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Co
 		IsSplit: len(command.GetChange().GetChildren()) > 0,
 	}
 	for index, write := range command.Writes {
-		announcement.KeyHashes[index] = keys.Hash(write.Key)
+		announcement.KeyHashes[index] = keys.Hash(apply.GetWrittenKey(write))
 	}
 	return announcement
 }

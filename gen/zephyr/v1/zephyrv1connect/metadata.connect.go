@@ -41,6 +41,12 @@ const (
 	MetadataServiceDeleteProcedure = "/zephyr.v1.MetadataService/Delete"
 	// MetadataServiceListProcedure is the fully-qualified name of the MetadataService's List RPC.
 	MetadataServiceListProcedure = "/zephyr.v1.MetadataService/List"
+	// MetadataServiceListGarbageProcedure is the fully-qualified name of the MetadataService's
+	// ListGarbage RPC.
+	MetadataServiceListGarbageProcedure = "/zephyr.v1.MetadataService/ListGarbage"
+	// MetadataServiceAckGarbageProcedure is the fully-qualified name of the MetadataService's
+	// AckGarbage RPC.
+	MetadataServiceAckGarbageProcedure = "/zephyr.v1.MetadataService/AckGarbage"
 )
 
 // MetadataServiceClient is a client for the zephyr.v1.MetadataService service.
@@ -53,6 +59,11 @@ type MetadataServiceClient interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
+	// ordered by bucket, key and version.
+	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
+	// AckGarbage removes entries from the garbage queue. It is idempotent, and not atomic.
+	AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error)
 }
 
 // NewMetadataServiceClient constructs a client for the zephyr.v1.MetadataService service. By
@@ -90,15 +101,29 @@ func NewMetadataServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(metadataServiceMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		listGarbage: connect.NewClient[v1.ListGarbageRequest, v1.ListGarbageResponse](
+			httpClient,
+			baseURL+MetadataServiceListGarbageProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("ListGarbage")),
+			connect.WithClientOptions(opts...),
+		),
+		ackGarbage: connect.NewClient[v1.AckGarbageRequest, v1.AckGarbageResponse](
+			httpClient,
+			baseURL+MetadataServiceAckGarbageProcedure,
+			connect.WithSchema(metadataServiceMethods.ByName("AckGarbage")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // metadataServiceClient implements MetadataServiceClient.
 type metadataServiceClient struct {
-	get    *connect.Client[v1.GetRequest, v1.GetResponse]
-	put    *connect.Client[v1.PutRequest, v1.PutResponse]
-	delete *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
-	list   *connect.Client[v1.ListRequest, v1.ListResponse]
+	get         *connect.Client[v1.GetRequest, v1.GetResponse]
+	put         *connect.Client[v1.PutRequest, v1.PutResponse]
+	delete      *connect.Client[v1.DeleteRequest, v1.DeleteResponse]
+	list        *connect.Client[v1.ListRequest, v1.ListResponse]
+	listGarbage *connect.Client[v1.ListGarbageRequest, v1.ListGarbageResponse]
+	ackGarbage  *connect.Client[v1.AckGarbageRequest, v1.AckGarbageResponse]
 }
 
 // Get calls zephyr.v1.MetadataService.Get.
@@ -121,6 +146,16 @@ func (c *metadataServiceClient) List(ctx context.Context, req *connect.Request[v
 	return c.list.CallUnary(ctx, req)
 }
 
+// ListGarbage calls zephyr.v1.MetadataService.ListGarbage.
+func (c *metadataServiceClient) ListGarbage(ctx context.Context, req *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error) {
+	return c.listGarbage.CallUnary(ctx, req)
+}
+
+// AckGarbage calls zephyr.v1.MetadataService.AckGarbage.
+func (c *metadataServiceClient) AckGarbage(ctx context.Context, req *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error) {
+	return c.ackGarbage.CallUnary(ctx, req)
+}
+
 // MetadataServiceHandler is an implementation of the zephyr.v1.MetadataService service.
 type MetadataServiceHandler interface {
 	// Get returns the object, or not_found.
@@ -131,6 +166,11 @@ type MetadataServiceHandler interface {
 	Delete(context.Context, *connect.Request[v1.DeleteRequest]) (*connect.Response[v1.DeleteResponse], error)
 	// List returns one page of keys in UTF-8 byte order.
 	List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error)
+	// ListGarbage returns one page of the objects that writes with enqueue_previous have replaced,
+	// ordered by bucket, key and version.
+	ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error)
+	// AckGarbage removes entries from the garbage queue. It is idempotent, and not atomic.
+	AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error)
 }
 
 // NewMetadataServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -164,6 +204,18 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 		connect.WithSchema(metadataServiceMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	metadataServiceListGarbageHandler := connect.NewUnaryHandler(
+		MetadataServiceListGarbageProcedure,
+		svc.ListGarbage,
+		connect.WithSchema(metadataServiceMethods.ByName("ListGarbage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	metadataServiceAckGarbageHandler := connect.NewUnaryHandler(
+		MetadataServiceAckGarbageProcedure,
+		svc.AckGarbage,
+		connect.WithSchema(metadataServiceMethods.ByName("AckGarbage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/zephyr.v1.MetadataService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MetadataServiceGetProcedure:
@@ -174,6 +226,10 @@ func NewMetadataServiceHandler(svc MetadataServiceHandler, opts ...connect.Handl
 			metadataServiceDeleteHandler.ServeHTTP(w, r)
 		case MetadataServiceListProcedure:
 			metadataServiceListHandler.ServeHTTP(w, r)
+		case MetadataServiceListGarbageProcedure:
+			metadataServiceListGarbageHandler.ServeHTTP(w, r)
+		case MetadataServiceAckGarbageProcedure:
+			metadataServiceAckGarbageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -197,4 +253,12 @@ func (UnimplementedMetadataServiceHandler) Delete(context.Context, *connect.Requ
 
 func (UnimplementedMetadataServiceHandler) List(context.Context, *connect.Request[v1.ListRequest]) (*connect.Response[v1.ListResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.List is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) ListGarbage(context.Context, *connect.Request[v1.ListGarbageRequest]) (*connect.Response[v1.ListGarbageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.ListGarbage is not implemented"))
+}
+
+func (UnimplementedMetadataServiceHandler) AckGarbage(context.Context, *connect.Request[v1.AckGarbageRequest]) (*connect.Response[v1.AckGarbageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.MetadataService.AckGarbage is not implemented"))
 }

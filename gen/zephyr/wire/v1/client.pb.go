@@ -75,7 +75,7 @@ func (x *GetReply) GetIsCacheHit() bool {
 	return false
 }
 
-// WriteReply answers a successful Put or Delete.
+// WriteReply answers a successful Put, Delete or AckGarbage.
 type WriteReply struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	Version                 uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -138,7 +138,7 @@ func (x *WriteReply) GetPrevious() []byte {
 
 type ListReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the encoding of package listing.
+	// In the encoding of package listing. For ListGarbage, an encoded zephyr.v1.ListGarbageResponse.
 	Items         []byte `protobuf:"bytes,1,opt,name=items,proto3" json:"items,omitempty"`
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -193,10 +193,13 @@ type Scan struct {
 	// Inclusive. It is inside the range and not below prefix.
 	StartKey []byte `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// The bucket and the user's prefix, in storage encoding.
-	Prefix        []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Delimiter     []byte `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
-	MaxItems      uint32 `protobuf:"varint,4,opt,name=max_items,json=maxItems,proto3" json:"max_items,omitempty"`
-	SummaryOnly   bool   `protobuf:"varint,5,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	Prefix      []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Delimiter   []byte `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	MaxItems    uint32 `protobuf:"varint,4,opt,name=max_items,json=maxItems,proto3" json:"max_items,omitempty"`
+	SummaryOnly bool   `protobuf:"varint,5,opt,name=summary_only,json=summaryOnly,proto3" json:"summary_only,omitempty"`
+	// If set, the scan lists garbage records. start_key is then the object key of garbage.start_key,
+	// and only max_items applies besides.
+	Garbage       *GarbageScan `protobuf:"bytes,40,opt,name=garbage,proto3" json:"garbage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +269,85 @@ func (x *Scan) GetSummaryOnly() bool {
 	return false
 }
 
+func (x *Scan) GetGarbage() *GarbageScan {
+	if x != nil {
+		return x.Garbage
+	}
+	return nil
+}
+
+// GarbageScan selects the garbage records in [start_key, end_key). The items of its page are an encoded
+// zephyr.v1.ListGarbageResponse, and the resume_key is the next start_key.
+type GarbageScan struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// Leaves out the objects that were replaced later.
+	MaxReplacedUnixNanoseconds int64 `protobuf:"varint,3,opt,name=max_replaced_unix_nanoseconds,json=maxReplacedUnixNanoseconds,proto3" json:"max_replaced_unix_nanoseconds,omitempty"`
+	// The page ends with the entry at which its decoded_bytes, the size of its acknowledgement, reach this.
+	MaxAckBytes   uint32 `protobuf:"varint,4,opt,name=max_ack_bytes,json=maxAckBytes,proto3" json:"max_ack_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GarbageScan) Reset() {
+	*x = GarbageScan{}
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageScan) ProtoMessage() {}
+
+func (x *GarbageScan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageScan.ProtoReflect.Descriptor instead.
+func (*GarbageScan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GarbageScan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *GarbageScan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+func (x *GarbageScan) GetMaxReplacedUnixNanoseconds() int64 {
+	if x != nil {
+		return x.MaxReplacedUnixNanoseconds
+	}
+	return 0
+}
+
+func (x *GarbageScan) GetMaxAckBytes() uint32 {
+	if x != nil {
+		return x.MaxAckBytes
+	}
+	return 0
+}
+
 type ScanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the encoding of package listing. Items can be concatenated.
@@ -283,7 +365,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +377,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +390,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScanPage) GetItems() []byte {
@@ -357,7 +439,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +451,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +464,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteRequest) GetRangeId() uint64 {
@@ -406,13 +488,17 @@ type Write struct {
 	// A value without version and modified_at. A system range stores it verbatim.
 	Body []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
 	// 0 if unconditional.
-	IfVersion      uint64 `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	IfAbsent       bool   `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	ReturnPrevious bool   `protobuf:"varint,6,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
+	IfVersion       uint64 `protobuf:"varint,4,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	IfAbsent        bool   `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	ReturnPrevious  bool   `protobuf:"varint,6,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
+	EnqueuePrevious bool   `protobuf:"varint,12,opt,name=enqueue_previous,json=enqueuePrevious,proto3" json:"enqueue_previous,omitempty"`
+	// The write deletes the garbage record of key and if_version, and leaves the key alone. It has
+	// is_delete, and needs no request hash, because no version is enqueued twice.
+	AcknowledgesGarbage bool `protobuf:"varint,13,opt,name=acknowledges_garbage,json=acknowledgesGarbage,proto3" json:"acknowledges_garbage,omitempty"`
 	// A 128-bit hash of the key and the request ID. Both are 0 in a system range.
 	RequestHashHigh uint64 `protobuf:"fixed64,7,opt,name=request_hash_high,json=requestHashHigh,proto3" json:"request_hash_high,omitempty"`
 	RequestHashLow  uint64 `protobuf:"fixed64,8,opt,name=request_hash_low,json=requestHashLow,proto3" json:"request_hash_low,omitempty"`
-	// A hash of fields 2 to 6.
+	// A hash of fields 2 to 6, and 12.
 	PayloadHash               uint64 `protobuf:"fixed64,9,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
 	FirstSentUnixMilliseconds int64  `protobuf:"varint,10,opt,name=first_sent_unix_milliseconds,json=firstSentUnixMilliseconds,proto3" json:"first_sent_unix_milliseconds,omitempty"`
 	Account                   uint32 `protobuf:"fixed32,11,opt,name=account,proto3" json:"account,omitempty"`
@@ -422,7 +508,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +520,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +533,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Write) GetKey() []byte {
@@ -488,6 +574,20 @@ func (x *Write) GetIfAbsent() bool {
 func (x *Write) GetReturnPrevious() bool {
 	if x != nil {
 		return x.ReturnPrevious
+	}
+	return false
+}
+
+func (x *Write) GetEnqueuePrevious() bool {
+	if x != nil {
+		return x.EnqueuePrevious
+	}
+	return false
+}
+
+func (x *Write) GetAcknowledgesGarbage() bool {
+	if x != nil {
+		return x.AcknowledgesGarbage
 	}
 	return false
 }
@@ -540,7 +640,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +652,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +665,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteResponse) GetWitnessEpoch() uint32 {
@@ -610,7 +710,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +722,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_data_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +735,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResult) GetCode() Code {
@@ -697,13 +797,19 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12!\n" +
 	"\fshed_indexes\x18\x03 \x03(\rR\vshedIndexes\x12,\n" +
-	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\x99\x01\n" +
+	"\x04page\x18\x04 \x01(\v2\x18.zephyr.wire.v1.ScanPageR\x04page\"\xd0\x01\n" +
 	"\x04Scan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x1b\n" +
 	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
-	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\"\x97\x01\n" +
+	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x125\n" +
+	"\agarbage\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\agarbage\"\xaa\x01\n" +
+	"\vGarbageScan\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12A\n" +
+	"\x1dmax_replaced_unix_nanoseconds\x18\x03 \x01(\x03R\x1amaxReplacedUnixNanoseconds\x12\"\n" +
+	"\rmax_ack_bytes\x18\x04 \x01(\rR\vmaxAckBytes\"\x97\x01\n" +
 	"\bScanPage\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x1d\n" +
 	"\n" +
@@ -714,7 +820,7 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x04cost\x18\x05 \x01(\rR\x04cost\"X\n" +
 	"\fWriteRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12-\n" +
-	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\x83\x03\n" +
+	"\x06writes\x18\x02 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\"\xe1\x03\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_delete\x18\x02 \x01(\bR\bisDelete\x12\x12\n" +
@@ -722,7 +828,9 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\n" +
 	"if_version\x18\x04 \x01(\x04R\tifVersion\x12\x1b\n" +
 	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\x12'\n" +
-	"\x0freturn_previous\x18\x06 \x01(\bR\x0ereturnPrevious\x12*\n" +
+	"\x0freturn_previous\x18\x06 \x01(\bR\x0ereturnPrevious\x12)\n" +
+	"\x10enqueue_previous\x18\f \x01(\bR\x0fenqueuePrevious\x121\n" +
+	"\x14acknowledges_garbage\x18\r \x01(\bR\x13acknowledgesGarbage\x12*\n" +
 	"\x11request_hash_high\x18\a \x01(\x06R\x0frequestHashHigh\x12(\n" +
 	"\x10request_hash_low\x18\b \x01(\x06R\x0erequestHashLow\x12!\n" +
 	"\fpayload_hash\x18\t \x01(\x06R\vpayloadHash\x12?\n" +
@@ -754,29 +862,31 @@ func file_zephyr_wire_v1_data_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_data_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_zephyr_wire_v1_data_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_data_proto_goTypes = []any{
 	(*ReadRequest)(nil),   // 0: zephyr.wire.v1.ReadRequest
 	(*ReadResponse)(nil),  // 1: zephyr.wire.v1.ReadResponse
 	(*Scan)(nil),          // 2: zephyr.wire.v1.Scan
-	(*ScanPage)(nil),      // 3: zephyr.wire.v1.ScanPage
-	(*WriteRequest)(nil),  // 4: zephyr.wire.v1.WriteRequest
-	(*Write)(nil),         // 5: zephyr.wire.v1.Write
-	(*WriteResponse)(nil), // 6: zephyr.wire.v1.WriteResponse
-	(*WriteResult)(nil),   // 7: zephyr.wire.v1.WriteResult
-	(Code)(0),             // 8: zephyr.wire.v1.Code
+	(*GarbageScan)(nil),   // 3: zephyr.wire.v1.GarbageScan
+	(*ScanPage)(nil),      // 4: zephyr.wire.v1.ScanPage
+	(*WriteRequest)(nil),  // 5: zephyr.wire.v1.WriteRequest
+	(*Write)(nil),         // 6: zephyr.wire.v1.Write
+	(*WriteResponse)(nil), // 7: zephyr.wire.v1.WriteResponse
+	(*WriteResult)(nil),   // 8: zephyr.wire.v1.WriteResult
+	(Code)(0),             // 9: zephyr.wire.v1.Code
 }
 var file_zephyr_wire_v1_data_proto_depIdxs = []int32{
 	2, // 0: zephyr.wire.v1.ReadRequest.scan:type_name -> zephyr.wire.v1.Scan
-	3, // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
-	5, // 2: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
-	7, // 3: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
-	8, // 4: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: zephyr.wire.v1.ReadResponse.page:type_name -> zephyr.wire.v1.ScanPage
+	3, // 2: zephyr.wire.v1.Scan.garbage:type_name -> zephyr.wire.v1.GarbageScan
+	6, // 3: zephyr.wire.v1.WriteRequest.writes:type_name -> zephyr.wire.v1.Write
+	8, // 4: zephyr.wire.v1.WriteResponse.results:type_name -> zephyr.wire.v1.WriteResult
+	9, // 5: zephyr.wire.v1.WriteResult.code:type_name -> zephyr.wire.v1.Code
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_data_proto_init() }
@@ -791,7 +901,7 @@ func file_zephyr_wire_v1_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_data_proto_rawDesc), len(file_zephyr_wire_v1_data_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,8 @@ type Message struct {
 	//	*Message_EvidenceRequest
 	//	*Message_EvidenceResponse
 	//	*Message_StoreDescription
+	//	*Message_ListGarbage
+	//	*Message_AckGarbage
 	Body isMessage_Body `protobuf_oneof:"body"`
 	// On a client request: another cache forwarded it, this many times.
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
@@ -415,6 +417,24 @@ func (x *Message) GetStoreDescription() *StoreDescription {
 	return nil
 }
 
+func (x *Message) GetListGarbage() *v1.ListGarbageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ListGarbage); ok {
+			return x.ListGarbage
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAckGarbage() *v1.AckGarbageRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AckGarbage); ok {
+			return x.AckGarbage
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetHopCount() uint32 {
 	if x != nil {
 		return x.HopCount
@@ -561,6 +581,14 @@ type Message_StoreDescription struct {
 	StoreDescription *StoreDescription `protobuf:"bytes,40,opt,name=store_description,json=storeDescription,proto3,oneof"`
 }
 
+type Message_ListGarbage struct {
+	ListGarbage *v1.ListGarbageRequest `protobuf:"bytes,41,opt,name=list_garbage,json=listGarbage,proto3,oneof"`
+}
+
+type Message_AckGarbage struct {
+	AckGarbage *v1.AckGarbageRequest `protobuf:"bytes,42,opt,name=ack_garbage,json=ackGarbage,proto3,oneof"`
+}
+
 func (*Message_Error) isMessage_Body() {}
 
 func (*Message_Get) isMessage_Body() {}
@@ -625,6 +653,10 @@ func (*Message_EvidenceResponse) isMessage_Body() {}
 
 func (*Message_StoreDescription) isMessage_Body() {}
 
+func (*Message_ListGarbage) isMessage_Body() {}
+
+func (*Message_AckGarbage) isMessage_Body() {}
+
 // Ping is a call that any node acknowledges at once.
 type Ping struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -666,7 +698,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa2\x11\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa7\x12\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -706,7 +738,10 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12L\n" +
 	"\x10evidence_request\x18# \x01(\v2\x1f.zephyr.wire.v1.EvidenceRequestH\x00R\x0fevidenceRequest\x12O\n" +
 	"\x11evidence_response\x18$ \x01(\v2 .zephyr.wire.v1.EvidenceResponseH\x00R\x10evidenceResponse\x12O\n" +
-	"\x11store_description\x18( \x01(\v2 .zephyr.wire.v1.StoreDescriptionH\x00R\x10storeDescription\x12\x1b\n" +
+	"\x11store_description\x18( \x01(\v2 .zephyr.wire.v1.StoreDescriptionH\x00R\x10storeDescription\x12B\n" +
+	"\flist_garbage\x18) \x01(\v2\x1d.zephyr.v1.ListGarbageRequestH\x00R\vlistGarbage\x12?\n" +
+	"\vack_garbage\x18* \x01(\v2\x1c.zephyr.v1.AckGarbageRequestH\x00R\n" +
+	"ackGarbage\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
 	"\vmay_be_lost\x18  \x01(\bR\tmayBeLostB\x06\n" +
 	"\x04body\"\x06\n" +
@@ -726,39 +761,41 @@ func file_zephyr_wire_v1_message_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_zephyr_wire_v1_message_proto_goTypes = []any{
-	(*Message)(nil),           // 0: zephyr.wire.v1.Message
-	(*Ping)(nil),              // 1: zephyr.wire.v1.Ping
-	(*Error)(nil),             // 2: zephyr.wire.v1.Error
-	(*v1.GetRequest)(nil),     // 3: zephyr.v1.GetRequest
-	(*GetReply)(nil),          // 4: zephyr.wire.v1.GetReply
-	(*v1.PutRequest)(nil),     // 5: zephyr.v1.PutRequest
-	(*v1.DeleteRequest)(nil),  // 6: zephyr.v1.DeleteRequest
-	(*WriteReply)(nil),        // 7: zephyr.wire.v1.WriteReply
-	(*v1.ListRequest)(nil),    // 8: zephyr.v1.ListRequest
-	(*ListReply)(nil),         // 9: zephyr.wire.v1.ListReply
-	(*ReadRequest)(nil),       // 10: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),      // 11: zephyr.wire.v1.ReadResponse
-	(*WriteRequest)(nil),      // 12: zephyr.wire.v1.WriteRequest
-	(*WriteResponse)(nil),     // 13: zephyr.wire.v1.WriteResponse
-	(*StoreBatch)(nil),        // 14: zephyr.wire.v1.StoreBatch
-	(*CheckRequest)(nil),      // 15: zephyr.wire.v1.CheckRequest
-	(*CheckResponse)(nil),     // 16: zephyr.wire.v1.CheckResponse
-	(*AnnounceRequest)(nil),   // 17: zephyr.wire.v1.AnnounceRequest
-	(*InitRequest)(nil),       // 18: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),      // 19: zephyr.wire.v1.InitResponse
-	(*WatchRouting)(nil),      // 20: zephyr.wire.v1.WatchRouting
-	(*RoutingUpdate)(nil),     // 21: zephyr.wire.v1.RoutingUpdate
-	(*Control)(nil),           // 22: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),   // 23: zephyr.wire.v1.ControlResponse
-	(*StoreRequest)(nil),      // 24: zephyr.wire.v1.StoreRequest
-	(*Route)(nil),             // 25: zephyr.wire.v1.Route
-	(*RangeState)(nil),        // 26: zephyr.wire.v1.RangeState
-	(*v1.VerifyResponse)(nil), // 27: zephyr.v1.VerifyResponse
-	(*ProbeResponse)(nil),     // 28: zephyr.wire.v1.ProbeResponse
-	(*RecoveryStatus)(nil),    // 29: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),   // 30: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 31: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),  // 32: zephyr.wire.v1.StoreDescription
+	(*Message)(nil),               // 0: zephyr.wire.v1.Message
+	(*Ping)(nil),                  // 1: zephyr.wire.v1.Ping
+	(*Error)(nil),                 // 2: zephyr.wire.v1.Error
+	(*v1.GetRequest)(nil),         // 3: zephyr.v1.GetRequest
+	(*GetReply)(nil),              // 4: zephyr.wire.v1.GetReply
+	(*v1.PutRequest)(nil),         // 5: zephyr.v1.PutRequest
+	(*v1.DeleteRequest)(nil),      // 6: zephyr.v1.DeleteRequest
+	(*WriteReply)(nil),            // 7: zephyr.wire.v1.WriteReply
+	(*v1.ListRequest)(nil),        // 8: zephyr.v1.ListRequest
+	(*ListReply)(nil),             // 9: zephyr.wire.v1.ListReply
+	(*ReadRequest)(nil),           // 10: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),          // 11: zephyr.wire.v1.ReadResponse
+	(*WriteRequest)(nil),          // 12: zephyr.wire.v1.WriteRequest
+	(*WriteResponse)(nil),         // 13: zephyr.wire.v1.WriteResponse
+	(*StoreBatch)(nil),            // 14: zephyr.wire.v1.StoreBatch
+	(*CheckRequest)(nil),          // 15: zephyr.wire.v1.CheckRequest
+	(*CheckResponse)(nil),         // 16: zephyr.wire.v1.CheckResponse
+	(*AnnounceRequest)(nil),       // 17: zephyr.wire.v1.AnnounceRequest
+	(*InitRequest)(nil),           // 18: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),          // 19: zephyr.wire.v1.InitResponse
+	(*WatchRouting)(nil),          // 20: zephyr.wire.v1.WatchRouting
+	(*RoutingUpdate)(nil),         // 21: zephyr.wire.v1.RoutingUpdate
+	(*Control)(nil),               // 22: zephyr.wire.v1.Control
+	(*ControlResponse)(nil),       // 23: zephyr.wire.v1.ControlResponse
+	(*StoreRequest)(nil),          // 24: zephyr.wire.v1.StoreRequest
+	(*Route)(nil),                 // 25: zephyr.wire.v1.Route
+	(*RangeState)(nil),            // 26: zephyr.wire.v1.RangeState
+	(*v1.VerifyResponse)(nil),     // 27: zephyr.v1.VerifyResponse
+	(*ProbeResponse)(nil),         // 28: zephyr.wire.v1.ProbeResponse
+	(*RecoveryStatus)(nil),        // 29: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),       // 30: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),      // 31: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),      // 32: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil), // 33: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),  // 34: zephyr.v1.AckGarbageRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -793,11 +830,13 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	30, // 29: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
 	31, // 30: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
 	32, // 31: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	33, // 32: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	34, // 33: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -848,6 +887,8 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_EvidenceRequest)(nil),
 		(*Message_EvidenceResponse)(nil),
 		(*Message_StoreDescription)(nil),
+		(*Message_ListGarbage)(nil),
+		(*Message_AckGarbage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/certs"
+)
+
+func newGarbageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "garbage",
+		Short: "List or acknowledge replaced objects",
+		Long: `List or acknowledge the objects that writes with --enqueue-previous have replaced.
+
+A collector lists them, deletes their data, and then acknowledges them.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return newUsageError("expected the subcommand list or ack") },
+	}
+	command.AddCommand(newListGarbageCommand(), newAckGarbageCommand())
+	return command
+}
+
+func newListGarbageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list [BUCKET]",
+		Short: "List the garbage queue of one bucket, or of all",
+		Long: `List the garbage queue: time of replacement, size, version, name and location.
+
+The command follows page tokens to the end, or to --max-entries. With --json it
+prints one object for all pages.`,
+		Example: "  zephyr garbage list clips --min-age 24h",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
+	request := &zephyrv1.ListGarbageRequest{}
+	flags := command.Flags()
+	minAge := flags.Duration("min-age", 0, "leave out the objects that were replaced more recently")
+	flags.StringVar(&request.PageToken, "page-token", "", "continue at this next_page_token")
+	flags.StringVar(&request.Account, "account", "", accountHelp)
+	var maxEntryCount int
+	flags.Var((*positiveCount)(&maxEntryCount), "max-entries", "stop after this many entries (default: no limit)")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if request.MinAge = durationpb.New(*minAge); len(arguments) > 0 {
+			request.Bucket = arguments[0]
+		}
+		if err := keys.ValidateListGarbage(request); err != nil {
+			return usageError{err}
+		}
+		combined := &zephyrv1.ListGarbageResponse{}
+		for entryCount := 0; maxEntryCount == 0 || entryCount < maxEntryCount; {
+			request.MaxEntries = int32(min(max(0, maxEntryCount-entryCount), keys.MaxListKeys))
+			page, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.ListGarbage, request)
+			if err != nil {
+				return err
+			}
+			if entryCount += len(page.Entries); endpoint.isJSON {
+				combined.Entries = append(combined.Entries, page.Entries...)
+			} else if err := printGarbage(command.OutOrStdout(), page.Entries); err != nil {
+				return err
+			}
+			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+				break
+			}
+		}
+		if combined.NextPageToken = request.PageToken; endpoint.isJSON {
+			return printJSON(command.OutOrStdout(), combined)
+		}
+		return nil
+	}
+	return command
+}
+
+// printGarbage uses fixed widths, which keep the columns aligned across pages.
+func printGarbage(writer io.Writer, entries []*zephyrv1.GarbageEntry) error {
+	var text strings.Builder
+	for _, entry := range entries {
+		object := entry.Object
+		fmt.Fprintf(&text, "%-20s %14d %10d  %s  %s\n", entry.ReplacedAt.AsTime().Format(time.RFC3339), object.Size, object.Version,
+			quoteIfUnsafe(entry.Bucket+"/"+object.Key), quoteIfUnsafe(string(object.Location)))
+	}
+	_, err := io.WriteString(writer, text.String())
+	return err
+}
+
+func newAckGarbageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "ack BUCKET/KEY VERSION...",
+		Short:   "Remove versions of an object from the garbage queue",
+		Example: "  zephyr garbage ack clips/a.mp4 17",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	endpoint := addEndpointFlags(command, requestTimeout, certs.RoleClient)
+	request := &zephyrv1.AckGarbageRequest{}
+	command.Flags().StringVar(&request.Account, "account", "", accountHelp)
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		bucket, key, err := parseObjectName(arguments[0])
+		if err != nil {
+			return err
+		}
+		for _, text := range arguments[1:] {
+			version, err := strconv.ParseUint(text, 10, 64)
+			if err != nil || version == 0 {
+				return newUsageError("VERSION is %q, expected a positive integer", text)
+			}
+			request.Entries = append(request.Entries, &zephyrv1.ObjectVersion{Bucket: bucket, Key: key, Version: version})
+		}
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.metadata.AckGarbage, request)
+		if err != nil || !endpoint.isJSON {
+			return err
+		}
+		return printJSON(command.OutOrStdout(), response)
+	}
+	return command
+}

@@ -1,0 +1,58 @@
+package cache
+
+import (
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// startAckGarbage starts a write for each entry. They are routed and retried like any other, and
+// those of one range share a log entry.
+func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
+	if err := keys.ValidateAckGarbage(body); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	if len(body.Entries) == 0 {
+		w.sendReply(r, w.replies.buildWriteReply(&wire.WriteResult{}), 0)
+		return
+	}
+	r.client = &replyCombiner{replier: r.client, pendingCount: len(body.Entries)}
+	for _, entry := range body.Entries {
+		if ack := w.admitWrite(r, body.Account, entry.Bucket, entry.Key, 0, false); ack != nil {
+			e := &ack.encoded
+			*e = wire.Write{Key: e.Key, Account: e.Account, IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true}
+			ack.startAttempt()
+		}
+	}
+}
+
+// replyCombiner turns the replies to the writes of one request into one: the first error, if there is any.
+type replyCombiner struct {
+	replier
+	pendingCount int
+	failure      *wire.Message
+	// mayHaveEffect is set once a write has ended without being shed.
+	mayHaveEffect bool
+}
+
+// SendWithin implements replier.
+func (c *replyCombiner) SendWithin(reply *wire.Message, delay time.Duration) {
+	if c.failure == nil && reply.GetError() != nil {
+		c.failure = reply.CloneVT()
+	}
+	c.mayHaveEffect = c.mayHaveEffect || reply.GetError().GetCode() != wire.Code_CODE_RESOURCE_EXHAUSTED
+	if c.pendingCount--; c.pendingCount > 0 {
+		return
+	}
+	if c.failure != nil {
+		reply = c.failure
+	}
+	// RESOURCE_EXHAUSTED promises that nothing changed.
+	if failure := reply.GetError(); c.mayHaveEffect && failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		failure.Code = wire.Code_CODE_UNAVAILABLE
+	}
+	c.replier.SendWithin(reply, delay)
+}

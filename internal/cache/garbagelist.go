@@ -1,0 +1,104 @@
+package cache
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// garbageList builds one page of the garbage queue from consecutive ranges of one cell. Each range is
+// read as for a LIST, so the page reflects every write and acknowledgement that finished before it.
+type garbageList struct {
+	read
+	body *zephyrv1.ListGarbageRequest
+	// items has the entries before the start of scan.
+	items      []byte
+	rangeCount int
+}
+
+func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) {
+	start, end, err := pagetoken.GetGarbageSpan(w.getClusterID(), body)
+	if err = cmp.Or(keys.ValidateListGarbage(body), err); err != nil {
+		w.rejectInvalid(r, err)
+		return
+	}
+	maxEntries := min(cmp.Or(int(body.MaxEntries), keys.MaxListKeys), keys.MaxListKeys)
+	account, cost := keys.HashAccount(body.Account, body.Bucket), listBaseCost+maxEntries/listItemsPerCost
+	if !w.admitRequest(&r, account, cost, 2*keys.MaxPageBytes) { // The reply is a second copy.
+		return
+	}
+	selection := &wire.GarbageScan{StartKey: start, EndKey: end, MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes}
+	if minAge := body.MinAge.AsDuration(); minAge > 0 {
+		selection.MaxReplacedUnixNanoseconds = w.loop.WallTime().UnixNano() - int64(minAge)
+	}
+	l := &garbageList{body: body}
+	l.initialize(w, l, r, account, cost)
+	l.reader = l
+	l.startScan(selection, uint32(maxEntries))
+}
+
+// startScan replaces the scan, to which a hedged fetch may still refer.
+func (l *garbageList) startScan(selection *wire.GarbageScan, maxEntries uint32) {
+	l.key = keys.DecodeGarbageKey(selection.StartKey)
+	l.scan = &wire.Scan{StartKey: l.key, MaxItems: maxEntries, Garbage: selection}
+	l.attempt++
+	l.startAttempt()
+}
+
+// startAttempt implements task.
+func (l *garbageList) startAttempt() {
+	l.readAttempt = readAttempt{}
+	if l.routeKey(l.key, keys.Hash(l.key)) != nil {
+		l.startCheck()
+	}
+}
+
+// handleStaleCandidate implements reader. Pages are not cached.
+func (l *garbageList) handleStaleCandidate() {}
+
+// serveCandidate implements reader.
+func (l *garbageList) serveCandidate(routing.Position) {
+	page, selection := l.candidate.page, l.scan.Garbage
+	l.items = append(l.items, page.Items...)
+	l.rangeCount++
+	isRangeFinished := bytes.Compare(page.ResumeKey, keys.GetGarbageBound(l.target.route.Range.EndKey)) >= 0
+	isFull := page.ItemCount >= l.scan.MaxItems || page.DecodedBytes >= selection.MaxAckBytes || len(l.items) >= keys.MaxPageBytes
+	switch {
+	case bytes.Compare(page.ResumeKey, selection.EndKey) >= 0:
+		l.finishPage(nil)
+	case !isRangeFinished || isFull || l.rangeCount == maxRangesPerPage:
+		l.finishPage(page.ResumeKey)
+	default:
+		selection = selection.CloneVT()
+		selection.StartKey, selection.MaxAckBytes = page.ResumeKey, selection.MaxAckBytes-page.DecodedBytes
+		l.startScan(selection, l.scan.MaxItems-page.ItemCount)
+	}
+}
+
+// forwardTo implements task. A page that has begun ends at the boundary of the cell.
+func (l *garbageList) forwardTo(peer *rpc.Peer) {
+	if l.rangeCount > 0 {
+		l.finishPage(l.scan.Garbage.StartKey)
+	} else {
+		l.forwardMessage(peer, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: l.body}}, l.finish)
+	}
+}
+
+// finishPage takes a nil resumeKey at the end of the queue.
+func (l *garbageList) finishPage(resumeKey []byte) {
+	reply := &wire.ListReply{Items: l.items}
+	if resumeKey != nil {
+		reply.NextPageToken = pagetoken.EncodeGarbage(l.worker.getClusterID(), l.body, resumeKey)
+	}
+	l.finish(&wire.Message{Body: &wire.Message_ListReply{ListReply: reply}})
+}
+
+// recycle implements task.
+func (l *garbageList) recycle() {}

@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+func (s service) ListGarbage(
+	ctx context.Context, request *connect.Request[zephyrv1.ListGarbageRequest],
+) (*connect.Response[zephyrv1.ListGarbageResponse], error) {
+	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: request.Msg}})
+	if err != nil {
+		return nil, err
+	}
+	page := &zephyrv1.ListGarbageResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}
+	if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil {
+		return nil, connect.NewError(connect.CodeInternal, err)
+	}
+	return connect.NewResponse(page), nil
+}
+
+func (s service) AckGarbage(
+	ctx context.Context, request *connect.Request[zephyrv1.AckGarbageRequest],
+) (*connect.Response[zephyrv1.AckGarbageResponse], error) {
+	if _, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: request.Msg}}); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&zephyrv1.AckGarbageResponse{}), nil
+}

@@ -1,0 +1,51 @@
+package scenarios
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// enqueueObject writes key twice, and returns the version that has become garbage.
+func (s *scenario) enqueueObject(key string) uint64 {
+	first := s.putObject(&zephyrv1.PutRequest{Key: key})
+	s.putObject(&zephyrv1.PutRequest{Key: key, EnqueuePrevious: true})
+	return first.Version
+}
+
+func TestDamagedGarbageRebuildsItsRange(t *testing.T) {
+	s := newScenario(t, frequentCheckpoints)
+	s.splitRange(splitKey)
+	_, damaged, _ := s.getReplicas(leftKey)
+	id, version := damaged.GetID(), s.enqueueObject(leftKey)
+	s.RunFor(settleDelay)
+	s.putValue(rightKey) // The next checkpoint flushes the garbage record.
+	s.RunFor(settleDelay)
+	damaged.CutPower()
+	s.damageKey(damaged, keys.AppendGarbageKey(nil, encodeKey(leftKey), version), simulation.LoseFile)
+
+	offers := s.observeSnapshotOffers(damaged)
+	damaged.Start()
+	s.waitUntil("the store is offered a snapshot", func() bool { return len(offers.packets) > 0 })
+	s.RunFor(settleDelay)
+	require.Equal(t, id, damaged.GetID())
+	require.Len(t, offers.packets, 1)
+	require.Equal(t, s.getRangeID(leftKey), offers.packets[0].Message.GetStoreRequest().GetOfferSnapshot().State.Range.RangeId)
+	require.NoError(t, s.WaitUntilConsistent())
+}
+
+func TestAcknowledgementKeepsLiveObjectCached(t *testing.T) {
+	s := newScenario(t, frequentCheckpoints)
+	cache, version := s.GetNodes(0, simulation.RoleCache)[0], s.enqueueObject(leftKey)
+	live, _ := s.getObject(cache, leftKey)
+	ack := &zephyrv1.AckGarbageRequest{Entries: []*zephyrv1.ObjectVersion{{Bucket: simulation.Bucket, Key: leftKey, Version: version}}}
+	s.requireSuccess(s.startCall(cache, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: ack}}, callTimeout))
+	object, isHit := s.getObject(cache, leftKey)
+	require.True(t, isHit)
+	require.Equal(t, live.Version, object.Version)
+}
