@@ -27,6 +27,8 @@ type Options struct {
 	// IsDeterministic makes the files and all results a function of the sequence of calls. No work
 	// then proceeds between two calls.
 	IsDeterministic bool
+	// DisableMerges leaves all existing files as they are, for an engine that takes only a few flushes.
+	DisableMerges bool
 	// IsReadOnly opens the engine for reads only. That syncs what a killed process has left visible,
 	// and creates, changes and deletes no data. It fails with ErrNotExist if there is no engine.
 	IsReadOnly bool

@@ -11,9 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// A system range has the ID of its cell plus 1. IDs from a split are at least 2^32.
-const firstUserRangeID = routing.MaxCell + 2
-
 func (s *Store) handleProbe(c call) {
 	identity := s.config.Identity.Get()
 	c.Reply(&wire.Message{Body: &wire.Message_ProbeResponse{ProbeResponse: &wire.ProbeResponse{
@@ -124,7 +121,7 @@ func getFoundingDescriptors(bootstrap *wire.Bootstrap) []*wire.Descriptor {
 	addSystemRange(bootstrap.Cell)
 	if len(bootstrap.JoinAddresses) == 0 {
 		addSystemRange(0)
-		add(firstUserRangeID, []byte(keys.UserStart), []byte(keys.UserEnd))
+		add(routing.FirstUserRangeID, []byte(keys.UserStart), []byte(keys.UserEnd))
 	}
 	return descriptors
 }

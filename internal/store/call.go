@@ -79,6 +79,8 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 		s.handleGetChecksum(c, r, routing.Position(operation.GetChecksum.GetPosition()))
 	case *wire.StoreRequest_RemoveReplica:
 		r.execute(r.Remove(c, operation.RemoveReplica.GetEvidence()))
+	case *wire.StoreRequest_ExportPart:
+		s.handleExportPart(c, r, operation.ExportPart)
 	case *wire.StoreRequest_Recover:
 		s.handleRecover(c, r, operation.Recover)
 	default:

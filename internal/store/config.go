@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
@@ -52,6 +53,10 @@ type Config struct {
 	MaxLogMemoryBytes int
 	// SnapshotChunkBytes is the size of the messages that carry a snapshot.
 	SnapshotChunkBytes int
+	// BackupPartBytes is the size of the files of a backup.
+	BackupPartBytes int
+	// OpenBackupRepository defaults to repository.Open.
+	OpenBackupRepository repository.OpenFunc
 	// DeadTimeout is the silence after which a restarted replica stops waiting for a voter's evidence.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
@@ -75,9 +80,13 @@ func (c Config) applyDefaults() Config {
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(getMaxLogBytes(c.MemoryBytes)))
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
+	c.BackupPartBytes = cmp.Or(c.BackupPartBytes, int(getBackupPartBytes(c.MemoryBytes)))
 	c.DeadTimeout = cmp.Or(c.DeadTimeout, member.DefaultDeadTimeout)
 	c.AbsenceDelay = cmp.Or(c.AbsenceDelay, c.DeadTimeout/6)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.OpenBackupRepository == nil {
+		c.OpenBackupRepository = repository.Open
+	}
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/dedup"
+	"github.com/zephyrline/zephyr/internal/store/exporter"
 )
 
 // This file divides a store's memory. The parts below are on the Go heap, and the storage engine gets
@@ -20,7 +21,8 @@ const (
 // GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap,
 // apart from what it reports to Config.OnBorrow.
 func GetHeapBytes(memoryBytes int64) int64 {
-	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes)
+	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes) +
+		exporter.MaxHeapParts*getBackupPartBytes(memoryBytes)
 }
 
 // borrowMemory lends indexBytes of the engine's memory to the heap. It may block.
@@ -39,6 +41,9 @@ func getMaxRecordBytes(memoryBytes int64) int64 {
 
 // getMaxLogBytes limits the applied Raft entries that are kept for lagging replicas.
 func getMaxLogBytes(memoryBytes int64) int64 { return min(max(memoryBytes/16, 1<<20), 1<<30) }
+
+// getBackupPartBytes returns the size of the files of a backup, which are built in memory.
+func getBackupPartBytes(memoryBytes int64) int64 { return min(memoryBytes/256, 64<<20) }
 
 // getMaxPageBytes limits the LIST pages that workers are building.
 func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<20) }

@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/exporter"
 	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -56,6 +57,7 @@ type Store struct {
 	reader      *reader
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
+	exporter    *exporter.Exporter
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
 	disk        *diskMonitor
@@ -104,6 +106,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.sender = s.newSnapshotSender()
 	s.receiver = s.newSnapshotReceiver()
 	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
+	s.exporter = exporter.New(loop, s.workers, s.machine, config.OpenBackupRepository, config.BackupPartBytes)
 	s.load = newLoadMonitor(s)
 	s.disk = newDiskMonitor(s)
 	s.compactor = &compactor{store: s}
@@ -242,6 +245,7 @@ func (s *Store) halt() {
 	}
 	s.replicas.changed.CancelWaiters()
 	s.link.Close()
+	s.exporter.Close()
 	s.announcer.Close()
 	s.calls.Close()
 	s.recovery.Close()

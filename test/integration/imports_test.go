@@ -17,15 +17,15 @@ const modulePrefix = "github.com/zephyrline/zephyr/"
 // those of later layers.
 var layers = [][]string{
 	{"cmd/zephyr"},
-	{"internal/bench", "internal/server/node"},
+	{"internal/bench", "internal/server/node", "internal/client/backupclient"},
 	{"internal/bench/localcluster", "internal/client/importer"},
 	{"client", "internal/control/bootstrap", "internal/client/adminclient", "internal/server/httpapi", "internal/server/admin", "internal/server/statuspage"},
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
-	{"internal/store/snapshot", "internal/store/garbagemeter"},
+	{"internal/store/snapshot", "internal/store/exporter", "internal/store/salvage", "internal/store/garbagemeter"},
 	{"internal/store/replica", "internal/store/liveness", "internal/store/worker"},
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil/simloop"},
 	{"internal/storage/lsm", "internal/storage/storagetest"},
-	{"internal/storage/table", "internal/net/listing"},
+	{"internal/storage/table", "internal/net/listing", "internal/backup"},
 	{"internal/storage/page", "internal/storage/blockio"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{"internal/store/raft"},

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -80,6 +81,8 @@ type Cluster struct {
 	Operator *Operator
 	// History records the operations of all clients.
 	History *History
+	// Backups is the repository that all stores write to.
+	Backups *backuptest.Repository
 
 	id uint64
 	// namePrefix starts the addresses of all processes.
@@ -107,7 +110,7 @@ func NewCluster(seed uint64, options Options) *Cluster {
 
 func newCluster(world *simloop.World, id uint64, namePrefix string, options Options) *Cluster {
 	c := &Cluster{
-		World: world, id: id, namePrefix: namePrefix, Ranges: routing.NewTable(), History: &History{},
+		World: world, id: id, namePrefix: namePrefix, Ranges: routing.NewTable(), History: &History{}, Backups: &backuptest.Repository{},
 		options: options.applyDefaults(), firstReports: map[rangeGeneration]*wire.Descriptor{},
 	}
 	c.logger = c.newLogger("simulation")

@@ -139,7 +139,7 @@ var mutants = []mutant{
 	{"announcement-needs-lease", "internal/witness", replace("witness/server.go", "\ts.initializer.addStore(conn)\n",
 		"if !s.hasLease() {\nreturn s.checkAddressee(0)\n}\ns.initializer.addStore(conn)\n")},
 	{"gate-waits-for-revoked-witness", "internal/witness", replace("witness/stream.go", "d.entry.revoked |= d.witnessBit", "_ = d")},
-	{"data-directory-is-not-locked", "internal/control/member", replace("control/member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))", "io.NopCloser(nil), error(nil)")},
+	{"data-directory-is-not-locked", "internal/control/member", replace("control/member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, LockFileName))", "io.NopCloser(nil), error(nil)")},
 	{"empty-directory-keeps-id", "internal/control/controller", replace("control/controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
 		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
 	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller/leases.go", "\tm.save()\n", "")},

@@ -159,6 +159,7 @@ func (n *Node) startStore() error {
 	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
 	config.FS, config.Directory, config.IsDeterministic = n.disk.getFS(), dataDirectory, true
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, controllerConfig.DeadTimeout)
+	config.OpenBackupRepository = n.cluster.Backups.Open
 	config.StartController = controller.NewStarter(loop, controllerConfig)
 	config.OnFatal = func(err error) { n.handleFatalError(loop.Process, err) }
 	id := n.GetID()

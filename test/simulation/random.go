@@ -36,6 +36,7 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if seed%5 == 0 { // The few simulated clients would seldom reach the longest interval.
 		options.CacheIntake = batching.Stage{MaxInterval: batching.CacheIntake.MaxInterval, FullRate: 1}
 	}
+	options.Store.BackupPartBytes = int(seed % 5 * 8) // the default, or a few records
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
 	c := NewCluster(seed, options)
@@ -57,13 +58,13 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if err := c.Bootstrap(); err != nil {
 		return result, err
 	}
-	if err = runFaultsAndRecover(c); err == nil && seed%clockErrorSeedInterval == 0 {
+	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0); err == nil && seed%clockErrorSeedInterval == 0 {
 		err = runClockError(c)
 	}
 	return result, errors.Join(c.History.Check(), err)
 }
 
-func runFaultsAndRecover(c *Cluster) error {
+func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	c.SetLatency(pick(c.Rand(),
 		simloop.Interval{Min: 50 * time.Microsecond, Max: 300 * time.Microsecond},
 		simloop.Interval{Min: 500 * time.Microsecond, Max: 2 * time.Millisecond},
@@ -77,7 +78,15 @@ func runFaultsAndRecover(c *Cluster) error {
 		duration = 40 * time.Second // long enough for request records to expire
 	}
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
+	if takesBackups {
+		startBackups(clients)
+	}
 	c.RunUntil(func() bool { return c.Err() != nil }, duration)
+	if takesBackups {
+		if err := clients.checkSalvage(); err != nil {
+			return err
+		}
+	}
 	faults.stop()
 	c.removeAwaitedStores()
 	c.barriers.stopProbing()

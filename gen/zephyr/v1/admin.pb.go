@@ -1976,7 +1976,7 @@ var File_zephyr_v1_admin_proto protoreflect.FileDescriptor
 
 const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x12\n" +
+	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
 	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xd9\x05\n" +
@@ -2151,7 +2151,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey2\x98\x04\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey2\xe3\x04\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -2159,7 +2159,9 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x17.zephyr.v1.SplitRequest\x1a\x18.zephyr.v1.SplitResponse\x12:\n" +
 	"\x05Drain\x12\x17.zephyr.v1.DrainRequest\x1a\x18.zephyr.v1.DrainResponse\x12=\n" +
 	"\x06Remove\x12\x18.zephyr.v1.RemoveRequest\x1a\x19.zephyr.v1.RemoveResponse\x12=\n" +
-	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12@\n" +
+	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12I\n" +
+	"\n" +
+	"ExportPart\x12\x1c.zephyr.v1.ExportPartRequest\x1a\x1d.zephyr.v1.ExportPartResponse\x12@\n" +
 	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12=\n" +
 	"\x06Import\x12\x18.zephyr.v1.ImportRequest\x1a\x19.zephyr.v1.ImportResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
@@ -2204,6 +2206,8 @@ var file_zephyr_v1_admin_proto_goTypes = []any{
 	(*ImportResponse)(nil),        // 24: zephyr.v1.ImportResponse
 	nil,                           // 25: zephyr.v1.ImportedObject.UserMetadataEntry
 	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*ExportPartRequest)(nil),     // 27: zephyr.v1.ExportPartRequest
+	(*ExportPartResponse)(nil),    // 28: zephyr.v1.ExportPartResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2225,18 +2229,20 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	13, // 16: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
 	15, // 17: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
 	17, // 18: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	20, // 19: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	23, // 20: zephyr.v1.AdminService.Import:input_type -> zephyr.v1.ImportRequest
-	1,  // 21: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	8,  // 22: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	12, // 23: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	14, // 24: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	16, // 25: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	18, // 26: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	21, // 27: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	24, // 28: zephyr.v1.AdminService.Import:output_type -> zephyr.v1.ImportResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
+	27, // 19: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	20, // 20: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	23, // 21: zephyr.v1.AdminService.Import:input_type -> zephyr.v1.ImportRequest
+	1,  // 22: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	8,  // 23: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	12, // 24: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	14, // 25: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	16, // 26: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	18, // 27: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	28, // 28: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	21, // 29: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	24, // 30: zephyr.v1.AdminService.Import:output_type -> zephyr.v1.ImportResponse
+	22, // [22:31] is the sub-list for method output_type
+	13, // [13:22] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -2247,6 +2253,7 @@ func file_zephyr_v1_admin_proto_init() {
 	if File_zephyr_v1_admin_proto != nil {
 		return
 	}
+	file_zephyr_v1_backup_proto_init()
 	file_zephyr_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

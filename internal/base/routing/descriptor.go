@@ -44,6 +44,10 @@ func IsOverlapping(a, b *wire.Descriptor) bool {
 	return bytes.Compare(a.StartKey, b.EndKey) < 0 && bytes.Compare(b.StartKey, a.EndKey) < 0
 }
 
+// FirstUserRangeID is that of the range that has all user keys in a new cluster. A system range has the
+// ID of its cell plus 1. IDs from a split are at least 2^32.
+const FirstUserRangeID = MaxCell + 2
+
 // IsSystem reports whether d is the root range or the system range of a cell.
 func IsSystem(d *wire.Descriptor) bool { return keys.IsSystem(d.StartKey) }
 

@@ -29,8 +29,9 @@ const (
 	// IdentityFileName is the file that holds an encoded wire.Identity and then its xxh3 checksum.
 	IdentityFileName  = "IDENTITY"
 	temporaryFileName = "IDENTITY.tmp"
-	lockFileName      = "LOCK"
-	checksumBytes     = 8
+	// LockFileName is the file that a running node has locked.
+	LockFileName  = "LOCK"
+	checksumBytes = 8
 	// damagedFileName is what a corrupt identity file is renamed to.
 	damagedFileName = "IDENTITY.damaged"
 
@@ -40,7 +41,7 @@ const (
 )
 
 // ownFileNames are the other entries that the data directory of a store or witness may have.
-var ownFileNames = []string{IdentityFileName, temporaryFileName, damagedFileName, lockFileName, "lost+found"}
+var ownFileNames = []string{IdentityFileName, temporaryFileName, damagedFileName, LockFileName, "lost+found"}
 
 var dataDirectoryPattern = regexp.MustCompile("^" + DataDirectoryPrefix + `[0-9a-f]{16}(\.|$)`)
 
@@ -85,7 +86,7 @@ func (f *IdentityFile) open() error {
 	if _, err := f.inspectDirectory(); err != nil {
 		return err
 	}
-	lock, err := f.fs.Lock(f.fs.PathJoin(f.directory, lockFileName))
+	lock, err := f.fs.Lock(f.fs.PathJoin(f.directory, LockFileName))
 	if err != nil {
 		return fmt.Errorf("locked by another process: %w", err)
 	}

@@ -101,7 +101,7 @@ func (m *merger) run() {
 func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := m.engine.checkWritable(); err != nil {
+	if err := m.engine.checkWritable(); err != nil || m.engine.options.DisableMerges {
 		return false, err
 	}
 	env := environment{isIdle: isIdle, availableBytes: math.MaxInt64}

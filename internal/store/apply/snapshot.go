@@ -119,6 +119,9 @@ func appendPair(buffer, key, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendBytes(buffer, key), value)
 }
 
+// GetView returns the view, which has all records of the range and stays the snapshot's to close.
+func (s *Snapshot) GetView() storage.View { return s.reader.view }
+
 // ComputeChecksum hashes the range state, keys, values and garbage records. Replicas at the same
 // position have the same checksum. Deduplication records are excluded, because each store expires its own.
 func (s *Snapshot) ComputeChecksum() (checksum []byte, keyCount uint64, err error) {

@@ -45,6 +45,8 @@ const (
 	AdminServiceRemoveProcedure = "/zephyr.v1.AdminService/Remove"
 	// AdminServiceVerifyProcedure is the fully-qualified name of the AdminService's Verify RPC.
 	AdminServiceVerifyProcedure = "/zephyr.v1.AdminService/Verify"
+	// AdminServiceExportPartProcedure is the fully-qualified name of the AdminService's ExportPart RPC.
+	AdminServiceExportPartProcedure = "/zephyr.v1.AdminService/ExportPart"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/zephyr.v1.AdminService/Recover"
 	// AdminServiceImportProcedure is the fully-qualified name of the AdminService's Import RPC.
@@ -64,6 +66,8 @@ type AdminServiceClient interface {
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
+	// ExportPart makes a store write one part of a backup.
+	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
@@ -117,6 +121,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Verify")),
 			connect.WithClientOptions(opts...),
 		),
+		exportPart: connect.NewClient[v1.ExportPartRequest, v1.ExportPartResponse](
+			httpClient,
+			baseURL+AdminServiceExportPartProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ExportPart")),
+			connect.WithClientOptions(opts...),
+		),
 		recover: connect.NewClient[v1.RecoverRequest, v1.RecoverResponse](
 			httpClient,
 			baseURL+AdminServiceRecoverProcedure,
@@ -140,6 +150,7 @@ type adminServiceClient struct {
 	drain      *connect.Client[v1.DrainRequest, v1.DrainResponse]
 	remove     *connect.Client[v1.RemoveRequest, v1.RemoveResponse]
 	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
+	exportPart *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
 	recover    *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
 	_import    *connect.Client[v1.ImportRequest, v1.ImportResponse]
 }
@@ -174,6 +185,11 @@ func (c *adminServiceClient) Verify(ctx context.Context, req *connect.Request[v1
 	return c.verify.CallUnary(ctx, req)
 }
 
+// ExportPart calls zephyr.v1.AdminService.ExportPart.
+func (c *adminServiceClient) ExportPart(ctx context.Context, req *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error) {
+	return c.exportPart.CallUnary(ctx, req)
+}
+
 // Recover calls zephyr.v1.AdminService.Recover.
 func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {
 	return c.recover.CallUnary(ctx, req)
@@ -197,6 +213,8 @@ type AdminServiceHandler interface {
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
+	// ExportPart makes a store write one part of a backup.
+	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
 	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
@@ -246,6 +264,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Verify")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceExportPartHandler := connect.NewUnaryHandler(
+		AdminServiceExportPartProcedure,
+		svc.ExportPart,
+		connect.WithSchema(adminServiceMethods.ByName("ExportPart")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceRecoverHandler := connect.NewUnaryHandler(
 		AdminServiceRecoverProcedure,
 		svc.Recover,
@@ -272,6 +296,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRemoveHandler.ServeHTTP(w, r)
 		case AdminServiceVerifyProcedure:
 			adminServiceVerifyHandler.ServeHTTP(w, r)
+		case AdminServiceExportPartProcedure:
+			adminServiceExportPartHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
 		case AdminServiceImportProcedure:
@@ -307,6 +333,10 @@ func (UnimplementedAdminServiceHandler) Remove(context.Context, *connect.Request
 
 func (UnimplementedAdminServiceHandler) Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Verify is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.ExportPart is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error) {

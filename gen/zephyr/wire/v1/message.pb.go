@@ -61,6 +61,7 @@ type Message struct {
 	//	*Message_Route
 	//	*Message_RangeState
 	//	*Message_VerifyResponse
+	//	*Message_ExportPartResponse
 	//	*Message_ProbeResponse
 	//	*Message_RecoveryStatus
 	//	*Message_EvidenceRequest
@@ -372,6 +373,15 @@ func (x *Message) GetVerifyResponse() *v1.VerifyResponse {
 	return nil
 }
 
+func (x *Message) GetExportPartResponse() *v1.ExportPartResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ExportPartResponse); ok {
+			return x.ExportPartResponse
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetProbeResponse() *ProbeResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Message_ProbeResponse); ok {
@@ -561,6 +571,10 @@ type Message_VerifyResponse struct {
 	VerifyResponse *v1.VerifyResponse `protobuf:"bytes,29,opt,name=verify_response,json=verifyResponse,proto3,oneof"`
 }
 
+type Message_ExportPartResponse struct {
+	ExportPartResponse *v1.ExportPartResponse `protobuf:"bytes,50,opt,name=export_part_response,json=exportPartResponse,proto3,oneof"`
+}
+
 type Message_ProbeResponse struct {
 	ProbeResponse *ProbeResponse `protobuf:"bytes,30,opt,name=probe_response,json=probeResponse,proto3,oneof"`
 }
@@ -643,6 +657,8 @@ func (*Message_RangeState) isMessage_Body() {}
 
 func (*Message_VerifyResponse) isMessage_Body() {}
 
+func (*Message_ExportPartResponse) isMessage_Body() {}
+
 func (*Message_ProbeResponse) isMessage_Body() {}
 
 func (*Message_RecoveryStatus) isMessage_Body() {}
@@ -698,7 +714,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xa7\x12\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xfa\x12\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -733,7 +749,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\x05route\x18\x1b \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\x05route\x12=\n" +
 	"\vrange_state\x18\x1c \x01(\v2\x1a.zephyr.wire.v1.RangeStateH\x00R\n" +
 	"rangeState\x12D\n" +
-	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12F\n" +
+	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12Q\n" +
+	"\x14export_part_response\x182 \x01(\v2\x1d.zephyr.v1.ExportPartResponseH\x00R\x12exportPartResponse\x12F\n" +
 	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12I\n" +
 	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12L\n" +
 	"\x10evidence_request\x18# \x01(\v2\x1f.zephyr.wire.v1.EvidenceRequestH\x00R\x0fevidenceRequest\x12O\n" +
@@ -789,13 +806,14 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*Route)(nil),                 // 25: zephyr.wire.v1.Route
 	(*RangeState)(nil),            // 26: zephyr.wire.v1.RangeState
 	(*v1.VerifyResponse)(nil),     // 27: zephyr.v1.VerifyResponse
-	(*ProbeResponse)(nil),         // 28: zephyr.wire.v1.ProbeResponse
-	(*RecoveryStatus)(nil),        // 29: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),       // 30: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),      // 31: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),      // 32: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil), // 33: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),  // 34: zephyr.v1.AckGarbageRequest
+	(*v1.ExportPartResponse)(nil), // 28: zephyr.v1.ExportPartResponse
+	(*ProbeResponse)(nil),         // 29: zephyr.wire.v1.ProbeResponse
+	(*RecoveryStatus)(nil),        // 30: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),       // 31: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),      // 32: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),      // 33: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil), // 34: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),  // 35: zephyr.v1.AckGarbageRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -825,18 +843,19 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	25, // 24: zephyr.wire.v1.Message.route:type_name -> zephyr.wire.v1.Route
 	26, // 25: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
 	27, // 26: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
-	28, // 27: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
-	29, // 28: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	30, // 29: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
-	31, // 30: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
-	32, // 31: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	33, // 32: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
-	34, // 33: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 27: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
+	29, // 28: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
+	30, // 29: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	31, // 30: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	32, // 31: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	33, // 32: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	34, // 33: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	35, // 34: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -882,6 +901,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_Route)(nil),
 		(*Message_RangeState)(nil),
 		(*Message_VerifyResponse)(nil),
+		(*Message_ExportPartResponse)(nil),
 		(*Message_ProbeResponse)(nil),
 		(*Message_RecoveryStatus)(nil),
 		(*Message_EvidenceRequest)(nil),

@@ -316,6 +316,21 @@ func (m *Message_VerifyResponse) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_ExportPartResponse) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_ExportPartResponse)(nil)
+	}
+	r := new(Message_ExportPartResponse)
+	if rhs := m.ExportPartResponse; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ExportPartResponse }); ok {
+			r.ExportPartResponse = vtpb.CloneVT()
+		} else {
+			r.ExportPartResponse = proto.Clone(rhs).(*v1.ExportPartResponse)
+		}
+	}
+	return r
+}
+
 func (m *Message_ProbeResponse) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_ProbeResponse)(nil)
@@ -1327,6 +1342,37 @@ func (this *Message_AckGarbage) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
+func (this *Message_ExportPartResponse) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_ExportPartResponse)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ExportPartResponse, that.ExportPartResponse; p != q {
+		if p == nil {
+			p = &v1.ExportPartResponse{}
+		}
+		if q == nil {
+			q = &v1.ExportPartResponse{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.ExportPartResponse) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Ping) EqualVT(that *Ping) bool {
 	if this == that {
 		return true
@@ -2186,6 +2232,39 @@ func (m *Message_AckGarbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Message_ExportPartResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_ExportPartResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ExportPartResponse != nil {
+		if vtmsg, ok := interface{}(m.ExportPartResponse).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ExportPartResponse)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Ping) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2689,6 +2768,24 @@ func (m *Message_AckGarbage) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.AckGarbage)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_ExportPartResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ExportPartResponse != nil {
+		if size, ok := interface{}(m.ExportPartResponse).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ExportPartResponse)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4314,6 +4411,63 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Body = &Message_AckGarbage{AckGarbage: v}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportPartResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_ExportPartResponse); ok {
+				if unmarshal, ok := interface{}(oneof.ExportPartResponse).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ExportPartResponse); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.ExportPartResponse{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Message_ExportPartResponse{ExportPartResponse: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -5999,6 +6153,63 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 				}
 				m.Body = &Message_AckGarbage{AckGarbage: v}
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExportPartResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_ExportPartResponse); ok {
+				if unmarshal, ok := interface{}(oneof.ExportPartResponse).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ExportPartResponse); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.ExportPartResponse{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Body = &Message_ExportPartResponse{ExportPartResponse: v}
 			}
 			iNdEx = postIndex
 		default:

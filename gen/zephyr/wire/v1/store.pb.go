@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -523,6 +524,7 @@ type StoreRequest struct {
 	//	*StoreRequest_Unfreeze
 	//	*StoreRequest_RemoveReplica
 	//	*StoreRequest_Verify
+	//	*StoreRequest_ExportPart
 	//	*StoreRequest_Recover
 	//	*StoreRequest_InspectReplica
 	//	*StoreRequest_GetChecksum
@@ -641,6 +643,15 @@ func (x *StoreRequest) GetVerify() *Verify {
 	if x != nil {
 		if x, ok := x.Operation.(*StoreRequest_Verify); ok {
 			return x.Verify
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetExportPart() *v1.ExportPartRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_ExportPart); ok {
+			return x.ExportPart
 		}
 	}
 	return nil
@@ -777,6 +788,10 @@ type StoreRequest_Verify struct {
 	Verify *Verify `protobuf:"bytes,8,opt,name=verify,proto3,oneof"`
 }
 
+type StoreRequest_ExportPart struct {
+	ExportPart *v1.ExportPartRequest `protobuf:"bytes,50,opt,name=export_part,json=exportPart,proto3,oneof"`
+}
+
 type StoreRequest_Recover struct {
 	Recover *Recover `protobuf:"bytes,9,opt,name=recover,proto3,oneof"`
 }
@@ -834,6 +849,8 @@ func (*StoreRequest_Unfreeze) isStoreRequest_Operation() {}
 func (*StoreRequest_RemoveReplica) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Verify) isStoreRequest_Operation() {}
+
+func (*StoreRequest_ExportPart) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Recover) isStoreRequest_Operation() {}
 
@@ -1632,7 +1649,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -1687,7 +1704,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\x89\t\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\t\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -1696,7 +1713,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\fcommit_merge\x18\x05 \x01(\v2\x1b.zephyr.wire.v1.CommitMergeH\x00R\vcommitMerge\x126\n" +
 	"\bunfreeze\x18\x06 \x01(\v2\x18.zephyr.wire.v1.UnfreezeH\x00R\bunfreeze\x12F\n" +
 	"\x0eremove_replica\x18\a \x01(\v2\x1d.zephyr.wire.v1.RemoveReplicaH\x00R\rremoveReplica\x120\n" +
-	"\x06verify\x18\b \x01(\v2\x16.zephyr.wire.v1.VerifyH\x00R\x06verify\x123\n" +
+	"\x06verify\x18\b \x01(\v2\x16.zephyr.wire.v1.VerifyH\x00R\x06verify\x12?\n" +
+	"\vexport_part\x182 \x01(\v2\x1c.zephyr.v1.ExportPartRequestH\x00R\n" +
+	"exportPart\x123\n" +
 	"\arecover\x18\t \x01(\v2\x17.zephyr.wire.v1.RecoverH\x00R\arecover\x12I\n" +
 	"\x0finspect_replica\x18\n" +
 	" \x01(\v2\x1e.zephyr.wire.v1.InspectReplicaH\x00R\x0einspectReplica\x12@\n" +
@@ -1776,35 +1795,36 @@ func file_zephyr_wire_v1_store_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_zephyr_wire_v1_store_proto_goTypes = []any{
-	(*StoreBatch)(nil),        // 0: zephyr.wire.v1.StoreBatch
-	(*StoreHeartbeat)(nil),    // 1: zephyr.wire.v1.StoreHeartbeat
-	(*RaftMessage)(nil),       // 2: zephyr.wire.v1.RaftMessage
-	(*RaftEntry)(nil),         // 3: zephyr.wire.v1.RaftEntry
-	(*StoreRequest)(nil),      // 4: zephyr.wire.v1.StoreRequest
-	(*Reconfigure)(nil),       // 5: zephyr.wire.v1.Reconfigure
-	(*Split)(nil),             // 6: zephyr.wire.v1.Split
-	(*Freeze)(nil),            // 7: zephyr.wire.v1.Freeze
-	(*CommitMerge)(nil),       // 8: zephyr.wire.v1.CommitMerge
-	(*Unfreeze)(nil),          // 9: zephyr.wire.v1.Unfreeze
-	(*RemoveReplica)(nil),     // 10: zephyr.wire.v1.RemoveReplica
-	(*Verify)(nil),            // 11: zephyr.wire.v1.Verify
-	(*Recover)(nil),           // 12: zephyr.wire.v1.Recover
-	(*InspectReplica)(nil),    // 13: zephyr.wire.v1.InspectReplica
-	(*GetChecksum)(nil),       // 14: zephyr.wire.v1.GetChecksum
-	(*OfferSnapshot)(nil),     // 15: zephyr.wire.v1.OfferSnapshot
-	(*Probe)(nil),             // 16: zephyr.wire.v1.Probe
-	(*ProbeResponse)(nil),     // 17: zephyr.wire.v1.ProbeResponse
-	(*Bootstrap)(nil),         // 18: zephyr.wire.v1.Bootstrap
-	(*Member)(nil),            // 19: zephyr.wire.v1.Member
-	(*Mark)(nil),              // 20: zephyr.wire.v1.Mark
-	(*Roster)(nil),            // 21: zephyr.wire.v1.Roster
-	(*Descriptor)(nil),        // 22: zephyr.wire.v1.Descriptor
-	(*SnapshotChunk)(nil),     // 23: zephyr.wire.v1.SnapshotChunk
-	(*DeclareLost)(nil),       // 24: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil), // 25: zephyr.wire.v1.GetRecoveryStatus
-	(*Import)(nil),            // 26: zephyr.wire.v1.Import
-	(*Describe)(nil),          // 27: zephyr.wire.v1.Describe
-	(*RangeState)(nil),        // 28: zephyr.wire.v1.RangeState
+	(*StoreBatch)(nil),           // 0: zephyr.wire.v1.StoreBatch
+	(*StoreHeartbeat)(nil),       // 1: zephyr.wire.v1.StoreHeartbeat
+	(*RaftMessage)(nil),          // 2: zephyr.wire.v1.RaftMessage
+	(*RaftEntry)(nil),            // 3: zephyr.wire.v1.RaftEntry
+	(*StoreRequest)(nil),         // 4: zephyr.wire.v1.StoreRequest
+	(*Reconfigure)(nil),          // 5: zephyr.wire.v1.Reconfigure
+	(*Split)(nil),                // 6: zephyr.wire.v1.Split
+	(*Freeze)(nil),               // 7: zephyr.wire.v1.Freeze
+	(*CommitMerge)(nil),          // 8: zephyr.wire.v1.CommitMerge
+	(*Unfreeze)(nil),             // 9: zephyr.wire.v1.Unfreeze
+	(*RemoveReplica)(nil),        // 10: zephyr.wire.v1.RemoveReplica
+	(*Verify)(nil),               // 11: zephyr.wire.v1.Verify
+	(*Recover)(nil),              // 12: zephyr.wire.v1.Recover
+	(*InspectReplica)(nil),       // 13: zephyr.wire.v1.InspectReplica
+	(*GetChecksum)(nil),          // 14: zephyr.wire.v1.GetChecksum
+	(*OfferSnapshot)(nil),        // 15: zephyr.wire.v1.OfferSnapshot
+	(*Probe)(nil),                // 16: zephyr.wire.v1.Probe
+	(*ProbeResponse)(nil),        // 17: zephyr.wire.v1.ProbeResponse
+	(*Bootstrap)(nil),            // 18: zephyr.wire.v1.Bootstrap
+	(*Member)(nil),               // 19: zephyr.wire.v1.Member
+	(*Mark)(nil),                 // 20: zephyr.wire.v1.Mark
+	(*Roster)(nil),               // 21: zephyr.wire.v1.Roster
+	(*Descriptor)(nil),           // 22: zephyr.wire.v1.Descriptor
+	(*v1.ExportPartRequest)(nil), // 23: zephyr.v1.ExportPartRequest
+	(*SnapshotChunk)(nil),        // 24: zephyr.wire.v1.SnapshotChunk
+	(*DeclareLost)(nil),          // 25: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),    // 26: zephyr.wire.v1.GetRecoveryStatus
+	(*Import)(nil),               // 27: zephyr.wire.v1.Import
+	(*Describe)(nil),             // 28: zephyr.wire.v1.Describe
+	(*RangeState)(nil),           // 29: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -1822,33 +1842,34 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	9,  // 12: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
 	10, // 13: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
 	11, // 14: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
-	12, // 15: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
-	13, // 16: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
-	14, // 17: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
-	15, // 18: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
-	23, // 19: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
-	16, // 20: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
-	18, // 21: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	24, // 22: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
-	25, // 23: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	26, // 24: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
-	27, // 25: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	19, // 26: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	19, // 27: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 28: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 29: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 30: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 31: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	19, // 32: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	19, // 33: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	28, // 34: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	18, // 35: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	19, // 36: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	23, // 15: zephyr.wire.v1.StoreRequest.export_part:type_name -> zephyr.v1.ExportPartRequest
+	12, // 16: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
+	13, // 17: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
+	14, // 18: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
+	15, // 19: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
+	24, // 20: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
+	16, // 21: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
+	18, // 22: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	25, // 23: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
+	26, // 24: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
+	27, // 25: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
+	28, // 26: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	19, // 27: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	19, // 28: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	22, // 29: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	22, // 30: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	22, // 31: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 32: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	19, // 33: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	19, // 34: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	29, // 35: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	18, // 36: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	19, // 37: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1868,6 +1889,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_Unfreeze)(nil),
 		(*StoreRequest_RemoveReplica)(nil),
 		(*StoreRequest_Verify)(nil),
+		(*StoreRequest_ExportPart)(nil),
 		(*StoreRequest_Recover)(nil),
 		(*StoreRequest_InspectReplica)(nil),
 		(*StoreRequest_GetChecksum)(nil),

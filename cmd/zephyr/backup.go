@@ -1,0 +1,138 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/net/certs"
+	"github.com/zephyrline/zephyr/internal/store/salvage"
+)
+
+const salvageMemoryBytes = 256 << 20
+
+const backupURLHelp = `
+
+URL is file:///DIRECTORY or s3://BUCKET/PREFIX. For S3, set AWS_ACCESS_KEY_ID and
+AWS_SECRET_ACCESS_KEY, and if needed AWS_SESSION_TOKEN, AWS_REGION and
+AWS_ENDPOINT_URL, for this command only.`
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --to URL",
+		Short: "Back up a running cluster",
+		Long: `Back up all objects and the garbage queue while the cluster serves. The backup has
+every write that was acknowledged before the command started. Another backup to the
+same URL writes only the changes. Each store writes its own files, so all stores and
+this command must reach the URL.` + backupURLHelp,
+		Args: cobra.NoArgs,
+	}
+	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
+	flags := command.Flags()
+	flags.Lookup("timeout").Usage = "time limit of each file, retries included"
+	command.Flags().String("to", "", "`URL` of the backups")
+	var options backupclient.Options
+	flags.Var((*positiveCount)(&options.KeepCount), "keep", "afterwards, delete all but this many backups (default: keep all)")
+	isFull := flags.Bool("full", false, "write all files anew")
+	isPartial := flags.Bool("allow-partial", false, "skip unavailable ranges, and keep what the previous backup has of them")
+	command.MarkFlagsMutuallyExclusive("full", "allow-partial")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		files, location, err := openBackups(command, "to")
+		if err != nil {
+			return err
+		}
+		if options.Location, options.Progress = location, command.ErrOrStderr(); *isFull {
+			options.Mode = backup.Full
+		} else if *isPartial {
+			options.Mode = backup.Partial
+		}
+		source := backupclient.Cluster{Admin: endpoint.admin, Timeout: endpoint.timeout, SkipsOutages: *isPartial}
+		summary, err := backupclient.BackUp(command.Context(), source, files, options)
+		if err != nil {
+			return err
+		}
+		return printBackupSummary(command, "wrote", summary, endpoint.isJSON)
+	}
+	return command
+}
+
+func newSalvageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "salvage DATA_DIR --to URL",
+		Short: "Turn the disk of a stopped store into a backup",
+		Long: `Write everything that one store has, including its Raft log, as a backup for
+"zephyr restore". No other node is needed, and DATA_DIR is only read.
+
+If the URL has a backup of the same cluster, each key comes from whichever is newer.
+So repeat the command for each surviving disk, one at a time and in any order.` + backupURLHelp,
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().String("to", "", "`URL` of the backups")
+	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the replay, which needs about three times the size of the store's log")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		files, location, err := openBackups(command, "to")
+		if err != nil {
+			return err
+		}
+		workingCopy, err := salvage.NewWorkingCopy(arguments[0], *directory)
+		if err != nil {
+			return err
+		}
+		defer workingCopy.Close()
+		disk, err := salvage.Open(salvage.Config{
+			FS: vfs.Default, Directory: workingCopy.Directory, ClusterID: workingCopy.ClusterID, MemoryBytes: salvageMemoryBytes,
+			OpenRepository: repository.Open, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+		})
+		if err != nil {
+			return fmt.Errorf("read %s: %w", arguments[0], err)
+		}
+		defer disk.Close()
+		summary, err := backupclient.BackUp(command.Context(), disk, files, backupclient.Options{Location: location, Mode: backup.Partial, Progress: command.ErrOrStderr()})
+		if err != nil {
+			return err
+		}
+		return printBackupSummary(command, "wrote", summary, *isJSON)
+	}
+	return command
+}
+
+// openBackups returns the repository at the URL in the given flag.
+func openBackups(command *cobra.Command, flagName string) (repository.Repository, *zephyrv1.BackupLocation, error) {
+	location, err := repository.NewLocation(command.Flag(flagName).Value.String())
+	if err != nil {
+		return nil, nil, newUsageError("--%s: %w", flagName, err)
+	}
+	files, err := repository.Open(location)
+	return files, location, err
+}
+
+func printBackupSummary(command *cobra.Command, verb string, summary *backupclient.Summary, isJSON bool) error {
+	writer, kind := command.OutOrStdout(), "backup"
+	if isJSON {
+		return printJSON(writer, summary)
+	}
+	if summary.IsPartial {
+		kind = "partial backup"
+	}
+	fmt.Fprintf(writer, "%s %s %d of cluster %s, started at %s\n", verb, kind, summary.Number, summary.ClusterID, summary.StartedAt.Format(time.RFC3339))
+	fmt.Fprintf(writer, "%d objects and %d garbage records in %s, of which this backup added %s\n",
+		summary.ObjectCount, summary.GarbageCount, formatByteCount(summary.TotalBytes), formatByteCount(summary.WrittenBytes))
+	for _, span := range summary.OlderSpans {
+		fmt.Fprintln(writer, "from an earlier backup:", span)
+	}
+	for _, span := range summary.MissingSpans {
+		fmt.Fprintln(writer, "missing:", span)
+	}
+	return nil
+}

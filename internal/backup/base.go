@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"encoding/binary"
+
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/page"
+)
+
+// baseWriter builds the two halves of a base file.
+type baseWriter struct {
+	*pageWriter
+	fingerprints []byte
+	reader       page.Reader
+}
+
+func (w *baseWriter) getSize() int { return len(w.content) + len(w.fingerprints) }
+
+func (w *baseWriter) countRecords() uint64 { return uint64(len(w.fingerprints) / fingerprintBytes) }
+
+// addSpan adds the first records of span, about maxBytes and at least one. It returns the bound before
+// the first one that it has left out, or nil.
+func (w *baseWriter) addSpan(view storage.View, span storage.Span, maxBytes int) (endBound []byte, err error) {
+	if span.IsEmpty() {
+		return nil, nil
+	}
+	iterator, maxSize := view.NewIterator(span, storage.IteratorOptions{}), w.getSize()+maxBytes
+	for key, value := iterator.Seek(span.Start); key != nil; {
+		if w.getSize() > maxSize {
+			endBound = encodeRecordBound(key, value)
+			break
+		}
+		recordCount := w.tryPassPage(iterator)
+		if recordCount == 0 {
+			w.addRecord(key, value)
+			recordCount = 1
+		}
+		for ; recordCount > 0 && key != nil; recordCount-- {
+			w.fingerprints = binary.LittleEndian.AppendUint64(w.fingerprints, computeFingerprint(key, value))
+			key, value = iterator.Next()
+		}
+	}
+	return endBound, iterator.Close()
+}
+
+// tryPassPage adds the engine's page that starts at the current record, if there is one, and returns
+// its number of records. Encoding them again would cost more than all other steps of a backup.
+func (w *baseWriter) tryPassPage(iterator storage.Iterator) (recordCount int) {
+	if pages, hasPages := iterator.(storage.PageIterator); hasPages {
+		if encoded := pages.GetPage(); encoded != nil && w.reader.Reset(encoded) == nil {
+			w.addPage(encoded)
+			return w.reader.Len()
+		}
+	}
+	return 0
+}

@@ -1,0 +1,13 @@
+// Package backup defines the files of a backup, and how they are written and read.
+//
+// A backup is a manifest whose parts tile the key space. A part is a span of a few megabytes, read
+// from one view of one range. So a store pins a view only for milliseconds, holds only a part in
+// memory, and a split, merge, move or failover costs at most the part in progress.
+//
+// A part has a base file, with the storage engine's pages and a fingerprint of each record. A later
+// backup reads only the fingerprints, and writes the records that differ to a delta file. That works
+// on any replica, whatever files its engine has. A delta holds all changes since its base, so a
+// restore reads two files per part, however many backups there have been.
+//
+// [Job] plans a backup and commits its manifest, [Export] writes one part, and [ReadPart] reads one.
+package backup

@@ -1,0 +1,77 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/zeebo/xxh3"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+)
+
+// Every file is named DIRECTORY/BACKUP_NUMBER/CHECKSUM, so no write can change what a manifest refers to.
+const dataDirectory, manifestDirectory = "data", "manifests"
+
+// namePattern also matches a temporary file, whose suffix is its second group.
+var namePattern = regexp.MustCompile(`^[a-z]+/([0-9]{8})/[0-9a-f]{32}(\.\w+)?$`)
+
+func formatName(directory string, backupNumber uint32, checksum []byte) string {
+	return fmt.Sprintf("%s/%08d/%x", directory, backupNumber, checksum)
+}
+
+// parseName returns backup number 0 for a file that no backup has written.
+func parseName(name string) (backupNumber uint32, isTemporary bool) {
+	groups := namePattern.FindStringSubmatch(name)
+	if groups == nil {
+		return 0, false
+	}
+	number, _ := strconv.ParseUint(groups[1], 10, 32) // Eight digits always fit.
+	return uint32(number), groups[2] != ""
+}
+
+func getFileName(file *zephyrv1.BackupFile) string {
+	return formatName(dataDirectory, file.BackupNumber, file.Checksum)
+}
+
+func computeChecksum(content []byte) []byte {
+	checksum := xxh3.Hash128(content).Bytes()
+	return checksum[:]
+}
+
+// ListFiles returns the files of part.
+func ListFiles(part *zephyrv1.BackupPart) (files []*zephyrv1.BackupFile) {
+	for _, file := range []*zephyrv1.BackupFile{part.GetBase(), part.GetDelta()} {
+		if file != nil {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+// checkFiles returns an error unless sizes, a listing of the data directory, has the files of part.
+func checkFiles(part *zephyrv1.BackupPart, sizes map[string]int64) error {
+	for _, file := range ListFiles(part) {
+		if size, exists := sizes[getFileName(file)]; !exists {
+			return fmt.Errorf("backup file %s is missing", getFileName(file))
+		} else if uint64(size) != file.Size {
+			return fmt.Errorf("backup file %s has %d bytes, expected %d", getFileName(file), size, file.Size)
+		}
+	}
+	return nil
+}
+
+// readFile returns the content of a file after comparing it with the checksum in its name.
+func readFile(ctx context.Context, files repository.Repository, name string) ([]byte, error) {
+	content, err := files.Read(ctx, name, 0)
+	if err != nil {
+		return nil, fmt.Errorf("read backup file %s: %w", name, err)
+	}
+	if !bytes.HasSuffix([]byte(name), fmt.Appendf(nil, "/%x", computeChecksum(content))) {
+		return nil, fmt.Errorf("backup file %s is damaged: its checksum differs", name)
+	}
+	return content, nil
+}

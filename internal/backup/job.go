@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// maxJoinedBytes is the size up to which adjacent parts of one range are written again as one. Without
+// that, every deleted span and every former range boundary would keep a part for good.
+const maxJoinedBytes = 64 << 10
+
+// ErrUnavailable means that a source cannot supply the keys of a request, so that only a partial backup is possible.
+var ErrUnavailable = errors.New("the keys cannot be read")
+
+// Mode says what a backup takes from the previous one.
+type Mode int
+
+const (
+	// Incremental reuses its files.
+	Incremental Mode = iota
+	// Full takes nothing.
+	Full
+	// Partial also takes its parts for the spans that the job skips.
+	Partial
+)
+
+// Job is one backup in progress. Its owner has the requests of Plan executed, in any order, and passes
+// each result to AddPart or Skip. Nothing refers to the new files before Commit, so a job may be
+// abandoned at any time. It is not safe for concurrent use.
+type Job struct {
+	files    repository.Repository
+	location *zephyrv1.BackupLocation
+	// previous has those parts of the previous backup whose files exist.
+	previous []*zephyrv1.BackupPart
+	manifest *zephyrv1.BackupManifest
+}
+
+// NewJob starts the next backup in files, which stores find at location.
+func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
+	j := &Job{files: files, location: location, manifest: &zephyrv1.BackupManifest{
+		FormatVersion: formatVersion, Number: 1, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
+	}}
+	names, err := listManifests(ctx, files)
+	if err != nil || len(names) == 0 {
+		return j, err
+	}
+	newestNumber, _ := parseName(names[len(names)-1])
+	previous, err := readManifest(ctx, files, names[len(names)-1])
+	if j.manifest.Number, j.manifest.ClusterId = newestNumber+1, previous.GetClusterId(); mode == Full {
+		return j, nil
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; a full backup does not need it", err)
+	}
+	sizes, err := files.List(ctx, dataDirectory)
+	j.previous = slices.DeleteFunc(previous.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
+	return j, err
+}
+
+// Plan returns requests that tile the key space, in key order. None crosses one of boundaries, which
+// are the ranges' as far as they are known.
+func (j *Job) Plan(boundaries [][]byte) (requests []*zephyrv1.ExportPartRequest) {
+	bounds := [][]byte{allBounds.Start, allBounds.End}
+	for _, boundary := range boundaries {
+		bounds = append(bounds, EncodeBound(boundary))
+	}
+	for _, span := range j.joinSmallParts() {
+		bounds = append(bounds, span.Start, span.End)
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	bounds = slices.CompactFunc(bounds, bytes.Equal)
+	for index, end := range bounds[1:] {
+		requests = append(requests, j.newRequest(storage.Span{Start: bounds[index], End: end}))
+	}
+	return requests
+}
+
+// joinSmallParts returns the spans of the previous parts. A partial job joins none, because it compares
+// each request's previous part with its source.
+func (j *Job) joinSmallParts() (spans []storage.Span) {
+	var joinedBytes uint64
+	for index, part := range j.previous {
+		joinedBytes += part.Base.GetSize()
+		if index > 0 && j.previous[index-1].RangeId == part.RangeId && joinedBytes <= maxJoinedBytes && !j.manifest.IsPartial {
+			spans[len(spans)-1].End = part.EndBound
+		} else {
+			spans, joinedBytes = append(spans, GetBounds(part)), part.Base.GetSize()
+		}
+	}
+	return spans
+}
+
+func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
+	request := &zephyrv1.ExportPartRequest{
+		Location: j.location, BackupNumber: j.manifest.Number, ClusterId: j.manifest.ClusterId, StartBound: span.Start, EndBound: span.End,
+	}
+	if parts := j.selectPrevious(span); len(parts) > 0 {
+		request.Previous = parts[0]
+	}
+	return request
+}
+
+// selectPrevious returns the previous parts that overlap span.
+func (j *Job) selectPrevious(span storage.Span) []*zephyrv1.BackupPart {
+	first := sort.Search(len(j.previous), func(index int) bool { return bytes.Compare(j.previous[index].EndBound, span.Start) > 0 })
+	end := sort.Search(len(j.previous), func(index int) bool { return bytes.Compare(j.previous[index].StartBound, span.End) >= 0 })
+	return j.previous[first:end]
+}
+
+// AddPart records the response to request. It returns the request for the remaining keys, or nil.
+func (j *Job) AddPart(request *zephyrv1.ExportPartRequest, response *zephyrv1.ExportPartResponse) (*zephyrv1.ExportPartRequest, error) {
+	if err := CheckClusterID(j.manifest.ClusterId, response.ClusterId); err != nil {
+		return nil, err
+	}
+	j.manifest.ClusterId, j.manifest.Parts = cmp.Or(response.ClusterId, j.manifest.ClusterId), append(j.manifest.Parts, response.Part)
+	if remaining := (storage.Span{Start: response.Part.EndBound, End: request.EndBound}); !remaining.IsEmpty() {
+		return j.newRequest(remaining), nil
+	}
+	return nil, nil
+}
+
+// CheckClusterID keeps the backups of a new or mistaken cluster from superseding those of expectedID.
+// An ID of 0 is unknown.
+func CheckClusterID(expectedID, clusterID uint64) error {
+	if expectedID != 0 && clusterID != 0 && expectedID != clusterID {
+		return fmt.Errorf("the URL has the backups of cluster %016x, and this is cluster %016x; use another URL", expectedID, clusterID)
+	}
+	return nil
+}
+
+// Skip keeps what the previous backup has of the keys of request. It requires the mode Partial.
+func (j *Job) Skip(request *zephyrv1.ExportPartRequest) {
+	skipped := storage.Span{Start: request.StartBound, End: request.EndBound}
+	for _, previous := range j.selectPrevious(skipped) {
+		part, span := previous.CloneVT(), GetBounds(previous).Intersect(skipped)
+		part.StartBound, part.EndBound = span.Start, span.End
+		j.manifest.Parts = append(j.manifest.Parts, part)
+	}
+}
+
+// Commit checks that the parts tile the key space and that their files exist, and writes the manifest.
+func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
+	slices.SortFunc(j.manifest.Parts, func(a, b *zephyrv1.BackupPart) int { return bytes.Compare(a.StartBound, b.StartBound) })
+	content, err := j.manifest.MarshalVT()
+	name := formatName(manifestDirectory, j.manifest.Number, computeChecksum(content))
+	if err := errors.Join(err, checkManifest(j.manifest), j.checkIsNewest(ctx, name)); err != nil {
+		return nil, err
+	}
+	if err := CheckPresence(ctx, j.files, j.manifest); err != nil {
+		return nil, fmt.Errorf("%w; every store and this command must reach the same files at the URL", err)
+	}
+	if err := j.files.Write(ctx, name, content); err != nil {
+		return nil, fmt.Errorf("write backup file %s: %w", name, err)
+	}
+	// Of two jobs that commit at once, at least one sees the other here, and withdraws.
+	if err := j.checkIsNewest(ctx, name); err != nil {
+		return nil, errors.Join(err, j.files.Delete(context.WithoutCancel(ctx), name))
+	}
+	return j.manifest, nil
+}
+
+// checkIsNewest fails if another job has committed since this one began. It may have deleted this one's files.
+func (j *Job) checkIsNewest(ctx context.Context, ownName string) error {
+	names, err := listManifests(ctx, j.files)
+	for _, name := range names {
+		if number, _ := parseName(name); number >= j.manifest.Number && name != ownName {
+			return fmt.Errorf("another backup to the same URL has finished meanwhile, as %s", name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+// Package repository stores the files of backups in a directory or an S3 bucket.
+package repository
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+)
+
+// Repository is a set of files, whose names have slashes as separators. It is safe for concurrent use.
+type Repository interface {
+	// Write creates or replaces a file, atomically and durably.
+	Write(ctx context.Context, name string, content []byte) error
+	// Read returns the content of a file from offset to its end.
+	Read(ctx context.Context, name string, offset int64) ([]byte, error)
+	// List returns the size of each file below directory, by its full name.
+	List(ctx context.Context, directory string) (map[string]int64, error)
+	// Delete succeeds if the file does not exist.
+	Delete(ctx context.Context, name string) error
+}
+
+// errInvalidURL does not quote the URL, which may hold a password.
+var errInvalidURL = errors.New("expected a URL of the form file:///DIRECTORY or s3://BUCKET/PREFIX, without a user, port or query")
+
+// NewLocation checks rawURL, and adds the endpoint and the credentials that the AWS environment
+// variables name. They are the only source, so no instance metadata service is ever contacted.
+func NewLocation(rawURL string) (*zephyrv1.BackupLocation, error) {
+	parsed, err := parseURL(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Scheme == "file" {
+		return &zephyrv1.BackupLocation{Url: rawURL}, nil
+	}
+	location := &zephyrv1.BackupLocation{
+		Url:         rawURL,
+		Endpoint:    cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")),
+		Region:      cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"), "us-east-1"),
+		AccessKeyId: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	}
+	if location.AccessKeyId == "" || location.SecretAccessKey == "" {
+		return nil, errors.New("an s3:// URL needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
+	}
+	return location, nil
+}
+
+// OpenFunc returns the repository at location. It performs no I/O.
+type OpenFunc func(location *zephyrv1.BackupLocation) (Repository, error)
+
+// Open implements OpenFunc.
+func Open(location *zephyrv1.BackupLocation) (Repository, error) {
+	parsed, err := parseURL(location.GetUrl())
+	if err != nil {
+		return nil, err
+	}
+	if parsed.Scheme == "file" {
+		return Directory(parsed.Path), nil
+	}
+	return newBucket(location, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/")), nil
+}
+
+func parseURL(rawURL string) (*url.URL, error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil || parsed.User != nil || parsed.Port() != "" || parsed.RawQuery != "" || parsed.Fragment != "" {
+		return nil, errInvalidURL
+	}
+	isDirectory := parsed.Scheme == "file" && parsed.Host == "" && path.IsAbs(parsed.Path)
+	if isBucket := parsed.Scheme == "s3" && parsed.Host != ""; !isDirectory && !isBucket {
+		return nil, errInvalidURL
+	}
+	return parsed, nil
+}

@@ -1,0 +1,31 @@
+package adminclient
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+const retryDelay = 50 * time.Millisecond
+
+// CallWithRetries repeats call while it is shed or fails in a retryable way, for up to timeout. It then
+// returns the last error that the timeout has not caused.
+func CallWithRetries(ctx context.Context, timeout time.Duration, call func(ctx context.Context) error) (lastErr error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		err := call(ctx)
+		if !IsRetryable(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+			return err
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		select {
+		case <-ctx.Done():
+			return lastErr
+		case <-time.After(retryDelay):
+		}
+	}
+}

@@ -1,0 +1,164 @@
+// Package backupclient drives "zephyr backup", "zephyr salvage" and "zephyr restore".
+package backupclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+)
+
+// Source is a running cluster, or the data directory of a stopped store.
+type Source interface {
+	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps.
+	ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error)
+	// ExportPart executes request. listed is the element of ListRanges that has its start, or nil. An
+	// error wraps backup.ErrUnavailable if a partial backup may go on without the keys.
+	ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error)
+}
+
+// Options configures [BackUp].
+type Options struct {
+	// Location is where the source finds the files.
+	Location *zephyrv1.BackupLocation
+	Mode     backup.Mode
+	// KeepCount, unless it is 0, is the number of backups that remain afterwards.
+	KeepCount int
+	Progress  io.Writer
+}
+
+// BackUp adds a backup of source to files.
+func BackUp(ctx context.Context, source Source, files repository.Repository, options Options) (*Summary, error) {
+	ranges, err := source.ListRanges(ctx)
+	if directory, isDirectory := files.(repository.Directory); err == nil && isDirectory {
+		err = directory.Create()
+	}
+	if err != nil {
+		return nil, err
+	}
+	job, err := backup.NewJob(ctx, files, options.Location, options.Mode, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	r := &runner{source: source, options: options, job: job}
+	if err := reportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
+		return nil, err
+	}
+	manifest, err := job.Commit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := backup.Prune(ctx, files, manifest, options.KeepCount); err != nil {
+		return nil, fmt.Errorf("backup %d is valid, but deleting unused files failed: %w", manifest.Number, err)
+	}
+	return summarize(manifest), nil
+}
+
+// runner executes the requests of a job, as many at a time as each store takes.
+type runner struct {
+	source  Source
+	options Options
+
+	mutex                     sync.Mutex // guards the fields below
+	job                       *backup.Job
+	spanCount, finishedCount  int
+	objectCount, writtenBytes uint64
+}
+
+func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error {
+	var boundaries [][]byte
+	for _, listed := range ranges {
+		boundaries = append(boundaries, listed.StartKey, listed.EndKey)
+	}
+	requestsByStore := map[string][]*zephyrv1.ExportPartRequest{}
+	r.mutex.Lock()
+	for _, request := range r.job.Plan(boundaries) {
+		leader := findRange(ranges, request).GetLeader()
+		requestsByStore[leader] = append(requestsByStore[leader], request)
+		r.spanCount++
+	}
+	r.mutex.Unlock()
+
+	group, ctx := errgroup.WithContext(ctx)
+	for _, requests := range requestsByStore {
+		group.Go(func() error {
+			return forEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
+				return r.exportSpan(ctx, request, findRange(ranges, request))
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func findRange(ranges []*zephyrv1.RangeStatus, request *zephyrv1.ExportPartRequest) *zephyrv1.RangeStatus {
+	key, _ := backup.DecodeBound(request.StartBound)
+	index := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].StartKey, key) > 0 }) - 1
+	if index < 0 || bytes.Compare(ranges[index].EndKey, key) <= 0 {
+		return nil
+	}
+	return ranges[index]
+}
+
+// exportSpan has parts written until they cover the keys of request.
+func (r *runner) exportSpan(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) error {
+	for request != nil {
+		response, err := r.source.ExportPart(ctx, request, listed)
+		if request, err = r.recordResult(request, response, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordResult returns the request for the remaining keys, or nil.
+func (r *runner) recordResult(
+	request *zephyrv1.ExportPartRequest, response *zephyrv1.ExportPartResponse, exportErr error,
+) (remaining *zephyrv1.ExportPartRequest, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case errors.Is(exportErr, backup.ErrUnavailable) && r.options.Mode == backup.Partial:
+		r.job.Skip(request)
+	case exportErr != nil:
+		return nil, exportErr
+	default:
+		r.objectCount += response.Part.ObjectCount
+		r.writtenBytes += countBytes(response.Part, request.BackupNumber)
+		remaining, err = r.job.AddPart(request, response)
+	}
+	if remaining == nil {
+		r.finishedCount++
+	}
+	return remaining, err
+}
+
+func (r *runner) formatProgress() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return fmt.Sprintf("finished %d of %d spans, %d objects, wrote %d MiB", r.finishedCount, r.spanCount, r.objectCount, r.writtenBytes>>20)
+}
+
+// forEach calls work for each of items, in order and concurrency at a time, until a call fails.
+func forEach[Item any](ctx context.Context, items []Item, concurrency int, work func(context.Context, Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			return work(ctx, item)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,82 @@
+package backupclient
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+const progressInterval = 2 * time.Second
+
+// Summary describes a backup.
+type Summary struct {
+	Number       uint32    `json:"number"`
+	ClusterID    string    `json:"cluster_id"`
+	StartedAt    time.Time `json:"started_at"`
+	ObjectCount  uint64    `json:"object_count"`
+	GarbageCount uint64    `json:"garbage_count"`
+	// TotalBytes is the size of the files that a restore reads, of which this backup added WrittenBytes.
+	TotalBytes   uint64 `json:"total_bytes"`
+	WrittenBytes uint64 `json:"written_bytes"`
+	IsPartial    bool   `json:"is_partial"`
+	// A partial backup lacks the keys of MissingSpans, and has those of OlderSpans from earlier backups.
+	MissingSpans []string `json:"missing_spans,omitempty"`
+	OlderSpans   []string `json:"older_spans,omitempty"`
+}
+
+func summarize(manifest *zephyrv1.BackupManifest) *Summary {
+	s := &Summary{
+		Number: manifest.Number, ClusterID: fmt.Sprintf("%016x", manifest.ClusterId), StartedAt: manifest.StartedAt.AsTime(), IsPartial: manifest.IsPartial,
+	}
+	var runStart []byte // of the adjacent parts that come from one backup
+	for index, part := range manifest.Parts {
+		s.ObjectCount += part.ObjectCount
+		s.GarbageCount += part.GarbageCount
+		s.TotalBytes += countBytes(part, 0)
+		s.WrittenBytes += countBytes(part, manifest.Number)
+		if runStart == nil {
+			runStart = part.StartBound
+		}
+		if rest := manifest.Parts[index+1:]; len(rest) > 0 && rest[0].BackupNumber == part.BackupNumber && bytes.Equal(rest[0].StartBound, part.EndBound) {
+			continue
+		}
+		if part.BackupNumber != manifest.Number {
+			bounds := backup.FormatBounds(storage.Span{Start: runStart, End: part.EndBound})
+			s.OlderSpans = append(s.OlderSpans, fmt.Sprintf("%s (backup %d)", bounds, part.BackupNumber))
+		}
+		runStart = nil
+	}
+	for _, gap := range backup.ListGaps(manifest.Parts) {
+		s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap))
+	}
+	return s
+}
+
+// countBytes returns the size of those files of part that backups from minBackupNumber on have written.
+func countBytes(part *zephyrv1.BackupPart, minBackupNumber uint32) (byteCount uint64) {
+	for _, file := range backup.ListFiles(part) {
+		if file.BackupNumber >= minBackupNumber {
+			byteCount += file.Size
+		}
+	}
+	return byteCount
+}
+
+// reportProgress prints a line from format at intervals, while work runs.
+func reportProgress(output io.Writer, format func() string, work func() error) error {
+	result := make(chan error)
+	go func() { result <- work() }()
+	for ticks := time.Tick(progressInterval); ; {
+		select {
+		case <-ticks:
+			fmt.Fprintln(output, format())
+		case err := <-result:
+			return err
+		}
+	}
+}

@@ -1,0 +1,123 @@
+// Package exporter writes the parts of a backup that a store is asked for.
+package exporter
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/worker"
+)
+
+// MaxHeapParts is the exporter's memory in multiples of the part size. Garbage records and fingerprints
+// can each add half of that size to an export.
+const MaxHeapParts = 2 * backup.MaxExportsPerStore
+
+var errRangeChanged = errors.New("the range has split, is being merged, or has left the store")
+
+// Exporter belongs to the store's loop.
+type Exporter struct {
+	loop           event.Loop
+	workers        *worker.Runner
+	machine        *apply.StateMachine
+	openRepository repository.OpenFunc
+	partBytes      int
+
+	// lifetime ends the calls to repositories, for which a closing store would otherwise wait.
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
+	buffers      sync.Pool
+	runningCount int
+}
+
+// Source is a replica that has applied every write that was acknowledged before the request.
+type Source struct {
+	ClusterID uint64
+	State     *wire.RangeState
+	IsStopped func() bool
+}
+
+// New returns an exporter whose base files have about partBytes.
+func New(loop event.Loop, workers *worker.Runner, machine *apply.StateMachine, openRepository repository.OpenFunc, partBytes int) *Exporter {
+	e := &Exporter{loop: loop, workers: workers, machine: machine, openRepository: openRepository, partBytes: partBytes}
+	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
+	e.buffers.New = func() any { return new([]byte) }
+	return e
+}
+
+// Close makes the running exports fail soon.
+func (e *Exporter) Close() { e.endLifetime() }
+
+// Export answers request from source.
+func (e *Exporter) Export(call rpc.IncomingCall, request *zephyrv1.ExportPartRequest, source Source) {
+	files, err := e.openRepository(request.Location)
+	if err = errors.Join(err, backup.CheckClusterID(request.ClusterId, source.ClusterID)); err != nil {
+		call.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+		return
+	}
+	if e.runningCount == backup.MaxExportsPerStore {
+		call.Shed("the store is writing other parts of a backup")
+		return
+	}
+	e.runningCount++
+	ctx, cancel := context.WithCancel(e.lifetime)
+	e.loop.After(call.Deadline-e.loop.Now(), cancel)
+	buffer := e.buffers.Get().(*[]byte)
+	export := &backup.Export{Request: request, Repository: files, PartBytes: e.partBytes, Buffer: *buffer}
+	e.run(ctx, export, source, func(reply *wire.Message) {
+		cancel()
+		e.runningCount--
+		*buffer = export.Buffer
+		e.buffers.Put(buffer)
+		call.Reply(reply)
+	})
+}
+
+func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, done func(reply *wire.Message)) {
+	e.workers.Run(func() error {
+		export.Prepare(ctx, source.State)
+		return e.readReplica(export, source.State.Range.RangeId)
+	}, func(err error) {
+		if source.IsStopped() {
+			err = errRangeChanged // A view that overlaps the installation of a snapshot may lack any keys.
+		}
+		if err != nil {
+			done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "read range %d: %v", source.State.Range.RangeId, err))
+			return
+		}
+		response := &zephyrv1.ExportPartResponse{ClusterId: source.ClusterID}
+		e.workers.Run(func() (err error) {
+			response.Part, err = export.Write(ctx)
+			return err
+		}, func(err error) {
+			if err != nil {
+				done(rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "%v", err))
+			} else {
+				done(&wire.Message{Body: &wire.Message_ExportPartResponse{ExportPartResponse: response}})
+			}
+		})
+	})
+}
+
+// readReplica judges by the descriptor in the view, which may be newer than the source's. The keys of
+// a frozen range may have newer values in the range that has absorbed it.
+func (e *Exporter) readReplica(export *backup.Export, rangeID uint64) error {
+	snapshot, err := e.machine.NewSnapshot(rangeID)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	startKey, _ := backup.DecodeBound(export.Request.StartBound)
+	if d := snapshot.State().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
+		return errRangeChanged
+	}
+	return export.Read(snapshot.GetView(), snapshot.State())
+}

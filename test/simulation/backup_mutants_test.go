@@ -1,0 +1,23 @@
+package simulation
+
+func init() { mutants = append(mutants, backupMutants...) }
+
+const backupPackage = "internal/backup"
+
+// backupMutants remove the rules of backups and of the salvage of a disk.
+var backupMutants = []mutant{
+	{"export-without-read-index", scenariosPackage, replace("store/backup.go", "!round.isConfirmed() || ", "")},
+	{"export-of-frozen-range", scenariosPackage, replace("store/exporter/exporter.go", "d.FrozenFor != nil || ", "")},
+	{"export-beyond-range", simulationPackage, replace("backup/export.go", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
+	{"export-ignores-position", simulationPackage, replace("backup/export.go", " && previous.GetPosition() == part.Position", "")},
+	{"delta-keeps-removed-records", backupPackage, replace("backup/read.go", "if !isRemoved && ", "if ")},
+	{"part-ignores-bounds", backupPackage, replace("backup/read.go", "objects.Contains(next.key) || ", "!objects.IsEmpty() || ")},
+	{"backup-with-gap", backupPackage, replace("backup/manifest.go", "len(gaps) > 0 && ", "len(gaps) > 1 && ")},
+	{"backup-without-checksums", backupPackage, replace("backup/file.go", "if !bytes.HasSuffix(", "if false && !bytes.HasSuffix(")},
+	{"concurrent-backups-commit", backupPackage, replace("backup/job.go", "number >= j.manifest.Number", "number > j.manifest.Number")},
+	{"prune-ignores-oldest-backup", backupPackage, replace("backup/prune.go", "oldest.GetParts(), ", "")},
+	{"salvage-stops-at-commit-index", scenariosPackage, replace("store/salvage/replay.go", "len(entries) > 0; ", "len(entries) > 0 && entries[0].Position.Index() <= log.Commit; ")},
+	{"salvage-applies-uncommitted-change", scenariosPackage, replace("store/salvage/replay.go", "!r.isCommitted(change, log, entries)", "false")},
+	{"salvage-ignores-position", scenariosPackage, replace("store/salvage/salvage.go", "state.AppliedPosition < part.Position", "false")},
+	{"salvage-ignores-generation", scenariosPackage, replace("store/salvage/salvage.go", "state.Range.Generation < part.GetGeneration()", "false")},
+}
