@@ -83,7 +83,7 @@ func BenchmarkGet(b *testing.B) {
 			require.NoError(b, err)
 			defer entries.Close()
 			loop := &instantLoop{}
-			w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries, nil)
+			w := newWorker(loop, &Config{Node: &wire.Node{Cell: 1}, MaxInFlightCost: defaultMaxInFlightCost}, entries, newSharedSpans(0), nil)
 			sinceBoot, wallTime := loop.ReadClocks()
 			lease := member.NewLease(&wire.HeartbeatResponse{LeaseMilliseconds: 1}, sinceBoot, wallTime)
 			w.checker.grants.set(1, grant{registrationID: 1, roster: &wire.Roster{Cell: 1}, lease: lease})

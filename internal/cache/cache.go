@@ -5,9 +5,9 @@
 // the pages of a LIST across ranges, and passes keys of other cells on to their caches.
 //
 // Each event loop has its own [worker], with its own routing tables, connections and limits. Only
-// the entry table is shared. A request is an [operation], a pooled state machine that stays on the
-// loop where it arrived. What the operations of one iteration ask of a witness or a range leaves
-// as one message.
+// the entry table and the spans are shared. A request is an [operation], a pooled state machine that
+// stays on the loop where it arrived. What the operations of one iteration ask of a witness or a
+// range leaves as one message.
 package cache
 
 import (
@@ -61,18 +61,23 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 		return nil, errors.New("a cache needs a node description and at least one loop")
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.MaxInFlightCost = cmp.Or(config.MaxInFlightCost, defaultMaxInFlightCost)
 
 	c := &Cache{}
 	if config.MaxEntries >= 0 {
 		var err error
-		if c.entries, err = entrytable.New(cmp.Or(config.MemoryBytes, defaultMemoryBytes), config.MaxEntries); err != nil {
+		if c.entries, err = entrytable.New(config.MemoryBytes, config.MaxEntries); err != nil {
 			return nil, err
 		}
 	}
 	register := func(cell uint32) { loops[0].Post(func() { c.membership.registrar.register(cell) }) }
+	spans := newSharedSpans(config.MemoryBytes)
 	for _, loop := range loops {
-		c.workers = append(c.workers, newWorker(loop, &config, c.entries, register))
+		c.workers = append(c.workers, newWorker(loop, &config, c.entries, spans, register))
+	}
+	for index, w := range c.workers {
+		w.relay = newRelay(c.workers, index)
 	}
 	if config.Metrics != nil {
 		if err := config.Metrics.Register(collector{c}); err != nil {

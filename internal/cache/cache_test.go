@@ -15,7 +15,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -122,29 +121,6 @@ func TestDisagreeingSpanMapsForwardBoundedTimes(t *testing.T) {
 	// With any route, the last cache serves the request itself.
 	other.membership.distributeUpdate(&wire.RoutingUpdate{Routes: h.getRoutes()})
 	h.requireMiss("x", version)
-}
-
-func TestWatcherReceivesSpansAndCellsButNoRoutes(t *testing.T) {
-	h := newHarness(t, Config{})
-	spans, isComplete := routing.NewSpanMap(), false
-	client := h.world.StartProcess("client")
-	peer := rpc.NewPeer(client, "cache1")
-	peer.OnMessage = func(message *wire.Message) {
-		require.Empty(t, message.GetRoutingUpdate().Routes)
-		spans.Apply(message.GetRoutingUpdate())
-		isComplete = message.GetRoutingUpdate().IsComplete
-	}
-	h.assignSpan(h.cache, h.getRoutes()[0].Range, 1)
-	client.Post(func() { peer.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}}) })
-	require.True(t, h.world.RunUntil(func() bool { return isComplete }, time.Second))
-
-	h.assignSpan(h.cache, h.splitAt("m", 2), 2)
-	require.EqualValues(t, 1, spans.FindCell(keys.Encode(testBucket, "a")).GetId())
-	require.EqualValues(t, 2, spans.FindCell(keys.Encode(testBucket, "x")).GetId())
-
-	client.Crash(true)
-	h.world.RunFor(time.Second)
-	require.Empty(t, h.cache.workers[0].router.feed.watchers)
 }
 
 func TestDrainStopsAdvertisingAndFinishesRequests(t *testing.T) {

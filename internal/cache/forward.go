@@ -1,13 +1,27 @@
 package cache
 
 import (
+	"time"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// maxHopCount bounds how often caches forward one request. While a range moves between cells, two
-// caches may each believe that it is in the other's cell.
-const maxHopCount = 3
+const (
+	// maxHopCount bounds how often caches forward one request. While a range moves between cells, two
+	// caches may each believe that it is in the other's cell.
+	maxHopCount = 3
+	// maxSpanHintDelay lets a span share a packet with the reply to the request that it was sent for.
+	maxSpanHintDelay = 50 * time.Millisecond
+)
+
+// nextHop is where a request goes on its way to another cell: to peer or, if that is nil, to the
+// worker at workerIndex.
+type nextHop struct {
+	peer        *rpc.Peer
+	workerIndex int
+}
 
 // routeKey returns the range that the operation should ask for key. It returns nil if it has
 // instead forwarded the operation to another cell, or scheduled a retry.
@@ -17,9 +31,19 @@ const maxHopCount = 3
 func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	router := o.worker.router
 	o.target, o.routesVersion = router.findRange(key), router.routes.GetVersion()
+	if router.isOwnRange(o.target) {
+		return o.target
+	}
+	span := router.spans.findSpan(key)
+	if span == nil {
+		router.loader.requestSpan(key)
+	}
 	if cell := router.findForeignCell(key, o.target); cell != nil && o.hopCount < maxHopCount {
-		if peer := router.pickCache(cell, keyHash); peer != nil {
-			o.task.forwardTo(peer)
+		if hop, isFound := o.worker.findNextHop(cell, keyHash); isFound {
+			if span.GetCell() == cell.Id {
+				o.sendSpanHint(span)
+			}
+			o.task.forwardTo(hop)
 			return nil
 		}
 		// Nothing else updates a route of another cell whose replicas have all moved.
@@ -33,14 +57,30 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 	return o.target
 }
 
-// forwardMessage sends message to peer, and calls done with a reply that is not worth a retry.
-func (o *operation) forwardMessage(peer *rpc.Peer, message *wire.Message, done func(reply *wire.Message)) {
-	o.worker.stats.forwards.Add(1)
+// findNextHop returns false if this worker forwards to cell, and no cache of that is responsive.
+func (w *worker) findNextHop(cell *wire.Cell, keyHash uint64) (hop nextHop, isFound bool) {
+	if index := w.relay.findForwarder(cell.Id, len(w.router.cells.Cells())); index != w.relay.ownIndex {
+		return nextHop{workerIndex: index}, true
+	}
+	hop.peer = w.router.pickCache(cell, keyHash)
+	return hop, hop.peer != nil
+}
+
+// sendSpanHint tells a native client where to send its next requests for the keys of span.
+func (o *operation) sendSpanHint(span *wire.Span) {
+	if conn, isNative := o.client.(event.Conn); isNative && o.hopCount == 0 && !o.isIndirect {
+		hint := wrapRoutingUpdate(&wire.RoutingUpdate{Spans: []*wire.Span{span}})
+		hint.MayBeLost = o.mayBeLost
+		conn.SendWithin(hint, maxSpanHintDelay)
+	}
+}
+
+// forwardMessage sends message to hop, and calls done with a reply that is not worth a retry.
+func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func(reply *wire.Message)) {
 	// The other cache enforces maxAge, and only it knows whether the range is electing.
-	o.forwardPeer, o.isWaitingForLeader = peer, true
-	message.HopCount = o.hopCount + 1
+	o.isForwarded, o.forwardPeer, o.isWaitingForLeader = true, hop.peer, true
 	attempt := o.attempt
-	peer.Call(message, o.deadline-o.worker.loop.Now(), func(reply *wire.Message) {
+	handleReply := func(reply *wire.Message) {
 		if o.attempt != attempt {
 			return
 		}
@@ -52,11 +92,19 @@ func (o *operation) forwardMessage(peer *rpc.Peer, message *wire.Message, done f
 		default:
 			done(reply)
 		}
-	})
+	}
+	if timeout := o.deadline - o.worker.loop.Now(); hop.peer != nil {
+		o.worker.stats.forwards.Add(1)
+		message.HopCount = o.hopCount + 1
+		hop.peer.Call(message, timeout, handleReply)
+	} else {
+		message.HopCount = max(o.hopCount, 1) // This worker has counted the request as a client's.
+		o.worker.relay.callWorker(hop.workerIndex, message, timeout, handleReply)
+	}
 }
 
 func (o *operation) pollForward() {
-	if !o.forwardPeer.IsResponsive() {
+	if o.forwardPeer != nil && !o.forwardPeer.IsResponsive() {
 		o.abandonForward("cache " + o.forwardPeer.Address() + " is unresponsive")
 	}
 }

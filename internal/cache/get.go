@@ -6,7 +6,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const getCost = 1
@@ -118,10 +117,10 @@ func (g *get) classifyOutcome() lookupOutcome {
 }
 
 // forwardTo implements task.
-func (g *get) forwardTo(peer *rpc.Peer) {
+func (g *get) forwardTo(hop nextHop) {
 	bucket, key := keys.Decode(g.key)
 	body := &zephyrv1.GetRequest{Bucket: string(bucket), Key: string(key), Account: string(g.accountName)}
-	g.forwardMessage(peer, &wire.Message{Body: &wire.Message_Get{Get: body}}, func(reply *wire.Message) {
+	g.forwardMessage(hop, &wire.Message{Body: &wire.Message_Get{Get: body}}, func(reply *wire.Message) {
 		if g.reserveValue(len(reply.GetGetReply().GetValue())) {
 			g.finish(reply)
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -111,10 +110,10 @@ func (l *list) isSufficient() bool {
 }
 
 // forwardTo implements task. The other cell completes the page.
-func (l *list) forwardTo(peer *rpc.Peer) {
+func (l *list) forwardTo(hop nextHop) {
 	remainder := l.body.CloneVT()
 	remainder.PageToken, remainder.MaxKeys = l.encodeToken(l.key), int32(l.scan.MaxItems)
-	l.forwardMessage(peer, &wire.Message{Body: &wire.Message_List{List: remainder}}, func(reply *wire.Message) {
+	l.forwardMessage(hop, &wire.Message{Body: &wire.Message_List{List: remainder}}, func(reply *wire.Message) {
 		if page := reply.GetListReply(); page != nil {
 			l.appendItems(page.Items)
 			l.finishPage(page.NextPageToken)

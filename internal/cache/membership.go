@@ -91,6 +91,7 @@ func (m *membership) bindWorkers(clusterID uint64) {
 }
 
 func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
+	m.workers[0].router.spans.applyUpdate(update)
 	for _, w := range m.workers {
 		w.loop.Post(func() {
 			wasComplete := w.router.feed.isComplete
@@ -108,7 +109,7 @@ func (m *membership) drain(done func()) {
 	m.link.Expedite()
 	deadline := m.loop.Now() + unlistTimeout
 	event.Every(m.loop, drainPollInterval, func() bool {
-		addresses := m.workers[0].router.spans.GetCell(m.node.Cell).GetCacheAddresses()
+		addresses := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()
 		if slices.Contains(addresses, m.node.Address) && m.loop.Now() < deadline {
 			return true
 		}

@@ -61,22 +61,3 @@ func TestRequestBeyondItsConnectionsBudgetIsRefused(t *testing.T) {
 		}
 	}
 }
-
-func TestRoutingExportWaitsForBudgetAndIsNotMultiplied(t *testing.T) {
-	h := newHarness(t, Config{})
-	conn, watch := &limitedConn{}, &wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}}
-	h.deliver(conn, watch)
-	require.Empty(t, conn.sent)
-	conn.freeBytes = 1 << 20
-	h.world.RunFor(time.Second)
-	require.Len(t, conn.sent, 1)
-
-	w := h.cache.workers[0]
-	w.loop.Post(func() {
-		for range 1000 {
-			w.HandleMessage(conn, watch)
-		}
-	})
-	h.world.RunFor(time.Second)
-	require.Len(t, conn.sent, 2)
-}

@@ -26,7 +26,7 @@ type task interface {
 	// pollAttempt hedges or abandons an attempt that is taking long.
 	pollAttempt(now time.Duration)
 	// forwardTo sends the request, or what remains of it, to a cache of another cell.
-	forwardTo(peer *rpc.Peer)
+	forwardTo(hop nextHop)
 	// recycle returns the task to its pool.
 	recycle()
 }
@@ -54,7 +54,7 @@ type operationState struct {
 	// target is the range of the latest attempt, or nil. It comes from routesVersion of the routing table.
 	target        *rangeState
 	routesVersion uint64
-	// forwardPeer is set while the current attempt is at another cell.
+	// forwardPeer has the current attempt if isForwarded. It is nil if another worker has it.
 	forwardPeer *rpc.Peer
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
@@ -64,6 +64,7 @@ type operationState struct {
 	isStalled bool
 
 	isRetryDue          bool // no attempt is in flight, and the next poll starts one
+	isForwarded         bool
 	isWaitingForLeader  bool
 	hasUncertainAttempt bool // an attempt of a write may have been applied, or may still be
 }
@@ -88,7 +89,7 @@ func (o *operation) poll(now time.Duration) {
 	case o.isRetryDue:
 		o.isRetryDue = false
 		o.task.startAttempt()
-	case o.forwardPeer != nil:
+	case o.isForwarded:
 		o.pollForward()
 	default:
 		o.task.pollAttempt(now)
@@ -141,7 +142,7 @@ func (o *operation) isWrite() bool {
 func (o *operation) retryLater(cause string) {
 	o.attempt++
 	o.retryCount++
-	o.lastFailure, o.forwardPeer, o.isRetryDue = cause, nil, true
+	o.lastFailure, o.isForwarded, o.isRetryDue = cause, false, true
 	o.worker.stats.retries.Add(1)
 	o.worker.poller.expedite(o)
 }

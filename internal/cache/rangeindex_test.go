@@ -13,7 +13,7 @@ import (
 
 func TestRouterFindsTheRouteOfTheTable(t *testing.T) {
 	const keyCount = 4 * maxIndexedRanges
-	r, random := newRouter(&instantLoop{}, &wire.Node{Cell: 1}, newGrantTable(nil)), rand.New(rand.NewPCG(1, 1))
+	r, random := newRouter(&instantLoop{}, &wire.Node{Cell: 1}, newSharedSpans(0), newGrantTable(nil)), rand.New(rand.NewPCG(1, 1))
 	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
 	for generation := range uint64(keyCount) {
 		start := random.IntN(keyCount)

@@ -30,7 +30,7 @@ func (g *registrar) register(cell uint32) {
 	}
 	node := g.config.Node.CloneVT()
 	node.Cell = cell
-	seeds := slices.Concat(g.workers[0].router.spans.GetCell(cell).GetControllerAddresses(), g.config.JoinAddresses)
+	seeds := slices.Concat(g.workers[0].router.cells.GetCell(cell).GetControllerAddresses(), g.config.JoinAddresses)
 	r := newRegistration(g.workers, member.LinkConfig{Node: node, JoinAddresses: seeds, Logger: g.config.Logger}, func() {})
 	g.registrations = append(g.registrations, r)
 	g.loop.After(foreignRegistrationDuration, func() { g.release(r) })

@@ -19,12 +19,13 @@ type replier interface {
 
 // request is the envelope of a client's message and the way back to the client.
 type request struct {
-	client    replier
-	callID    uint64
-	deadline  time.Duration
-	hopCount  uint32
-	kind      requestKind
-	mayBeLost bool
+	client     replier
+	callID     uint64
+	deadline   time.Duration
+	hopCount   uint32
+	kind       requestKind
+	mayBeLost  bool
+	isIndirect bool
 	// reservedBytes is held in client's budget from admission until the reply.
 	reservedBytes int
 }

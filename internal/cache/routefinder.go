@@ -27,11 +27,6 @@ type routeFinder struct {
 	lookupCounts map[uint32]int // by cell
 }
 
-func newRouteFinder(loop event.Loop, spans *routing.SpanMap, routes *routing.Table) *routeFinder {
-	getControllerAddresses := func(cell uint32) []string { return spans.GetCell(cell).GetControllerAddresses() }
-	return &routeFinder{loop: loop, routes: routes, caller: member.NewCaller(loop, getControllerAddresses), lookupCounts: map[uint32]int{}}
-}
-
 // lookUpRoute later adds the route of key to the table, unless too many lookups are in flight.
 // Operations do not wait for it: they find the route when they retry.
 func (f *routeFinder) lookUpRoute(cell uint32, key []byte) {
@@ -48,5 +43,3 @@ func (f *routeFinder) lookUpRoute(cell uint32, key []byte) {
 		f.loop.After(delay, func() { f.lookupCounts[cell]-- })
 	})
 }
-
-func (f *routeFinder) close() { f.caller.Close() }

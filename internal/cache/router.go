@@ -8,6 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -21,9 +22,13 @@ type router struct {
 	cell uint32
 
 	routes *routing.Table
-	spans  *routing.SpanMap
-	feed   *spanFeed
 	finder *routeFinder
+	cells  routing.CellTable
+	feed   *cellFeed
+	spans  *sharedSpans
+	loader *spanLoader
+	// controllers carries the calls of finder and loader.
+	controllers *member.Caller
 
 	ranges  map[routing.Tag]*rangeState
 	index   rangeIndex
@@ -35,20 +40,22 @@ type router struct {
 	grants    *grantTable
 }
 
-func newRouter(loop event.Loop, node *wire.Node, grants *grantTable) *router {
+func newRouter(loop event.Loop, node *wire.Node, spans *sharedSpans, grants *grantTable) *router {
 	r := &router{
 		loop:      loop,
 		cell:      node.Cell,
 		routes:    routing.NewTable(),
-		spans:     routing.NewSpanMap(),
+		spans:     spans,
 		ranges:    map[routing.Tag]*rangeState{},
 		peers:     rpc.NewPool(loop),
 		stores:    map[uint32]*storeClient{},
 		witnesses: map[uint32]*witnessClient{},
 		grants:    grants,
 	}
-	r.feed = &spanFeed{loop: loop, spans: r.spans}
-	r.finder = newRouteFinder(loop, r.spans, r.routes)
+	r.feed = &cellFeed{cells: &r.cells, spans: spans, isWatching: map[event.Conn]bool{}}
+	r.controllers = member.NewCaller(loop, func(cell uint32) []string { return r.cells.GetCell(cell).GetControllerAddresses() })
+	r.finder = &routeFinder{loop: loop, routes: r.routes, caller: r.controllers, lookupCounts: map[uint32]int{}}
+	r.loader = newSpanLoader(loop, spans, &r.cells, r.controllers, node.Cell)
 	r.sweeper = event.NewTrigger(loop, r.sweepRanges)
 	return r
 }
@@ -81,17 +88,22 @@ func (r *router) findRange(key []byte) *rangeState {
 	return state
 }
 
+// isOwnRange reports whether state, which may be nil, has a route in this cell that no replica has denied.
+func (r *router) isOwnRange(state *rangeState) bool {
+	return state != nil && state.cell == r.cell && !state.isDenied()
+}
+
 // findForeignCell returns the other cell that probably holds key, or nil. state is the result of
 // findRange. A local route overrules the span map until its replicas have denied it.
 func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {
-	if state != nil && state.cell == r.cell && !state.isDenied() {
+	if r.isOwnRange(state) {
 		return nil
 	}
-	if cell := r.spans.FindCell(key); cell != nil && cell.Id != r.cell {
+	if cell := r.cells.GetCell(r.spans.findCellID(key)); cell != nil && cell.Id != r.cell {
 		return cell
 	}
 	if state != nil && state.cell != r.cell {
-		return r.spans.GetCell(state.cell)
+		return r.cells.GetCell(state.cell)
 	}
 	return nil
 }
@@ -174,5 +186,5 @@ func (r *router) sweepRanges() {
 
 func (r *router) close() {
 	r.peers.Close()
-	r.finder.close()
+	r.controllers.Close()
 }

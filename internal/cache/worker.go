@@ -25,6 +25,7 @@ type worker struct {
 
 	entries *entryBatcher
 	router  *router
+	relay   *relay
 	poller  *poller
 	checker *checker
 	fetcher *fetcher
@@ -48,12 +49,12 @@ type worker struct {
 	valueBuffer []byte
 }
 
-func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, register func(cell uint32)) *worker {
+func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans *sharedSpans, register func(cell uint32)) *worker {
 	grants := newGrantTable(register)
 	w := &worker{
 		loop:           loop,
 		entries:        newEntryBatcher(loop, entries),
-		router:         newRouter(loop, config.Node, grants),
+		router:         newRouter(loop, config.Node, spans, grants),
 		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
 		checker:        newChecker(loop, grants),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
@@ -76,7 +77,7 @@ func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
 func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 	switch {
 	case message.GetWatchRouting() != nil:
-		w.router.feed.addWatcher(conn)
+		w.router.feed.addWatcher(conn, message.GetWatchRouting())
 	case message.CallId != 0:
 		w.handleRequest(conn, message)
 		if message.GetList() == nil && message.GetListGarbage() == nil { // The other operations copy what they need.
@@ -90,7 +91,7 @@ func (w *worker) HandleClose(conn event.Conn, _ error) { w.router.feed.removeWat
 
 func (w *worker) handleRequest(client replier, message *wire.Message) {
 	r := request{
-		client: client, callID: message.CallId, mayBeLost: message.MayBeLost,
+		client: client, callID: message.CallId, mayBeLost: message.MayBeLost, isIndirect: message.IsIndirect,
 		deadline: w.loop.Now() + rpc.GetTimeout(message), hopCount: message.HopCount,
 	}
 	if r.hopCount == 0 {

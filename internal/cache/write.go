@@ -11,7 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // write carries a Put or Delete to its range's leader. Every attempt has the same request hash, so
@@ -93,8 +92,8 @@ func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 }
 
 // forwardTo implements task. An attempt through another cell has the same identity and payload hash.
-func (w *write) forwardTo(peer *rpc.Peer) {
-	w.forwardMessage(peer, decodeWrite(&w.encoded, string(w.accountName), string(w.requestID)), w.finish)
+func (w *write) forwardTo(hop nextHop) {
+	w.forwardMessage(hop, decodeWrite(&w.encoded, string(w.accountName), string(w.requestID)), w.finish)
 }
 
 // startAttempt implements task.

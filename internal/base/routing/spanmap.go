@@ -2,8 +2,6 @@ package routing
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -14,9 +12,8 @@ const SpansPerUpdate = 2048
 // SpanMap maps keys to cells, and cells to their entry points. Updates may arrive in any order.
 // It is safe for concurrent readers while nothing updates or clones it.
 type SpanMap struct {
+	CellTable
 	spans intervalMap[spanOwner]
-	// cells is sorted by ID. It is replaced and never modified, so clones share it.
-	cells []*wire.Cell
 }
 
 type spanOwner struct {
@@ -28,7 +25,7 @@ type spanOwner struct {
 func NewSpanMap() *SpanMap { return &SpanMap{spans: newIntervalMap[spanOwner]()} }
 
 // Clone returns an independent copy in constant time.
-func (m *SpanMap) Clone() *SpanMap { return &SpanMap{spans: m.spans.clone(), cells: m.cells} }
+func (m *SpanMap) Clone() *SpanMap { return &SpanMap{spans: m.spans.clone(), CellTable: m.CellTable} }
 
 // Len returns the number of spans.
 func (m *SpanMap) Len() int { return m.spans.tree.Len() }
@@ -36,9 +33,7 @@ func (m *SpanMap) Len() int { return m.spans.tree.Len() }
 // Apply adds the spans and cells of update, which must not be modified afterwards, and reports
 // whether the map changed.
 func (m *SpanMap) Apply(update *wire.RoutingUpdate) (isChanged bool) {
-	for _, cell := range update.GetCells() {
-		isChanged = m.UpdateCell(cell) || isChanged
-	}
+	isChanged = m.UpdateCells(update.GetCells()...)
 	for _, span := range update.GetSpans() {
 		isChanged = m.UpdateSpan(span) || isChanged
 	}
@@ -48,24 +43,16 @@ func (m *SpanMap) Apply(update *wire.RoutingUpdate) (isChanged bool) {
 // UpdateSpan assigns to span's cell those of its keys that have no span of the same or a higher
 // generation, and reports whether there were any.
 func (m *SpanMap) UpdateSpan(span *wire.Span) bool {
-	update := interval[spanOwner]{span.StartKey, span.EndKey, spanOwner{span.Generation, span.Cell}}
-	isChanged, _ := m.spans.overlay(update, func(existing spanOwner) bool { return existing.generation < span.Generation })
+	return overlaySpan(m.spans, interval[spanOwner]{span.StartKey, span.EndKey, spanOwner{span.Generation, span.Cell}})
+}
+
+func overlaySpan(spans intervalMap[spanOwner], span interval[spanOwner]) (isChanged bool) {
+	isChanged, _ = spans.overlay(span, func(existing spanOwner) bool { return existing.generation < span.value.generation })
 	return isChanged
 }
 
-// UpdateCell adds cell unless the same or a higher version is known, and reports whether it did.
-func (m *SpanMap) UpdateCell(cell *wire.Cell) bool {
-	index, isKnown := m.searchCell(cell.Id)
-	if isKnown && m.cells[index].Version >= cell.Version {
-		return false
-	}
-	m.cells = slices.Clone(m.cells)
-	if isKnown {
-		m.cells[index] = cell
-	} else {
-		m.cells = slices.Insert(m.cells, index, cell)
-	}
-	return true
+func encodeSpan(span interval[spanOwner]) *wire.Span {
+	return &wire.Span{StartKey: span.start, EndKey: span.end, Cell: span.value.cell, Generation: span.value.generation}
 }
 
 // FindCellID returns the ID of the cell that holds key, or 0 if no span contains it.
@@ -80,29 +67,14 @@ func (m *SpanMap) FindCellIDBefore(key []byte) uint32 {
 	return span.value.cell
 }
 
-// FindCell returns the cell that holds key, or nil if the span or its cell is unknown.
-func (m *SpanMap) FindCell(key []byte) *wire.Cell { return m.GetCell(m.FindCellID(key)) }
-
-// GetCell returns the cell with the given ID, or nil.
-func (m *SpanMap) GetCell(id uint32) *wire.Cell {
-	if index, isKnown := m.searchCell(id); isKnown {
-		return m.cells[index]
-	}
-	return nil
-}
-
-// Cells returns all cells in ID order. The caller must not modify the slice.
-func (m *SpanMap) Cells() []*wire.Cell { return m.cells }
-
-func (m *SpanMap) searchCell(id uint32) (index int, isKnown bool) {
-	return slices.BinarySearchFunc(m.cells, id, func(cell *wire.Cell, id uint32) int { return cmp.Compare(cell.Id, id) })
-}
+// GetSnapshot returns all spans, or none if they exceed MaxSnapshotBytes.
+func (m *SpanMap) GetSnapshot() []*wire.Span { return getSnapshot(m.spans) }
 
 // Ascend visits the spans that end after from, in key order, until visit returns false. visit
 // must not update the map.
 func (m *SpanMap) Ascend(from []byte, visit func(*wire.Span) bool) {
 	m.spans.ascend(from, func(span interval[spanOwner]) bool {
-		return visit(&wire.Span{StartKey: span.start, EndKey: span.end, Cell: span.value.cell, Generation: span.value.generation})
+		return visit(encodeSpan(span))
 	})
 }
 

@@ -120,9 +120,9 @@ func TestSpanMapExportRebuildsTheMap(t *testing.T) {
 		require.True(t, copied.Apply(update))
 	}
 	for index := range spanCount {
-		require.EqualValues(t, 1+index%2, copied.FindCell(getKey(index)).Id)
+		require.EqualValues(t, 1+index%2, copied.FindCellID(getKey(index)))
 	}
-	require.Nil(t, copied.FindCell(getKey(spanCount)))
+	require.Zero(t, copied.FindCellID(getKey(spanCount)))
 	require.EqualValues(t, 5, copied.GetCell(2).Version)
 }
 

@@ -18,6 +18,7 @@ import (
 const (
 	DefaultMaxBatchDelay  = 8 * time.Millisecond
 	DefaultMaxOutstanding = 1 << 16
+	DefaultMaxDirectCells = 128
 )
 
 const (
@@ -45,6 +46,9 @@ type Config struct {
 	// MaxOutstanding is the number of unfinished operations at which new ones fail with
 	// RESOURCE_EXHAUSTED.
 	MaxOutstanding int
+	// MaxDirectCells is the number of cells to whose caches the client connects. One of them forwards
+	// its requests for the other cells.
+	MaxDirectCells int
 	// GetRank selects the cache at which a Get starts, in the key's order of the cell's caches. The
 	// key's writes go through rank 0.
 	GetRank int
@@ -91,16 +95,16 @@ func New(loop event.Loop, config Config) *Client {
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
-	c.router = newRouter(loop, seeds, func(address string) *cacheConn {
+	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
 		return newCacheConn(loop, address, c.handleReply)
 	})
 	c.watcher = startRoutingWatcher(loop, c.router, config.Rediscover, cmp.Or(config.Logger, slog.Default()))
 	return c
 }
 
-// IsReady reports whether the client has received the whole routing map. Until then, operations
+// IsReady reports whether the client has received the list of cells. Until then, operations
 // go to the configured caches, which forward them.
-func (c *Client) IsReady() bool { return c.watcher.hasCompleted }
+func (c *Client) IsReady() bool { return c.watcher.isReady }
 
 // GetRoutingError returns why the last connection for routing updates failed, or nil.
 func (c *Client) GetRoutingError() error { return c.watcher.lastError }

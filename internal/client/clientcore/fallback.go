@@ -25,7 +25,7 @@ func (r *router) tryBypassCell(cell uint32) bool {
 	now := r.loop.Now()
 	if _, isBypassed := r.bypassedAt[cell]; !isBypassed {
 		maps.DeleteFunc(r.bypassedAt, func(_ uint32, usedAt time.Duration) bool { return now-usedAt > bypassLifetime })
-		if len(r.bypassedAt) >= max(1, len(r.spans.Cells())/cellsPerBypass) {
+		if len(r.bypassedAt) >= max(1, len(r.cells.Cells())/cellsPerBypass) {
 			return false
 		}
 	}
@@ -36,7 +36,7 @@ func (r *router) tryBypassCell(cell uint32) bool {
 // findFallbackCache returns a responsive cache of the cells that follow o's cell, or nil. The key
 // and the rank choose where the search starts, so all clients agree on a key's cache, and a retry takes another.
 func (r *router) findFallbackCache(o *cacheOrder) *cacheConn {
-	cells := r.spans.Cells()
+	cells := r.cells.Cells()
 	if index := slices.IndexFunc(cells, func(cell *wire.Cell) bool { return cell.Id == o.cell }); index >= 0 {
 		count := uint64(min(fallbackCellCount, len(cells)-1))
 		for offset := range count {

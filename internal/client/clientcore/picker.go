@@ -28,7 +28,7 @@ func (o *cacheOrder) skipCache(cache *cacheConn, sentAt time.Duration) {
 // pickCache returns the first that exists of: a healthy cache of the cell, a responsive one, a
 // responsive one of another cell if that is permitted, and the cache of o's rank.
 func (r *router) pickCache(o *cacheOrder) *cacheConn {
-	listed := r.spans.GetCell(o.cell).GetCacheAddresses()
+	listed := r.cells.GetCell(o.cell).GetCacheAddresses()
 	if cache := r.findHealthyCache(listed, o); cache != nil {
 		return cache
 	}

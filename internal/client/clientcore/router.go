@@ -11,13 +11,19 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// router chooses the cache for an operation: key to cell by the span map, and cell to cache by
-// rendezvous hashing. Any cache can answer for any key, so a stale map costs only time.
+// maxSpanBytes bounds the memory of a client's spans.
+const maxSpanBytes = 32 << 20
+
+// router chooses the cache for an operation: key to cell by the spans, and cell to cache by
+// rendezvous hashing. Any cache can answer for any key, and one that forwards a request sends the
+// key's span. So a stale or missing span costs one hop, once.
 type router struct {
 	loop event.Loop
-	// seeds are the caches at the configured addresses. They serve the keys for which spans lists no cache.
+	// seeds are the caches at the configured addresses. They serve the keys of a cell without caches.
 	seeds   []string
-	spans   *routing.SpanMap
+	cells   routing.CellTable
+	spans   *routing.SpanCache
+	home    homeCell
 	hotKeys hotKeyDetector
 	// bypassedAt holds, for the silent cells whose operations go to other cells, when one last did.
 	bypassedAt map[uint32]time.Duration
@@ -30,9 +36,10 @@ type router struct {
 	keyBuffer []byte
 }
 
-func newRouter(loop event.Loop, seeds []string, newCache func(address string) *cacheConn) *router {
+func newRouter(loop event.Loop, seeds []string, directCellCount int, newCache func(address string) *cacheConn) *router {
 	return &router{
-		loop: loop, seeds: seeds, spans: routing.NewSpanMap(), bypassedAt: map[uint32]time.Duration{},
+		loop: loop, seeds: seeds, spans: routing.NewSpanCache(maxSpanBytes), bypassedAt: map[uint32]time.Duration{},
+		home:     homeCell{seed: loop.Rand().Uint64(), directCellCount: directCellCount},
 		newCache: newCache, cachesByAddress: map[string]*cacheConn{},
 	}
 }
@@ -41,6 +48,9 @@ func newRouter(loop event.Loop, seeds []string, newCache func(address string) *c
 func (r *router) locateKey(o *Operation, bucket, key string) {
 	r.keyBuffer = keys.Append(r.keyBuffer[:0], bucket, key)
 	o.cell, o.keyHash = r.spans.FindCellID(r.keyBuffer), keys.Hash(r.keyBuffer)
+	if o.cell == 0 || !r.home.isDirect(o.cell) {
+		o.cell, o.message.IsIndirect = r.home.id, o.cell != 0
+	}
 }
 
 // spreadHotKey records the read o, and gives it a random rank if its key is hot.
@@ -53,7 +63,7 @@ func (r *router) spreadHotKey(o *Operation) {
 // getKnownAddresses yields the caches of all cells, then the seeds. An address may repeat.
 func (r *router) getKnownAddresses() iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for _, cell := range r.spans.Cells() {
+		for _, cell := range r.cells.Cells() {
 			for _, address := range cell.CacheAddresses {
 				if !yield(address) {
 					return
@@ -65,7 +75,7 @@ func (r *router) getKnownAddresses() iter.Seq[string] {
 }
 
 func (r *router) getCellAddresses(cell uint32) []string {
-	if addresses := r.spans.GetCell(cell).GetCacheAddresses(); len(addresses) > 0 {
+	if addresses := r.cells.GetCell(cell).GetCacheAddresses(); len(addresses) > 0 {
 		return addresses
 	}
 	return r.seeds
@@ -75,6 +85,7 @@ func (r *router) getCache(address string) *cacheConn {
 	cache := r.cachesByAddress[address]
 	if cache == nil {
 		cache = r.newCache(address)
+		cache.peer.OnMessage = func(message *wire.Message) { r.applyUpdate(message.GetRoutingUpdate()) }
 		r.cachesByAddress[address] = cache
 		r.caches = append(r.caches, cache)
 	}
@@ -82,7 +93,9 @@ func (r *router) getCache(address string) *cacheConn {
 }
 
 func (r *router) applyUpdate(update *wire.RoutingUpdate) {
-	if r.spans.Apply(update) && len(update.Cells) > 0 {
+	r.spans.AddSpans(update.GetSpans())
+	if r.cells.UpdateCells(update.GetCells()...) {
+		r.home.chooseCell(r.cells.Cells())
 		r.removeUnlistedCaches()
 	}
 }

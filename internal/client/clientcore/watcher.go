@@ -20,8 +20,9 @@ const warningInterval = 10 * time.Second
 
 var errWatchTimeout = errors.New("no routing update or ping response in time")
 
-// routingWatcher keeps a router current from one cache, and moves to another when that one fails.
-// It has its own connection, so that a large map does not delay operations.
+// routingWatcher keeps a router's cells current from one cache, and moves to another when that one
+// fails. All clients may have the same few seeds, so it asks a seed only for the cells, and then
+// watches a random cache, which also sends the spans of a small cluster.
 type routingWatcher struct {
 	loop   event.Loop
 	router *router
@@ -36,19 +37,21 @@ type routingWatcher struct {
 	address string
 	// nextIndex rotates over the known addresses, from a random start that spreads clients.
 	nextIndex int
-	// isComplete is set once conn has delivered the whole map, and hasCompleted once any has.
-	isComplete, hasCompleted bool
+	// isAtSeed is set if conn is to a seed, and isComplete once conn has delivered all cells.
+	isAtSeed, isComplete bool
+	// isReady is set once the router has the cells, and the first request for spans has ended.
+	isReady bool
 	// hasReceived is set if a message has arrived on conn since the last check.
 	hasReceived bool
 	isPinging   bool
-	// failureCount counts the connections that have failed since the map was last complete.
+	// failureCount counts the connections that have failed since a watch last succeeded.
 	failureCount int
 	lastError    error
 	isClosed     bool
 }
 
 func startRoutingWatcher(loop event.Loop, router *router, rediscover func() ([]string, error), logger *slog.Logger) *routingWatcher {
-	w := &routingWatcher{loop: loop, router: router, rediscover: rediscover, logger: logger, nextIndex: loop.Rand().IntN(1 << 20)}
+	w := &routingWatcher{loop: loop, router: router, rediscover: rediscover, logger: logger, hasFreshSeeds: true, nextIndex: loop.Rand().IntN(1 << 20)}
 	w.connect()
 	return w
 }
@@ -57,9 +60,10 @@ func (w *routingWatcher) connect() {
 	if w.isClosed {
 		return
 	}
+	w.isAtSeed = w.hasFreshSeeds
 	w.address = w.takeNextAddress()
 	conn := w.loop.Dial(w.address, event.AnyNode, w)
-	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{}}})
+	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{IncludesSpans: !w.isAtSeed}}})
 	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
 	// The interval grows with failures, in case handshakes are slow because the caches are busy.
 	event.Every(w.loop, watchCheckInterval*time.Duration(min(1+w.failureCount, 5)), func() bool {
@@ -112,18 +116,23 @@ func (w *routingWatcher) checkProgress() {
 	}
 }
 
-func (w *routingWatcher) HandleMessage(_ event.Conn, message *wire.Message) {
+func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 	w.hasReceived = true
-	if update := message.GetRoutingUpdate(); update != nil {
-		w.router.applyUpdate(update)
-		if update.IsComplete {
-			w.isComplete, w.hasCompleted, w.failureCount, w.lastError = true, true, 0, nil
-		}
+	update := message.GetRoutingUpdate()
+	w.router.applyUpdate(update)
+	switch {
+	case !update.GetIsComplete():
+	case w.isAtSeed && len(w.router.cells.Cells()) > 1:
+		conn.Close()
+		w.connect()
+	default:
+		w.isComplete, w.isReady, w.failureCount, w.lastError = true, true, 0, nil
 	}
 }
 
 func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 	w.conn, w.lastError = nil, fmt.Errorf("watch routing at %s: %w", w.address, err)
+	w.isReady = w.isReady || len(w.router.cells.Cells()) > 0
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
 	if w.failureCount++; w.failureCount%2 == 1 { // Every other attempt remains for the caches in the map.
 		w.refreshSeeds()

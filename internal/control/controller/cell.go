@@ -92,6 +92,8 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		c.handleHeartbeat(r, body.Heartbeat)
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
+	case *wire.Control_LookupSpans:
+		c.directory.handleLookupSpans(r, body.LookupSpans)
 	case *wire.Control_LookupRange:
 		c.ranges.handleLookup(r, body.LookupRange)
 	default:

@@ -30,7 +30,7 @@ func newDirectory() *directory {
 func (d *directory) merge(update *wire.RoutingUpdate) (change *wire.RoutingUpdate, records []systemrange.Record) {
 	change = &wire.RoutingUpdate{}
 	for _, cell := range update.GetCells() {
-		if d.UpdateCell(cell) {
+		if d.UpdateCells(cell) {
 			change.Cells = append(change.Cells, cell)
 			records = append(records, newRecord(newNumberKey(cellPrefix, uint64(cell.Id)), cell))
 		}
@@ -106,6 +106,17 @@ func (d *directory) handleListCells(r request, query *wire.ListCells) {
 		response.Cells = append(response.Cells, cell.Id)
 	}
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListCells{ListCells: response}})
+}
+
+func (d *directory) handleLookupSpans(r request, lookup *wire.LookupSpans) {
+	update := &wire.RoutingUpdate{}
+	for _, key := range lookup.GetKeys() {
+		d.Ascend(key, func(span *wire.Span) bool {
+			update.Spans = append(update.Spans, span)
+			return false
+		})
+	}
+	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_LookupSpans{LookupSpans: update}})
 }
 
 func newSpan(d *wire.Descriptor) *wire.Span {

@@ -30,9 +30,9 @@ type feed struct {
 
 type subscriber struct {
 	conn event.Conn
-	// Each key is where the full synchronization continues, or nil once that part has been sent.
-	nextRouteKey, nextSpanKey []byte
-	isSynchronized            bool
+	// nextRouteKey is where the full synchronization continues, or nil once all routes have been sent.
+	nextRouteKey   []byte
+	isSynchronized bool
 }
 
 func newFeed(c *cellController) *feed {
@@ -43,9 +43,7 @@ func newFeed(c *cellController) *feed {
 
 func (f *feed) subscribe(conn event.Conn) {
 	if !slices.ContainsFunc(f.subscribers, func(s *subscriber) bool { return s.conn == conn }) {
-		f.subscribers = append(f.subscribers, &subscriber{
-			conn: conn, nextRouteKey: []byte(keys.UserStart), nextSpanKey: []byte(keys.UserStart),
-		})
+		f.subscribers = append(f.subscribers, &subscriber{conn: conn, nextRouteKey: []byte(keys.UserStart)})
 		f.resumeSynchronization()
 	}
 }
@@ -121,13 +119,11 @@ func (f *feed) getNextChunk(s *subscriber) *wire.RoutingUpdate {
 	switch {
 	case s.nextRouteKey != nil:
 		update.Routes, s.nextRouteKey = c.ranges.routes.Export(s.nextRouteKey, routesPerUpdate)
-	case s.nextSpanKey != nil:
-		update.Spans, s.nextSpanKey = c.directory.ExportSpans(s.nextSpanKey)
 	case f.isWaitingForReports():
 		return nil
 	default:
 		f.sendDelta()
-		update.Cells, update.IsComplete = c.directory.Cells(), true
+		update.Cells, update.Spans, update.IsComplete = c.directory.Cells(), c.directory.GetSnapshot(), true
 		s.isSynchronized = true
 	}
 	return update

@@ -127,7 +127,7 @@ func TestCacheReceivesTheWholeTableInChunksAndThenDeltas(t *testing.T) {
 			if update.IsComplete {
 				completeCount++
 				require.Equal(t, 251, table.Len())
-				require.NotNil(t, spans.FindCell([]byte("bucket")))
+				require.NotNil(t, spans.GetCell(spans.FindCellID([]byte("bucket"))))
 			}
 		}
 		return true

@@ -116,7 +116,7 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 	case cellPrefix:
 		cell := &wire.Cell{}
 		err = cell.UnmarshalVT(record.Value)
-		s.directory.UpdateCell(cell)
+		s.directory.UpdateCells(cell)
 	case spanPrefix:
 		span := &wire.Span{}
 		err = span.UnmarshalVTUnsafe(record.Value)

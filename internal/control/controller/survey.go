@@ -58,7 +58,7 @@ func (s *Survey) AddHint(hint *wire.Node) {
 
 // AddCell adds the directory's record of any cell.
 func (s *Survey) AddCell(record *wire.Cell) {
-	if s.directory.UpdateCell(record); record.Id != s.cell {
+	if s.directory.UpdateCells(record); record.Id != s.cell {
 		return
 	}
 	s.addHints(wire.NodeRole_NODE_ROLE_STORE, record.ControllerAddresses)

@@ -189,10 +189,12 @@ func (x *ListReply) GetNextPageToken() string {
 	return ""
 }
 
-// WatchRouting has no reply. The cache sends RoutingUpdate messages with all spans and cells,
-// then deltas, until the connection closes.
+// WatchRouting has no reply. The cache sends a RoutingUpdate with all cells, and then their changes,
+// until the connection closes.
 type WatchRouting struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first update also has the spans that the cache knows, if they are few.
+	IncludesSpans bool `protobuf:"varint,1,opt,name=includes_spans,json=includesSpans,proto3" json:"includes_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (*WatchRouting) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_client_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *WatchRouting) GetIncludesSpans() bool {
+	if x != nil {
+		return x.IncludesSpans
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_client_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_client_proto_rawDesc = "" +
@@ -243,8 +252,9 @@ const file_zephyr_wire_v1_client_proto_rawDesc = "" +
 	"\bprevious\x18\x03 \x01(\fR\bprevious\"I\n" +
 	"\tListReply\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x0e\n" +
-	"\fWatchRoutingB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"5\n" +
+	"\fWatchRouting\x12%\n" +
+	"\x0eincludes_spans\x18\x01 \x01(\bR\rincludesSpansB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_client_proto_rawDescOnce sync.Once

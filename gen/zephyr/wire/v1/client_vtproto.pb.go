@@ -92,6 +92,7 @@ func (m *WatchRouting) CloneVT() *WatchRouting {
 		return (*WatchRouting)(nil)
 	}
 	r := new(WatchRouting)
+	r.IncludesSpans = m.IncludesSpans
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -176,6 +177,9 @@ func (this *WatchRouting) EqualVT(that *WatchRouting) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IncludesSpans != that.IncludesSpans {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -365,6 +369,16 @@ func (m *WatchRouting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesSpans {
+		i--
+		if m.IncludesSpans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -429,6 +443,9 @@ func (m *WatchRouting) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IncludesSpans {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -807,6 +824,26 @@ func (m *WatchRouting) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: WatchRouting: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1198,6 +1235,26 @@ func (m *WatchRouting) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: WatchRouting: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,6 +94,7 @@ type Control struct {
 	//	*Control_ImportRange
 	//	*Control_LookupRange
 	//	*Control_RetireNode
+	//	*Control_LookupSpans
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -251,6 +252,15 @@ func (x *Control) GetRetireNode() *RetireNode {
 	return nil
 }
 
+func (x *Control) GetLookupSpans() *LookupSpans {
+	if x != nil {
+		if x, ok := x.Body.(*Control_LookupSpans); ok {
+			return x.LookupSpans
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -305,6 +315,10 @@ type Control_RetireNode struct {
 	RetireNode *RetireNode `protobuf:"bytes,13,opt,name=retire_node,json=retireNode,proto3,oneof"`
 }
 
+type Control_LookupSpans struct {
+	LookupSpans *LookupSpans `protobuf:"bytes,14,opt,name=lookup_spans,json=lookupSpans,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -329,6 +343,8 @@ func (*Control_LookupRange) isControl_Body() {}
 
 func (*Control_RetireNode) isControl_Body() {}
 
+func (*Control_LookupSpans) isControl_Body() {}
+
 type ControlResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -345,6 +361,7 @@ type ControlResponse struct {
 	//	*ControlResponse_ImportRange
 	//	*ControlResponse_LookupRange
 	//	*ControlResponse_RosterChange
+	//	*ControlResponse_LookupSpans
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,6 +512,15 @@ func (x *ControlResponse) GetRosterChange() *RosterChange {
 	return nil
 }
 
+func (x *ControlResponse) GetLookupSpans() *RoutingUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_LookupSpans); ok {
+			return x.LookupSpans
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -548,6 +574,10 @@ type ControlResponse_RosterChange struct {
 	RosterChange *RosterChange `protobuf:"bytes,20,opt,name=roster_change,json=rosterChange,proto3,oneof"`
 }
 
+type ControlResponse_LookupSpans struct {
+	LookupSpans *RoutingUpdate `protobuf:"bytes,14,opt,name=lookup_spans,json=lookupSpans,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -571,6 +601,8 @@ func (*ControlResponse_ImportRange) isControlResponse_Body() {}
 func (*ControlResponse_LookupRange) isControlResponse_Body() {}
 
 func (*ControlResponse_RosterChange) isControlResponse_Body() {}
+
+func (*ControlResponse_LookupSpans) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -1846,6 +1878,51 @@ func (x *LookupRange) GetIsBefore() bool {
 	return false
 }
 
+// LookupSpans asks any cell's controller for the spans of its directory that contain the keys.
+type LookupSpans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupSpans) Reset() {
+	*x = LookupSpans{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupSpans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupSpans) ProtoMessage() {}
+
+func (x *LookupSpans) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
+func (*LookupSpans) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LookupSpans) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // CellReport is all that the root controller sees of a cell. It also polls the directory.
 type CellReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1867,7 +1944,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1956,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1969,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -1963,7 +2040,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2052,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2065,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2059,7 +2136,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2148,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2161,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2151,7 +2228,7 @@ type ImportRange struct {
 
 func (x *ImportRange) Reset() {
 	*x = ImportRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2240,7 @@ func (x *ImportRange) String() string {
 func (*ImportRange) ProtoMessage() {}
 
 func (x *ImportRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2253,7 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
 func (*ImportRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportRange) GetLoad() *RangeLoad {
@@ -2226,7 +2303,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2315,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2328,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2324,7 +2401,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2413,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2426,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -2387,7 +2464,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2476,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2489,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2457,7 +2534,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2546,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2559,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2531,7 +2608,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2620,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2633,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2577,7 +2654,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xe8\x05\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xaa\x06\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -2597,8 +2674,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fimport_range\x18\v \x01(\v2\x1b.zephyr.wire.v1.ImportRangeH\x00R\vimportRange\x12@\n" +
 	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRange\x12=\n" +
 	"\vretire_node\x18\r \x01(\v2\x1a.zephyr.wire.v1.RetireNodeH\x00R\n" +
-	"retireNodeB\x06\n" +
-	"\x04body\"\x81\x06\n" +
+	"retireNode\x12@\n" +
+	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpansB\x06\n" +
+	"\x04body\"\xc5\x06\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -2616,7 +2694,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fimport_range\x18\n" +
 	" \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vimportRange\x12:\n" +
 	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRange\x12C\n" +
-	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChangeB\x06\n" +
+	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChange\x12B\n" +
+	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpansB\x06\n" +
 	"\x04body\"\xc7\x01\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -2728,7 +2807,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"<\n" +
 	"\vLookupRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
-	"\tis_before\x18\x02 \x01(\bR\bisBefore\"\xaf\x02\n" +
+	"\tis_before\x18\x02 \x01(\bR\bisBefore\"!\n" +
+	"\vLookupSpans\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xaf\x02\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -2819,7 +2900,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -2840,100 +2921,103 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*ListRangesResponse)(nil),   // 16: zephyr.wire.v1.ListRangesResponse
 	(*RetireNode)(nil),           // 17: zephyr.wire.v1.RetireNode
 	(*LookupRange)(nil),          // 18: zephyr.wire.v1.LookupRange
-	(*CellReport)(nil),           // 19: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),   // 20: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),            // 21: zephyr.wire.v1.CellUsage
-	(*ImportRange)(nil),          // 22: zephyr.wire.v1.ImportRange
-	(*MembershipRecord)(nil),     // 23: zephyr.wire.v1.MembershipRecord
-	(*DrainOrder)(nil),           // 24: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 25: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 26: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 27: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 28: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 29: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 30: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 31: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 32: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 33: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 34: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 35: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 36: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 37: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 38: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 39: zephyr.wire.v1.Route
-	(*Bootstrap)(nil),            // 40: zephyr.wire.v1.Bootstrap
-	(*Mark)(nil),                 // 41: zephyr.wire.v1.Mark
-	(*Roster)(nil),               // 42: zephyr.wire.v1.Roster
-	(*v1.NamedLoad)(nil),         // 43: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 44: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 45: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 46: zephyr.wire.v1.Span
-	(*RoutingUpdate)(nil),        // 47: zephyr.wire.v1.RoutingUpdate
-	(*Descriptor)(nil),           // 48: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 49: zephyr.wire.v1.CellState
+	(*LookupSpans)(nil),          // 19: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),           // 20: zephyr.wire.v1.CellReport
+	(*CellReportResponse)(nil),   // 21: zephyr.wire.v1.CellReportResponse
+	(*CellUsage)(nil),            // 22: zephyr.wire.v1.CellUsage
+	(*ImportRange)(nil),          // 23: zephyr.wire.v1.ImportRange
+	(*MembershipRecord)(nil),     // 24: zephyr.wire.v1.MembershipRecord
+	(*DrainOrder)(nil),           // 25: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 26: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 27: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 28: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 29: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 30: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 31: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 32: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 33: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 34: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 35: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 36: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 37: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 38: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 39: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 40: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 41: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 42: zephyr.wire.v1.Bootstrap
+	(*Mark)(nil),                 // 43: zephyr.wire.v1.Mark
+	(*Roster)(nil),               // 44: zephyr.wire.v1.Roster
+	(*v1.NamedLoad)(nil),         // 45: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 46: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 47: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 48: zephyr.wire.v1.Span
+	(*Descriptor)(nil),           // 49: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 50: zephyr.wire.v1.CellState
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	28, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	29, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	29, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	30, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	31, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	32, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	19, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	22, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	30, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	31, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	32, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	33, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	23, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
 	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	8,  // 12: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	33, // 13: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	14, // 14: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	16, // 15: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	34, // 16: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	35, // 17: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	36, // 18: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	37, // 19: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	20, // 20: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	38, // 21: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
-	39, // 22: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 23: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	0,  // 24: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 25: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	40, // 26: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	5,  // 27: zephyr.wire.v1.Identity.store_marks:type_name -> zephyr.wire.v1.StoreMark
-	41, // 28: zephyr.wire.v1.StoreMark.mark:type_name -> zephyr.wire.v1.Mark
-	3,  // 29: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	10, // 30: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	12, // 31: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	42, // 32: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	21, // 33: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	9,  // 34: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	39, // 35: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 36: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	43, // 37: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	43, // 38: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	44, // 39: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	45, // 40: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	44, // 41: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	21, // 42: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	46, // 43: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	47, // 44: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	21, // 45: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	21, // 46: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
-	48, // 47: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 48: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	21, // 49: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	21, // 50: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
-	26, // 51: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	25, // 52: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	24, // 53: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	49, // 54: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	3,  // 55: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	8,  // 13: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	34, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	14, // 15: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	16, // 16: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	35, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	36, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	37, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	38, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	21, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	39, // 22: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	40, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 24: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	41, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	0,  // 26: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 27: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	42, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	5,  // 29: zephyr.wire.v1.Identity.store_marks:type_name -> zephyr.wire.v1.StoreMark
+	43, // 30: zephyr.wire.v1.StoreMark.mark:type_name -> zephyr.wire.v1.Mark
+	3,  // 31: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	10, // 32: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	12, // 33: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	44, // 34: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	22, // 35: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	9,  // 36: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	40, // 37: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	11, // 38: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	45, // 39: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	45, // 40: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	46, // 41: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	47, // 42: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	46, // 43: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	22, // 44: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	48, // 45: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	41, // 46: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	22, // 47: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	22, // 48: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	49, // 49: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 50: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	22, // 51: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
+	22, // 52: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 53: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	26, // 54: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	25, // 55: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	50, // 56: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	3,  // 57: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -2957,6 +3041,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_ImportRange)(nil),
 		(*Control_LookupRange)(nil),
 		(*Control_RetireNode)(nil),
+		(*Control_LookupSpans)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -2971,6 +3056,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_ImportRange)(nil),
 		(*ControlResponse_LookupRange)(nil),
 		(*ControlResponse_RosterChange)(nil),
+		(*ControlResponse_LookupSpans)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2978,7 +3064,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

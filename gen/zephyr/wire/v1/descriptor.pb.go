@@ -725,7 +725,7 @@ type RoutingUpdate struct {
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	Spans  []*Span  `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Cells  []*Cell  `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
-	// Set once the receiver has been sent everything that the sender knows.
+	// Set on the update that completes the routes and cells of a subscription. It has all spans or none.
 	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -74,7 +74,10 @@ type Message struct {
 	HopCount uint32 `protobuf:"varint,31,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	// The caller repeats this call if no reply comes, so the call and its reply, which echoes the
 	// field, may be lost or reordered.
-	MayBeLost     bool `protobuf:"varint,32,opt,name=may_be_lost,json=mayBeLost,proto3" json:"may_be_lost,omitempty"`
+	MayBeLost bool `protobuf:"varint,32,opt,name=may_be_lost,json=mayBeLost,proto3" json:"may_be_lost,omitempty"`
+	// On a client request: the client knows that another cell holds the key. Otherwise a cache that
+	// forwards the request sends it a RoutingUpdate with the key's span.
+	IsIndirect    bool `protobuf:"varint,33,opt,name=is_indirect,json=isIndirect,proto3" json:"is_indirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +462,13 @@ func (x *Message) GetMayBeLost() bool {
 	return false
 }
 
+func (x *Message) GetIsIndirect() bool {
+	if x != nil {
+		return x.IsIndirect
+	}
+	return false
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -714,7 +724,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xfa\x12\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x9b\x13\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -760,7 +770,9 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\vack_garbage\x18* \x01(\v2\x1c.zephyr.v1.AckGarbageRequestH\x00R\n" +
 	"ackGarbage\x12\x1b\n" +
 	"\thop_count\x18\x1f \x01(\rR\bhopCount\x12\x1e\n" +
-	"\vmay_be_lost\x18  \x01(\bR\tmayBeLostB\x06\n" +
+	"\vmay_be_lost\x18  \x01(\bR\tmayBeLost\x12\x1f\n" +
+	"\vis_indirect\x18! \x01(\bR\n" +
+	"isIndirectB\x06\n" +
 	"\x04body\"\x06\n" +
 	"\x04PingB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 

@@ -29,6 +29,7 @@ func (m *Message) CloneVT() *Message {
 	r.TimeoutMilliseconds = m.TimeoutMilliseconds
 	r.HopCount = m.HopCount
 	r.MayBeLost = m.MayBeLost
+	r.IsIndirect = m.IsIndirect
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isMessage_Body }).CloneVT()
 	}
@@ -448,6 +449,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.MayBeLost != that.MayBeLost {
+		return false
+	}
+	if this.IsIndirect != that.IsIndirect {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1428,6 +1432,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsIndirect {
+		i--
+		if m.IsIndirect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.MayBeLost {
 		i--
 		if m.MayBeLost {
@@ -2317,6 +2333,9 @@ func (m *Message) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HopCount))
 	}
 	if m.MayBeLost {
+		n += 3
+	}
+	if m.IsIndirect {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4135,6 +4154,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeLost = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIndirect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIndirect = bool(v != 0)
 		case 34:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryStatus", wireType)
@@ -5877,6 +5916,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeLost = bool(v != 0)
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIndirect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIndirect = bool(v != 0)
 		case 34:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryStatus", wireType)
