@@ -56,6 +56,8 @@ type conn struct {
 	heldMessages []*wire.Message
 
 	unflushed []segment
+	// queuedPacketCount counts the flushed packets that wait for the Machine of either end.
+	queuedPacketCount int
 	// flow holds the flushed segments that wait for bandwidth.
 	flow flow
 	// inFlight is in order of arrival. While it is not empty, either a call of deliverSegments is
@@ -148,6 +150,10 @@ func (c *conn) flush() {
 	if len(c.unflushed) == 0 {
 		return
 	}
+	if c.loop.process.machine != nil || c.getRemoteMachine() != nil {
+		c.sendPacket()
+		return
+	}
 	if transmitter := &c.link.transmitter; transmitter.isImmediate(&c.flow) {
 		c.propagate(c.unflushed...)
 	} else {
@@ -234,6 +240,7 @@ func (c *conn) receive(frame []byte) {
 	c.enqueueEvent(func() {
 		if !c.isClosed {
 			c.recordDelivery()
+			c.loop.messageCount++
 			c.handler.HandleMessage(c, decodeFrame(&c.loop.decoder, frame))
 		}
 	})

@@ -14,7 +14,7 @@ import (
 // wakeDelay passes between a task becoming ready and its iteration, so that tasks form batches.
 var wakeDelay = Interval{time.Microsecond, 30 * time.Microsecond}
 
-// Loop is one event loop of a process. An iteration takes no virtual time.
+// Loop is one event loop of a process. An iteration takes no virtual time, unless the process has a [Machine].
 type Loop struct {
 	process  *Process
 	random   *rand.Rand
@@ -22,6 +22,9 @@ type Loop struct {
 	decoder  rpc.Decoder
 	identity event.Identity
 	intake   intake
+	// core is nil without a Machine. messageCount counts the messages of this iteration.
+	core         *processor
+	messageCount int
 
 	tasks      []func()
 	spareTasks []func()
@@ -148,16 +151,24 @@ func (l *Loop) runIteration() {
 	for i := 0; i < len(l.deferred) && !p.isCrashed; i++ {
 		l.deferred[i]()
 	}
-	for _, c := range l.dirtyConns {
-		c.flush()
-	}
 	l.intake.finishIteration(l.Now())
 	clear(tasks)
 	clear(l.deferred)
+	l.spareTasks, l.deferred = tasks[:0], l.deferred[:0]
+	if m := p.machine; m != nil {
+		l.core.runJob(m.IterationTime+m.MessageTime*time.Duration(l.messageCount), l.finishIteration)
+	} else {
+		l.finishIteration()
+	}
+}
+
+func (l *Loop) finishIteration() {
+	for _, c := range l.dirtyConns {
+		c.flush()
+	}
 	clear(l.dirtyConns)
-	l.spareTasks, l.deferred, l.dirtyConns = tasks[:0], l.deferred[:0], l.dirtyConns[:0]
-	l.isScheduled = false
-	if len(l.tasks) > 0 {
+	l.dirtyConns, l.messageCount, l.isScheduled = l.dirtyConns[:0], 0, false
+	if len(l.tasks)+len(l.deferred) > 0 {
 		l.scheduleIteration()
 	}
 }

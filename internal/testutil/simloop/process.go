@@ -24,6 +24,8 @@ type Process struct {
 	loops      []*Loop
 	// conns holds the open connections of all loops, oldest first.
 	conns []*conn
+	// machine is nil for a process without costs.
+	machine *machine
 
 	isCrashed bool
 	// isHostDown is set by a crash that takes the machine along. Nothing answers at the address.

@@ -1,0 +1,146 @@
+package simloop
+
+import "time"
+
+const (
+	// maxQueuedPackets is a connection's congestion window. Further writes wait, and leave as one packet.
+	maxQueuedPackets = 10
+	// A handshake, with those of TCP and TLS, has this many packets in both directions together.
+	handshakePacketCount = 10
+	// handshakeRoundTrips pass before the first message can leave.
+	handshakeRoundTrips = 3
+)
+
+// Machine gives a process costs in virtual time. One thread of the machine handles all its packets, and
+// each loop has a core. Datagrams have no cost.
+type Machine struct {
+	// PacketTime and KibibyteTime are the network thread's time for what it sends or receives.
+	PacketTime, KibibyteTime time.Duration
+	// IterationTime and MessageTime are a loop's time for an iteration, and for each message that it handles.
+	IterationTime, MessageTime time.Duration
+	// HandshakeTime is the processor time of one end of a handshake, divided by the cores that share it.
+	HandshakeTime time.Duration
+	// IsSingleCore makes packets, handshakes and loops wait for each other.
+	IsSingleCore bool
+	// DialDelay passes before a connection's first packet leaves, as on a network that sets up idle links slowly.
+	DialDelay Interval
+}
+
+// Traffic counts what a process with a Machine has received.
+type Traffic struct {
+	PacketCount, ByteCount, HandshakeCount int
+}
+
+// processor runs jobs in order of arrival.
+type processor struct {
+	world     *World
+	busyUntil time.Duration
+}
+
+// runJob calls done once the earlier jobs and one of the given duration have finished.
+func (p *processor) runJob(duration time.Duration, done func()) {
+	p.busyUntil = max(p.busyUntil, p.world.now) + duration
+	p.world.After(p.busyUntil-p.world.now, done)
+}
+
+type machine struct {
+	Machine
+	network, handshakes *processor
+	traffic             Traffic
+}
+
+// SetMachine sets or changes the costs of the process. Its loops must exist already.
+func (p *Process) SetMachine(costs Machine) {
+	if p.machine != nil {
+		p.machine.Machine = costs
+		return
+	}
+	network := &processor{world: p.world}
+	getCore := func() *processor {
+		if costs.IsSingleCore {
+			return network
+		}
+		return &processor{world: p.world}
+	}
+	p.machine = &machine{Machine: costs, network: network, handshakes: getCore()}
+	for _, loop := range p.loops {
+		loop.core = getCore()
+	}
+}
+
+// GetTraffic returns the totals since SetMachine.
+func (p *Process) GetTraffic() Traffic { return p.machine.traffic }
+
+// CountConnections returns the number of open connections, in both directions.
+func (p *Process) CountConnections() int { return len(p.conns) }
+
+// handlePacket calls done at once if m is nil.
+func (m *machine) handlePacket(byteCount int, isHandshake bool, done func()) {
+	if m == nil {
+		done()
+		return
+	}
+	duration := m.PacketTime + m.KibibyteTime*time.Duration(byteCount)/1024
+	if !isHandshake {
+		m.network.runJob(duration, done)
+		return
+	}
+	m.network.runJob(duration+handshakePacketCount*m.PacketTime, func() { m.handshakes.runJob(m.HandshakeTime, done) })
+}
+
+func (m *machine) receivePacket(byteCount int, isHandshake bool, done func()) {
+	if m != nil {
+		m.traffic.PacketCount++
+		m.traffic.ByteCount += byteCount
+		if isHandshake {
+			m.traffic.HandshakeCount++
+		}
+	}
+	m.handlePacket(byteCount, isHandshake, done)
+}
+
+// getRemoteMachine returns nil unless the other end is a running process with a Machine.
+func (c *conn) getRemoteMachine() *machine {
+	var target *Process
+	if c.remote != nil {
+		target = c.remote.loop.process
+	} else {
+		target = c.loop.process.world.processes[c.link.to]
+	}
+	if target == nil || target.isCrashed {
+		return nil
+	}
+	return target.machine
+}
+
+// sendPacket passes the unflushed segments through the machines of both ends, unless the window is full.
+// A handshake fills it.
+func (c *conn) sendPacket() {
+	if c.queuedPacketCount == maxQueuedPackets {
+		return
+	}
+	segments, byteCount, weight := c.unflushed, 0, 1
+	for _, s := range segments {
+		byteCount += len(s.frame)
+	}
+	w, sender, isHandshake := c.loop.process.world, c.loop.process.machine, segments[0].kind == segmentOpen
+	if isHandshake {
+		weight = maxQueuedPackets
+	}
+	c.unflushed = nil
+	c.queuedPacketCount += weight
+	send := func() {
+		sender.handlePacket(byteCount, isHandshake, func() {
+			c.getRemoteMachine().receivePacket(byteCount, isHandshake, func() {
+				c.propagate(segments...)
+				c.queuedPacketCount -= weight
+				c.flush()
+			})
+		})
+	}
+	if isHandshake && sender != nil {
+		w.After(w.Draw(sender.DialDelay)+2*handshakeRoundTrips*w.Draw(w.latency), send)
+	} else {
+		send()
+	}
+}
