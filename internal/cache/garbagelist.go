@@ -10,7 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/cache/pagetoken"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // garbageList builds one page of the garbage queue from consecutive ranges of one cell. Each range is
@@ -83,11 +82,11 @@ func (l *garbageList) serveCandidate(routing.Position) {
 }
 
 // forwardTo implements task. A page that has begun ends at the boundary of the cell.
-func (l *garbageList) forwardTo(peer *rpc.Peer) {
+func (l *garbageList) forwardTo(hop nextHop) {
 	if l.rangeCount > 0 {
 		l.finishPage(l.scan.Garbage.StartKey)
 	} else {
-		l.forwardMessage(peer, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: l.body}}, l.finish)
+		l.forwardMessage(hop, &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: l.body}}, l.finish)
 	}
 }
 
