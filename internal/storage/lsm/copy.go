@@ -61,8 +61,8 @@ type recordSink interface {
 }
 
 // copyRecords copies from the start of the cursor's span until sink is full, and closes the cursor.
-// resumeKey is the first key that it has not copied, or nil. Unless the cursor keeps deletions, the
-// pages that no other source touches are passed on without decoding.
+// resumeKey is the first key that it has not copied, or nil. The pages that no other source touches
+// are passed on without decoding.
 func copyRecords(c *cursor, sink recordSink, pacer *pacer) (resumeKey []byte, err error) {
 	defer func() { err = errors.Join(err, c.Close()) }()
 	var policy passingPolicy
@@ -99,7 +99,7 @@ func (c *cursor) getUntouchedSpan() storage.Span {
 // GetPage implements storage.PageIterator.
 func (c *cursor) GetPage() []byte {
 	s := c.ordered[0]
-	if s.isMemTable || s.run.records.Index() != 0 || c.keepsDeletions || s.run.pages.HasDeletions() {
+	if s.isMemTable || s.run.records.Index() != 0 || !c.keepsDeletions && s.run.pages.HasDeletions() {
 		return nil
 	}
 	// The cursor meets a damaged index again when it moves on.

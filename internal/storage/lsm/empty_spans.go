@@ -34,7 +34,8 @@ type emptySpanSet struct {
 
 type emptySpan struct {
 	storage.Span
-	usedAt uint64
+	endPrefix keyPrefix
+	usedAt    uint64
 }
 
 // spanWatch is the access of one scan to an emptySpanSet.
@@ -66,7 +67,8 @@ func (s *emptySpanSet) startWatch(start, end []byte) *spanWatch {
 	return watch
 }
 
-// recordWrites removes the keys that writes set from all spans and watches.
+// recordWrites removes the keys that writes set from all spans and watches. It keeps their lower parts,
+// because queues are appended to at their end.
 func (s *emptySpanSet) recordWrites(writes []storage.Write) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,10 +77,14 @@ func (s *emptySpanSet) recordWrites(writes []storage.Write) {
 			continue
 		}
 		for _, watch := range s.watches {
-			truncateSpan(&watch.unwritten, write.Key)
+			if watch.unwritten.Contains(write.Key) {
+				watch.unwritten.End = bytes.Clone(write.Key)
+			}
 		}
 		if index := s.findSpan(write.Key); index < len(s.spans) {
-			truncateSpan(&s.spans[index].Span, write.Key)
+			if span := &s.spans[index]; bytes.Compare(span.Start, write.Key) <= 0 {
+				span.End, span.endPrefix = bytes.Clone(write.Key), getKeyPrefix(write.Key)
+			}
 		}
 	}
 }
@@ -95,15 +101,8 @@ func (s *emptySpanSet) forgetAll() {
 
 // findSpan returns the index of the first span that ends after key.
 func (s *emptySpanSet) findSpan(key []byte) int {
-	return sort.Search(len(s.spans), func(index int) bool { return bytes.Compare(s.spans[index].End, key) > 0 })
-}
-
-// truncateSpan ends span before key, if it contains key. It keeps the lower part because queues are
-// appended to at their end.
-func truncateSpan(span *storage.Span, key []byte) {
-	if bytes.Compare(span.Start, key) <= 0 && bytes.Compare(key, span.End) < 0 {
-		span.End = bytes.Clone(key)
-	}
+	target := newSearchKey(key)
+	return sort.Search(len(s.spans), func(index int) bool { return target.isBelow(s.spans[index].End, s.spans[index].endPrefix) })
 }
 
 // findEmptyEnd returns the end of the remembered span that contains key, or nil. key never decreases
@@ -136,7 +135,7 @@ func (w *spanWatch) addEmptySpan(start, end []byte) {
 		start, end = storage.GetMinKey(start, s.spans[last].Start), storage.GetMaxKey(end, s.spans[last].End)
 	}
 	s.useCount++
-	s.spans = slices.Replace(s.spans, first, last, emptySpan{storage.Span{Start: bytes.Clone(start), End: bytes.Clone(end)}, s.useCount})
+	s.spans = slices.Replace(s.spans, first, last, emptySpan{storage.Span{Start: bytes.Clone(start), End: bytes.Clone(end)}, getKeyPrefix(end), s.useCount})
 	if len(s.spans) > maxEmptySpanCount {
 		oldest := slices.MinFunc(s.spans, func(a, b emptySpan) int { return cmp.Compare(a.usedAt, b.usedAt) })
 		s.spans = slices.DeleteFunc(s.spans, func(span emptySpan) bool { return span.usedAt == oldest.usedAt })

@@ -32,7 +32,11 @@ func getFileSpan(metadata *table.Metadata) storage.Span {
 	return storage.Span{Start: metadata.FirstKey, End: slices.Concat(metadata.LastKey, []byte{0})}
 }
 
-func newWholeExtent(f *file) *extent { return &extent{Span: f.span, file: f, isWhole: true} }
+func newWholeExtent(f *file) *extent {
+	e := newExtent(f, f.span)
+	e.isWhole = true
+	return e
+}
 
 // estimateSize returns about how many bytes e has in span, which overlaps it. A page counts only for
 // the span that has its last key, so the sizes of adjacent spans add up. It may read the file's index.

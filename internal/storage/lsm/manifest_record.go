@@ -118,7 +118,8 @@ func (c *manifestContent) buildTree(openFile func(table.Metadata) *file) (t tree
 		if files[e.metadata.Number] == nil {
 			files[e.metadata.Number] = openFile(e.metadata)
 		}
-		extentsByRun[name.runID] = append(extentsByRun[name.runID], &extent{Span: e.span, file: files[e.metadata.Number], isWhole: e.isWhole})
+		added := newExtent(files[e.metadata.Number], e.span)
+		added.isWhole, extentsByRun[name.runID] = e.isWhole, append(extentsByRun[name.runID], added)
 	}
 	for _, id := range slices.Sorted(maps.Keys(extentsByRun)) {
 		t = t.addExtents(id, extentsByRun[id]...)

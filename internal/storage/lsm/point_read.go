@@ -87,6 +87,7 @@ func (b *readBatch) selectFiles(t tree) {
 		start := len(b.files)
 		for _, r := range t {
 			if e := r.findExtent(lookup.Key); e != nil {
+				e.file.Prefetch()
 				b.files = append(b.files, e.file.File)
 			}
 		}

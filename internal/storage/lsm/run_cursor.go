@@ -80,7 +80,7 @@ func (c *runCursor) nextPage() []byte {
 
 func (c *runCursor) loadPage(encoded []byte, err error) bool {
 	if err == nil && encoded != nil {
-		err = c.records.Reset(encoded)
+		err = c.records.ResetLazily(encoded)
 	}
 	c.encoded, c.err = encoded, err
 	return err == nil && encoded != nil

@@ -13,12 +13,17 @@ import (
 
 // extent is the part of a file that lies in Span. The file's other records do not exist for it.
 type extent struct {
+	startPrefix, endPrefix keyPrefix
+	file                   *file
 	storage.Span
-	file *file
 	// isWhole means that Span has all records of the file.
 	isWhole bool
 	// measuredBytes caches the size of an extent that is not whole, and is 0 until it is known.
 	measuredBytes atomic.Int64
+}
+
+func newExtent(f *file, span storage.Span) *extent {
+	return &extent{startPrefix: getKeyPrefix(span.Start), endPrefix: getKeyPrefix(span.End), file: f, Span: span}
 }
 
 // runID orders the runs by age. A higher one has the newer records.
@@ -42,9 +47,9 @@ type run struct {
 
 // searchExtents returns the index of the first extent that ends after key.
 func searchExtents(extents []*extent, key []byte) int {
-	low, high := 0, len(extents)
+	low, high, target := 0, len(extents), newSearchKey(key)
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(extents[middle].End, key) > 0 {
+		if middle := (low + high) / 2; target.isBelow(extents[middle].End, extents[middle].endPrefix) {
 			high = middle
 		} else {
 			low = middle + 1
@@ -55,7 +60,8 @@ func searchExtents(extents []*extent, key []byte) int {
 
 // findExtent returns the extent that contains key, or nil.
 func (r run) findExtent(key []byte) *extent {
-	if index := searchExtents(r.extents, key); index < len(r.extents) && bytes.Compare(r.extents[index].Start, key) <= 0 {
+	target := newSearchKey(key)
+	if index := searchExtents(r.extents, key); index < len(r.extents) && !target.isBelow(r.extents[index].Start, r.extents[index].startPrefix) {
 		return r.extents[index]
 	}
 	return nil
@@ -91,10 +97,10 @@ func (r run) cutSpan(span storage.Span) run {
 	}
 	var remainders []*extent
 	if left := r.extents[first]; bytes.Compare(left.Start, span.Start) < 0 {
-		remainders = append(remainders, &extent{Span: storage.Span{Start: left.Start, End: bytes.Clone(span.Start)}, file: left.file})
+		remainders = append(remainders, newExtent(left.file, storage.Span{Start: left.Start, End: bytes.Clone(span.Start)}))
 	}
 	if right := r.extents[last-1]; bytes.Compare(span.End, right.End) < 0 {
-		remainders = append(remainders, &extent{Span: storage.Span{Start: bytes.Clone(span.End), End: right.End}, file: right.file})
+		remainders = append(remainders, newExtent(right.file, storage.Span{Start: bytes.Clone(span.End), End: right.End}))
 	}
 	return run{r.id, slices.Concat(r.extents[:first], remainders, r.extents[last:])}
 }

@@ -101,7 +101,7 @@ func (w *treeWriter) commitMergeStep(span storage.Span, runs runRange, outputs [
 
 // replaceMerged returns t with outputs in place of what runs have in span, except within replacedSpans.
 func replaceMerged(t tree, span storage.Span, runs runRange, outputs []*file, replacedSpans []storage.Span) tree {
-	valid, merged := run{extents: []*extent{{Span: span}}}, run{}
+	valid, merged := run{extents: []*extent{newExtent(nil, span)}}, run{}
 	for _, f := range outputs {
 		merged.extents = append(merged.extents, newWholeExtent(f))
 	}

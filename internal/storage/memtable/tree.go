@@ -41,10 +41,14 @@ const (
 	presencePosition = 7
 )
 
-func hasBit(key []byte, position uint32) bool {
-	index := int(position / positionsPerByte)
-	return index < len(key) && (0x100|uint16(key[index]))<<(position%positionsPerByte)&0x8000 != 0
+func getBit(key []byte, position uint32) uint32 {
+	if index := int(position / positionsPerByte); index < len(key) {
+		return (0x100 | uint32(key[index])) << (position % positionsPerByte) >> 15 & 1
+	}
+	return 0
 }
+
+func hasBit(key []byte, position uint32) bool { return getBit(key, position) != 0 }
 
 func findDistinctionBit(a, b []byte) uint32 {
 	const stepBytes = 8
@@ -91,16 +95,15 @@ func (t *tree) addNode(record, child uint32) uint32 {
 // findSimilarKey descends the trie of n, and returns the index of a key that shares the longest
 // prefix with key. It reads no record.
 func (n *node) findSimilarKey(key []byte) (similar int) {
-	// Entries with a distinction bit above skipAbove are in a branch not taken.
-	distinctionBits, skipAbove := n.distinctionBits[:n.count], uint32(noBit)
+	// Entries with a distinction bit above skipAbove are in a branch not taken. The bits of key are
+	// unpredictable, so the loop has no jump that depends on them.
+	distinctionBits, skipAbove, taken := n.distinctionBits[:n.count], uint32(noBit), uint32(0)
 	for index := 1; index < len(distinctionBits); index++ {
-		if position := distinctionBits[index]; position < skipAbove {
-			if skipAbove = position; hasBit(key, position) {
-				similar, skipAbove = index, noBit
-			}
-		}
+		position := distinctionBits[index]
+		isTaken := -getBit(key, position) & uint32((uint64(position)-uint64(skipAbove))>>32)
+		skipAbove, taken = min(skipAbove, position)|isTaken, max(taken, uint32(index)&isTaken)
 	}
-	return similar
+	return int(taken)
 }
 
 // searchNode returns the number of keys in n that are at most key, and the distinction bit of key

@@ -83,9 +83,10 @@ func BenchmarkEncode(b *testing.B) {
 		for i, r := range records {
 			records[i].key, records[i].value = arena.Next(len(r.key)), arena.Next(len(r.value))
 		}
-		var builder page.Builder
+		var packer page.Packer
+		var encoded []byte
 		for b.Loop() {
-			encodePages(&builder, records, targetBytes, func([]byte, []record) {})
+			packRecords(b, &packer, records, func(builder *page.Builder) { encoded = builder.Finish(encoded[:0]) })
 		}
 		reportTimePerRecord(b, len(records))
 	})

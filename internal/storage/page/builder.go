@@ -1,6 +1,9 @@
 package page
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // zeroWord ends the arena and the page, so that any of their bytes can be loaded as part of a word.
 var zeroWord [wordBytes]byte
@@ -37,6 +40,22 @@ func (b *Builder) Add(key, value []byte, isDelete bool) bool {
 	if b.isFull || b.Len() == MaxRecords {
 		return false
 	}
+	decodedBytes := b.decodedBytes
+	b.appendRecord(key, value, isDelete)
+	// While the plain encoding fits, the statistics wait, because they are cheaper in one batch.
+	if b.Len() == 1 || b.addFraming(b.keys.getPlainBytes()+b.values.getPlainBytes()) <= b.targetBytes ||
+		b.update() <= b.targetBytes {
+		return true
+	}
+	b.keys.removeLast()
+	b.values.removeLast()
+	b.isFull, b.decodedBytes = true, decodedBytes
+	first, last := b.GetKey(0), b.GetKey(b.Len()-1)
+	b.isRejectedKeyForeign = countSharedPrefix(first, key) < countSharedPrefix(first, last)
+	return false
+}
+
+func (b *Builder) appendRecord(key, value []byte, isDelete bool) {
 	if isDelete {
 		value = nil
 	}
@@ -45,17 +64,14 @@ func (b *Builder) Add(key, value []byte, isDelete bool) bool {
 	b.keys.add(b.arena, newTextCell(start, len(key)))
 	b.values.add(b.arena, newTextCell(start+len(key), len(value)), isDelete)
 	b.decodedBytes += len(key) + len(value)
-	// While the plain encoding fits, the statistics wait, because they are cheaper in one batch.
-	if b.Len() == 1 || b.addFraming(b.keys.getPlainBytes()+b.values.getPlainBytes()) <= b.targetBytes ||
-		b.update() <= b.targetBytes {
-		return true
-	}
-	b.keys.removeLast()
-	b.values.removeLast()
-	b.isFull, b.decodedBytes = true, b.decodedBytes-len(key)-len(value)
-	first, last := b.keys.keys[0].getText(b.arena), b.keys.keys[b.Len()-1].getText(b.arena)
-	b.isRejectedKeyForeign = countSharedPrefix(first, key) < countSharedPrefix(first, last)
-	return false
+}
+
+// GetKey returns the key of the record with index. It is valid until the page changes.
+func (b *Builder) GetKey(index int) []byte { return b.keys.keys[index].getText(b.arena) }
+
+// HasDeletions reports whether a record is a deletion.
+func (b *Builder) HasDeletions() bool {
+	return slices.ContainsFunc(b.values.shapes, func(s shape) bool { return s.kind == shapeDeletion })
 }
 
 // Len returns the number of records in the page.

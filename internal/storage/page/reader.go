@@ -36,6 +36,8 @@ type Reader struct {
 	decodedBytes int
 	keys         keyDecoder
 	values       valueDecoder
+	// hasParsedValues is false while values describes another page.
+	hasParsedValues bool
 	// index is that of the current record: -1 before the first one, and recordCount after the last.
 	index int
 	key   []byte
@@ -43,16 +45,29 @@ type Reader struct {
 
 // Reset positions the reader before the first record of page, which must not change while it is read.
 func (r *Reader) Reset(page []byte) error {
+	_ = r.ResetLazily(page) // The error stays.
+	r.parseValues()
+	return r.Err()
+}
+
+// ResetLazily is like Reset, for a caller that may need only keys. The header of the values is parsed
+// and checked at their first use.
+func (r *Reader) ResetLazily(page []byte) error {
 	prefetchStart(page, iteratedBytes)
-	if r.parseKeys(page) {
+	r.parseKeys(page)
+	return r.Err()
+}
+
+func (r *Reader) parseValues() {
+	if !r.hasParsedValues && r.recordCount > 0 {
+		r.hasParsedValues = true
 		r.values.parse(&r.input, r.recordCount)
 	}
-	return r.Err()
 }
 
 // parseKeys parses page up to its values, and reports whether it has records.
 func (r *Reader) parseKeys(page []byte) bool {
-	r.input, r.recordCount, r.decodedBytes, r.index = input{page: page}, 0, 0, -1
+	r.input, r.recordCount, r.decodedBytes, r.index, r.hasParsedValues = input{page: page}, 0, 0, -1, false
 	in, dataEnd := &r.input, len(page)-wordBytes
 	headerBytes, start := binary.Uvarint(page)
 	if start <= 0 || start > dataEnd || headerBytes > uint64(dataEnd-start) {
@@ -78,13 +93,12 @@ func (r *Reader) GetDecodedBytes() int { return r.decodedBytes }
 // Find looks up key in page. If the result is Present, it appends the value to buffer, like
 // AppendValue. Afterwards the reader has no records until Reset.
 func (r *Reader) Find(page, key, buffer []byte) ([]byte, Result, error) {
-	// The values are parsed only for a key that is present, so r.values may describe another page.
 	defer func() { r.recordCount = 0 }()
 	prefetchStart(page, searchedBytes)
 	if !r.parseKeys(page) || !r.SeekGE(key) || !bytes.Equal(r.key, key) {
 		return buffer, Absent, r.Err()
 	}
-	if r.values.parse(&r.input, r.recordCount); r.IsDelete() {
+	if r.IsDelete() {
 		return buffer, Deleted, nil
 	}
 	if value := r.AppendValue(buffer); !r.input.isCorrupt {
@@ -143,13 +157,16 @@ func (r *Reader) Index() int { return r.index }
 func (r *Reader) Key() []byte { return r.key }
 
 // IsDelete reports whether the current record is a deletion.
-func (r *Reader) IsDelete() bool { return r.hasRecord() && r.values.isDelete(r.input.page, r.index) }
+func (r *Reader) IsDelete() bool {
+	r.parseValues()
+	return r.hasRecord() && r.values.isDelete(r.input.page, r.index)
+}
 
 // AppendValue decodes the value of the current record and appends it to buffer. It may overwrite the
 // spare capacity of buffer. Records whose value is not requested cost only their key. Check Err
 // before using the result.
 func (r *Reader) AppendValue(buffer []byte) []byte {
-	if !r.hasRecord() {
+	if r.parseValues(); !r.hasRecord() {
 		return buffer
 	}
 	buffer, isValid := r.values.appendValue(buffer, r.input.page, r.index)

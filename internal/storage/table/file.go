@@ -8,7 +8,9 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"unsafe"
 
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -32,6 +34,11 @@ func (s *Store) OpenFile(metadata Metadata) *File {
 
 func (s *Store) openPath(path string, metadata Metadata) *File {
 	return &File{Metadata: metadata, firstCacheKey: blockio.Key(s.fileCount.Add(1)) << 32, store: s, source: blockio.File{Path: path}}
+}
+
+// Prefetch starts to load what a lookup reads first into the CPU's cache.
+func (f *File) Prefetch() {
+	prefetch.BytesForRead(&f.indexStart, int(unsafe.Offsetof(f.source)-unsafe.Offsetof(f.indexStart)))
 }
 
 // Close releases the memory and the descriptor of the file. It is idempotent.

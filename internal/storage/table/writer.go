@@ -34,12 +34,11 @@ type Writer struct {
 	file   *File
 	output *blockio.Writer
 
-	builder page.Builder
-	reader  page.Reader
-	// separator and flags belong to the current page.
-	separator []byte
-	flags     uint32
-	frame     frame
+	packer page.Packer
+	reader page.Reader
+	// lastPageKey is the last key of the written pages. firstKey is scratch memory.
+	lastPageKey, firstKey []byte
+	frame                 frame
 
 	indexBlock, root indexBuilder
 	// indexPayloads has the finished index blocks, which follow the last page.
@@ -56,7 +55,7 @@ func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
 	}
 	options.PageBytes = cmp.Or(options.PageBytes, MaxPageBytes)
 	w := &Writer{options: options, file: file, output: output, frame: make(frame, headerBytes, blockBytes)}
-	w.builder.Reset(options.PageBytes)
+	w.packer.Reset(options.PageBytes, w.writeBuiltPage)
 	return w, nil
 }
 
@@ -71,88 +70,82 @@ func (w *Writer) GetSize() int64 { return int64(w.file.rootStart) * blockBytes }
 
 // Add appends a record, whose key is above all earlier ones. It retains no argument.
 func (w *Writer) Add(key, value []byte, isDelete bool) error {
-	if err := w.checkKey(key); err != nil {
+	if err := w.recordKey(key, isDelete); err != nil {
 		return err
 	}
-	if !w.builder.Add(key, value, isDelete) {
-		if err := w.finishPage(); err != nil {
-			return err
-		}
-		w.builder.Add(key, value, isDelete)
-	}
-	w.recordKey(key, isDelete, w.builder.Len() == 1)
-	return nil
+	return w.packer.Add(key, value, isDelete)
 }
 
 // AddPage appends an encoded page without encoding its records again. It ends the current page,
 // however little that holds. It checks the keys, but not the values.
 func (w *Writer) AddPage(encoded []byte) error {
-	if err := w.finishPage(); err != nil {
+	if err := w.packer.Flush(); err != nil {
 		return err
 	}
 	if w.reader.Reset(encoded) != nil || w.reader.Len() == 0 {
 		return page.ErrCorrupt
 	}
+	deletionCount := w.file.DeletionCount
 	for w.reader.Next() {
-		if err := w.checkKey(w.reader.Key()); err != nil {
+		if w.reader.Index() == 0 {
+			w.firstKey = append(w.firstKey[:0], w.reader.Key()...)
+		}
+		if err := w.recordKey(w.reader.Key(), w.reader.IsDelete()); err != nil {
 			return err
 		}
-		w.recordKey(w.reader.Key(), w.reader.IsDelete(), w.reader.Index() == 0)
 	}
 	if err := w.reader.Err(); err != nil {
 		return err
 	}
-	return w.writePage(append(w.frame[:headerBytes], encoded...))
+	return w.writePage(append(w.frame[:headerBytes], encoded...), w.firstKey, w.file.LastKey, w.file.DeletionCount > deletionCount)
 }
 
-func (w *Writer) checkKey(key []byte) error {
+// recordKey checks key, and adds it to the metadata and the filter.
+func (w *Writer) recordKey(key []byte, isDelete bool) error {
 	if len(key) > MaxKeyBytes {
 		return fmt.Errorf("a key has %d bytes, and the limit is %d", len(key), MaxKeyBytes)
 	}
 	if bytes.Compare(key, w.file.LastKey) <= 0 {
 		return fmt.Errorf("the key %q is not above the previous key %q", key, w.file.LastKey)
 	}
-	return nil
-}
-
-func (w *Writer) recordKey(key []byte, isDelete, isFirstOfPage bool) {
 	file := w.file
 	if w.IsEmpty() {
-		// The first separator is empty, so every search has a result.
 		file.FirstKey = bytes.Clone(key)
-	} else if isFirstOfPage {
-		w.separator = append(w.separator[:0], key[:countCommonBytes(file.LastKey, key)+1]...)
 	}
 	file.LastKey = append(file.LastKey[:0], key...)
 	file.RecordCount++
 	if isDelete {
 		file.DeletionCount++
-		w.flags = deletionFlag
 	}
 	if w.options.HasFilter {
 		w.keyHashes = append(w.keyHashes, hashKey(key))
 	}
+	return nil
 }
 
-func (w *Writer) finishPage() error {
-	if w.builder.Len() == 0 {
-		return nil
+func (w *Writer) writeBuiltPage(b *page.Builder) error {
+	return w.writePage(b.Finish(w.frame[:headerBytes]), b.GetKey(0), b.GetKey(b.Len()-1), b.HasDeletions())
+}
+
+func (w *Writer) writePage(data frame, firstKey, lastKey []byte, hasDeletions bool) error {
+	var separator []byte // The first one is empty, so every search has a result.
+	if len(w.lastPageKey) > 0 {
+		separator = firstKey[:countCommonBytes(w.lastPageKey, firstKey)+1]
 	}
-	data := w.builder.Finish(w.frame[:headerBytes])
-	w.builder.Reset(w.options.PageBytes)
-	return w.writePage(data)
-}
-
-func (w *Writer) writePage(data frame) error {
+	w.lastPageKey = append(w.lastPageKey[:0], lastKey...)
 	blockCount := countBlocks(len(data) - headerBytes)
-	if !w.indexBlock.isEmpty() && w.indexBlock.getSizeWith(w.separator, blockCount) > min(w.options.PageBytes, MaxPageBytes) {
+	if !w.indexBlock.isEmpty() && w.indexBlock.getSizeWith(separator, blockCount) > min(w.options.PageBytes, MaxPageBytes) {
 		w.finishIndexBlock()
 	}
-	w.indexBlock.addEntry(w.separator, blockCount)
-	if w.options.IsHot {
-		return w.writeFrame(data, blockio.Hot)
+	w.indexBlock.addEntry(separator, blockCount)
+	var flags uint32
+	if hasDeletions {
+		flags = deletionFlag
 	}
-	return w.writeFrame(data, blockio.IfRoom)
+	if w.options.IsHot {
+		return w.writeFrame(data, flags, blockio.Hot)
+	}
+	return w.writeFrame(data, flags, blockio.IfRoom)
 }
 
 func (w *Writer) finishIndexBlock() {
@@ -161,9 +154,9 @@ func (w *Writer) finishIndexBlock() {
 }
 
 // writeFrame seals, caches and writes a frame other than the root.
-func (w *Writer) writeFrame(data frame, priority blockio.Priority) error {
+func (w *Writer) writeFrame(data frame, flags uint32, priority blockio.Priority) error {
 	file := w.file
-	w.frame, w.flags = data.seal(file.ID, file.rootStart, w.flags), 0
+	w.frame = data.seal(file.ID, file.rootStart, flags)
 	file.store.cache.Insert(file.getCacheKey(file.rootStart), w.frame, priority)
 	file.digest = crc32.Update(file.digest, castagnoli, w.frame[:headerBytes])
 	file.rootStart += w.frame.getBlockCount()
@@ -175,7 +168,7 @@ func (w *Writer) Finish() (*File, error) {
 	if w.IsEmpty() {
 		return nil, errors.New("a table needs at least one record")
 	}
-	for _, step := range []func() error{w.finishPage, w.writeIndexBlocks, w.writeFilter, w.writeRoot, w.output.Finish} {
+	for _, step := range []func() error{w.packer.Flush, w.writeIndexBlocks, w.writeFilter, w.writeRoot, w.output.Finish} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -188,7 +181,7 @@ func (w *Writer) writeIndexBlocks() error {
 	w.finishIndexBlock()
 	w.file.indexStart = w.file.rootStart
 	for _, payload := range w.indexPayloads {
-		if err := w.writeFrame(append(w.frame[:headerBytes], payload...), blockio.Essential); err != nil {
+		if err := w.writeFrame(append(w.frame[:headerBytes], payload...), 0, blockio.Essential); err != nil {
 			return err
 		}
 	}
@@ -204,7 +197,7 @@ func (w *Writer) writeFilter() error {
 		(*filterLine)(blocks[int(block)*blockBytes+int(offset):]).addHash(hash)
 	}
 	for block := range slices.Chunk(blocks, blockBytes) {
-		if err := w.writeFrame(block, blockio.Essential); err != nil {
+		if err := w.writeFrame(block, 0, blockio.Essential); err != nil {
 			return err
 		}
 	}

@@ -137,7 +137,7 @@ func (s *scanner) addObject(storageKey, value []byte) {
 // tryCopyPage adds a stored page, which may be nil, if addObject would add each of its records.
 func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
 	records := &s.records
-	if encodedPage == nil || records.Reset(encodedPage) != nil ||
+	if encodedPage == nil || records.ResetLazily(encodedPage) != nil ||
 		s.itemCount+records.Len() > maxItems || s.decodedBytes+records.GetDecodedBytes() > maxPageBytes {
 		return false
 	}
