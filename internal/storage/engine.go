@@ -37,7 +37,8 @@ type Options struct {
 	Metrics prometheus.Registerer
 }
 
-// OpenFunc creates or opens the engine in options.Directory. It deletes uninstalled ingestions.
+// OpenFunc creates or opens the engine in options.Directory. It deletes the ingestions that were neither
+// installed nor persisted.
 type OpenFunc func(options Options) (Engine, error)
 
 // Engine is an ordered map from keys to values. It is safe for concurrent use.
@@ -63,6 +64,9 @@ type Engine interface {
 
 	// NewIngestion starts to stage the future content of spans in files. They ascend and are disjoint.
 	NewIngestion(spans ...Span) Ingestion
+	// TakePersistedIngestions returns, once, the ingestions that were persisted and had not ended before
+	// the engine was opened. After a crash it may also return some that had.
+	TakePersistedIngestions() []PersistedIngestion
 
 	// EstimateSize returns the approximate bytes of span on disk. It may exclude the memtables.
 	EstimateSize(span Span) (uint64, error)
@@ -79,7 +83,7 @@ type Engine interface {
 	// GetStatus never waits.
 	GetStatus() Status
 	// Close releases the engine without flushing it, and makes a blocked Flush or Commit fail. Every
-	// view and ingestion must have ended.
+	// view must have ended, and every ingestion that is not persisted.
 	Close() error
 }
 
@@ -170,6 +174,10 @@ type Ingestion interface {
 	AddChunk(chunk []byte) error
 	// Finish completes and syncs the staged files. It follows the last record and precedes Install.
 	Finish() error
+	// Persist makes the ingestion survive Close and crashes. It may follow Finish, if there is a record.
+	Persist(label []byte) error
+	// GetSpan returns the smallest span with all records of a persisted ingestion that has not ended.
+	GetSpan() Span
 	// Install deletes all keys of cleared, which contains the spans, adds the staged records, and
 	// applies writes, whose keys are distinct and outside cleared. It does so durably and atomically
 	// for crashes. After exhaustion it may be repeated.
@@ -180,4 +188,10 @@ type Ingestion interface {
 	Install(cleared []Span, writes []Write) error
 	// Abort deletes the staged files. It has no effect after a successful Install, or a second time.
 	Abort()
+}
+
+// PersistedIngestion is a finished ingestion with the argument of its Persist.
+type PersistedIngestion struct {
+	Ingestion
+	Label []byte
 }

@@ -66,7 +66,40 @@ func (w *chunkWriter) finish() []byte {
 	if w.finishPage(); len(w.chunk) == 0 {
 		return nil
 	}
-	return binary.BigEndian.AppendUint64(w.chunk, xxh3.Hash(w.chunk))
+	return w.takeChunk()
+}
+
+// takeChunk returns the finished pages as a chunk, and starts the next one.
+func (w *chunkWriter) takeChunk() (chunk []byte) {
+	chunk, w.chunk = binary.BigEndian.AppendUint64(w.chunk, xxh3.Hash(w.chunk)), nil
+	return chunk
+}
+
+// ChunkEncoder encodes ascending records for storage.Ingestion.AddChunk, without an engine. Its
+// chunks end at page boundaries, so only the last page of the last chunk has unused space.
+type ChunkEncoder struct{ writer *chunkWriter }
+
+// NewChunkEncoder returns an encoder whose chunks exceed targetBytes by at most a page.
+func NewChunkEncoder(targetBytes int) ChunkEncoder { return ChunkEncoder{newChunkWriter(targetBytes)} }
+
+// Add copies a record. If the earlier records fill a chunk, it returns that.
+func (e ChunkEncoder) Add(key, value []byte) (chunk []byte) {
+	if _ = e.writer.addRecord(key, value); e.writer.isFull() { // A chunkWriter cannot fail.
+		return e.writer.takeChunk()
+	}
+	return nil
+}
+
+// Finish returns the last chunk.
+func (e ChunkEncoder) Finish() []byte { return e.writer.finish() }
+
+// trimChecksum returns data without the checksum at its end, and whether that matches.
+func trimChecksum(data []byte) (content []byte, isValid bool) {
+	end := len(data) - chunkChecksumBytes
+	if end < 0 || xxh3.Hash(data[:end]) != binary.BigEndian.Uint64(data[end:]) {
+		return nil, false
+	}
+	return data[:end], true
 }
 
 // visitPages calls visit for each page of chunk, until that fails.
@@ -74,11 +107,11 @@ func visitPages(chunk []byte, visit func(encoded []byte) error) error {
 	if len(chunk) == 0 {
 		return nil
 	}
-	end := len(chunk) - chunkChecksumBytes
-	if end < 0 || xxh3.Hash(chunk[:end]) != binary.BigEndian.Uint64(chunk[end:]) {
+	pages, isValid := trimChecksum(chunk)
+	if !isValid {
 		return errMalformedChunk
 	}
-	for pages := chunk[:end]; len(pages) > 0; {
+	for len(pages) > 0 {
 		encoded, length := protowire.ConsumeBytes(pages)
 		if length < 0 {
 			return errMalformedChunk

@@ -51,6 +51,8 @@ type Engine struct {
 	preloader  preloader
 	damage     damageSet
 	counters   counters
+	// persistedIngestions has those that the boot has found. treeWriter.mutex guards it.
+	persistedIngestions []storage.PersistedIngestion
 	// cleanupSignal wakes the goroutine that deletes obsolete files.
 	cleanupSignal signal
 }

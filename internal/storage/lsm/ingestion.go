@@ -11,7 +11,7 @@ import (
 )
 
 // ingestion implements storage.Ingestion. It stages base files. Until the manifest has them, a boot
-// deletes them like any other leftover.
+// deletes them like any other leftover, unless a file list names them.
 type ingestion struct {
 	engine *Engine
 	// spans starts with the span of lastKey.
@@ -19,6 +19,8 @@ type ingestion struct {
 	staged *fileSeries
 	// lastKey is the highest staged key, or empty.
 	lastKey []byte
+	// fileListName is set by Persist.
+	fileListName string
 	// records and pageFirstKey are the scratch memory of addPage.
 	records      page.Reader
 	pageFirstKey []byte
@@ -89,12 +91,13 @@ func (i *ingestion) Install(cleared []storage.Span, writes []storage.Write) erro
 		err = e.treeWriter.commitChange(treeChange{deletedSpans: cleared, deltaFiles: written.files, baseFiles: i.staged.files})
 	}
 	if err != nil {
-		if written.abort(err); e.lifetime.Err() != nil {
+		if written.abort(err); e.lifetime.Err() != nil && i.fileListName == "" {
 			i.staged.abort(err)
 		}
 		return fmt.Errorf("install the keys from %q: %w", cleared[0].Start, err)
 	}
 	i.staged.files = nil
+	i.removeFileList()
 	e.merger.reportChange()
 	e.preloader.wake.notify()
 	return nil
@@ -121,4 +124,7 @@ func getStoredValue(write storage.Write) []byte {
 	}
 }
 
-func (i *ingestion) Abort() { i.staged.abort(nil) }
+func (i *ingestion) Abort() {
+	i.removeFileList()
+	i.staged.abort(nil)
+}

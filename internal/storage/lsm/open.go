@@ -127,8 +127,11 @@ func (e *Engine) load(names []string, content *manifestContent) (err error) {
 	if len(t) > 0 {
 		e.treeWriter.lastRunID = t[0].id
 	}
-	e.reconcileFiles(names, t)
-	return nil
+	if err = e.reconcileFiles(names, t); err != nil {
+		first.Close()
+		e.files.Close()
+	}
+	return err
 }
 
 func (e *Engine) startMemTables() (first *memTable, err error) {
@@ -157,7 +160,7 @@ func (e *Engine) chooseSalt() uint64 {
 }
 
 // reconcileFiles marks the files of t that names lacks as damaged, and deletes what a crash has left.
-func (e *Engine) reconcileFiles(names []string, t tree) {
+func (e *Engine) reconcileFiles(names []string, t tree) error {
 	m, isUsed := e.treeWriter.manifest, map[string]bool{}
 	isUsed[m.name.String()] = true
 	var missing []*file
@@ -171,9 +174,13 @@ func (e *Engine) reconcileFiles(names []string, t tree) {
 	if len(missing) > 0 {
 		e.damage.markFiles(fs.ErrNotExist, missing...)
 	}
+	if err := e.loadPersistedIngestions(names, isUsed); err != nil {
+		return err
+	}
 	for _, name := range names {
-		if !e.options.IsReadOnly && !isUsed[name] && (isDataFile(name) || strings.HasPrefix(name, manifestPrefix)) {
+		if !e.options.IsReadOnly && !isUsed[name] && (isDataFile(strings.TrimSuffix(name, fileListSuffix)) || strings.HasPrefix(name, manifestPrefix)) {
 			_ = m.fs.Remove(m.getPath(name)) // A new file with this name replaces it.
 		}
 	}
+	return nil
 }
