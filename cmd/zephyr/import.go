@@ -20,12 +20,14 @@ func newImportCommand() *cobra.Command {
 and "modified_at", as in the API's JSON.
 
 All input is checked before anything is loaded. The buckets must be empty, or hold
-only objects of this input, so repeating the command completes an interrupted run.`,
+only objects of this input, so repeating the command completes an interrupted run.
+
+The data goes directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
 	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
-	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about twice the size of the input")
+	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about the size of the input")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		var inputs []importer.Input
@@ -41,9 +43,13 @@ only objects of this input, so repeating the command completes an interrupted ru
 			defer file.Close()
 			inputs = append(inputs, importer.Input{Name: path, Reader: file})
 		}
+		loader, err := importer.Connect(command.Context(), endpoint.admin, endpoint.certificateDirectory, endpoint.timeout)
+		if err != nil {
+			return err
+		}
+		defer loader.Close()
 		result, err := importer.Run(command.Context(), importer.Config{
-			Admin: endpoint.admin, Metadata: endpoint.metadata, Timeout: endpoint.timeout,
-			TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
+			Admin: endpoint.admin, Loader: loader, TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
 		}, inputs)
 		if err != nil {
 			return err

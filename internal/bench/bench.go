@@ -166,7 +166,7 @@ func (b *benchmark) preload(ctx context.Context) error {
 		return err
 	}
 	startedAt := time.Now()
-	if err := b.driver.Preload(ctx, b.cluster.importers); err != nil {
+	if err := b.driver.Preload(ctx, b.cluster.importClients); err != nil {
 		return err
 	}
 	b.preloadDuration = time.Since(startedAt)

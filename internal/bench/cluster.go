@@ -9,16 +9,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/bench/driver"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/bench/monitor"
 	"github.com/zephyrline/zephyr/internal/bench/target"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"golang.org/x/sync/errgroup"
 )
 
-const restartTimeout = time.Minute
+const restartTimeout, importTimeout = time.Minute, 2 * time.Minute
 
 // cluster is the system under test.
 type cluster struct {
@@ -29,8 +30,8 @@ type cluster struct {
 	// admin and monitor are nil if this process does not observe the servers.
 	admin   *monitor.Admin
 	monitor *monitor.Monitor
-	// importers has one client per endpoint if the preload is an import.
-	importers []zephyrv1connect.AdminServiceClient
+	// importClients is nil unless the preload is an import.
+	importClients *driver.ImportClients
 	// local is nil unless this process started the cluster.
 	local *localcluster.Cluster
 	// temporaryDirectory, if set, is removed by close.
@@ -60,7 +61,7 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 		return err
 	}
 	if options.ImportsPreload {
-		if c.importers, err = adminclient.NewForEach(endpoints, certificateDirectory); err != nil {
+		if err := c.openImportClients(ctx, endpoints[options.Share.Index%len(endpoints)], certificateDirectory); err != nil {
 			return err
 		}
 	}
@@ -75,6 +76,18 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 		fmt.Fprintf(options.Progress, "the result will have no server figures: %v\n", err)
 	}
 	return nil
+}
+
+func (c *cluster) openImportClients(ctx context.Context, endpoint, certificateDirectory string) error {
+	admin, err := adminclient.New(endpoint, certificateDirectory)
+	if err != nil {
+		return err
+	}
+	loader, err := importer.Connect(ctx, admin, certificateDirectory, importTimeout)
+	if err == nil {
+		c.importClients = &driver.ImportClients{Admin: admin, Loader: loader}
+	}
+	return err
 }
 
 func (c *cluster) openMonitor(ctx context.Context, endpoints []string, certificateDirectory string) (err error) {
@@ -155,6 +168,9 @@ func (c *cluster) getCrashes() []string {
 }
 
 func (c *cluster) close() (err error) {
+	if c.importClients != nil {
+		c.importClients.Loader.Close()
+	}
 	if c.local != nil {
 		err = c.local.Stop()
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -35,6 +36,8 @@ const (
 	applyQueued
 	// applyRunning means that a worker has the replica's state.
 	applyRunning
+	// applyEnded means that only a snapshot can advance the replica.
+	applyEnded
 )
 
 // applyQueue tracks the committed entries in a replica's log that are not applied yet.
@@ -61,10 +64,11 @@ type applier struct {
 	delayTrigger *event.Trigger
 	// blocked holds the replicas whose next entry waits: a merge for its right range, or an admin
 	// entry for commitWrite.
-	blocked    []*localReplica
-	jobCount   int
-	idleJobs   []*applyJob
-	stallTicks int
+	blocked []*localReplica
+	// jobCount excludes the jobs that installCount counts. See startInstall.
+	jobCount, installCount int
+	idleJobs               []*applyJob
+	stallTicks             int
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
 	retainedBytes int
 }
@@ -140,7 +144,7 @@ func (a *applier) tick() {
 // isDeadlocked reports whether a merge waits for a right replica that nothing is about to advance.
 // Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
 func (a *applier) isDeadlocked() bool {
-	return len(a.blocked) > 0 && a.jobCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
+	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
 		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.store.log.syncedNumber }) &&
 		!slices.ContainsFunc(a.store.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
 }
@@ -172,9 +176,36 @@ func (a *applier) startJobs() {
 			continue
 		}
 		a.jobCount++
-		a.store.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() { a.finishJob(job) })
+		a.store.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() {
+			a.jobCount, a.stallTicks = a.jobCount-1, 0
+			a.finishJob(job)
+		})
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
+}
+
+// startInstall applies an entry with imported files. That waits for a flush, so it has a job of its own,
+// beside those of the other ranges.
+func (a *applier) startInstall(task applyTask, entry jobEntry) {
+	r, isUploadMissing := task.replica, false
+	task.entryCount, r.apply.phase = 1, applyRunning
+	r.apply.byteCount -= countEntryBytes([]raft.Entry{entry.Entry})
+	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
+	a.installCount++
+	a.store.workers.MustRun("install imported files", func() error {
+		err := job.run(a.store.machine)
+		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
+			return nil
+		}
+		return job.recordDamage(err)
+	}, func() {
+		if a.installCount--; isUploadMissing {
+			r.apply.phase = applyEnded
+			a.store.awaitSnapshot(r)
+		} else {
+			a.finishJob(job)
+		}
+	})
 }
 
 func (a *applier) takeJob() (job *applyJob) {
@@ -199,7 +230,10 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 			return 0
 		}
 		command := replica.MustDecodeCommand(entries[0])
-		task.isAdmin = true
+		if task.isAdmin = true; command.GetImport().GetFiles() != nil {
+			a.startInstall(task, jobEntry{Entry: entries[0], command: command})
+			return 0
+		}
 		var isReady bool
 		if task.absorbed, isReady = a.store.replicas.findAbsorbed(r, command.Change); !isReady {
 			a.blocked = append(a.blocked, r)
@@ -230,8 +264,6 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 }
 
 func (a *applier) finishJob(job *applyJob) {
-	a.jobCount--
-	a.stallTicks = 0
 	job.prefetchProposals()
 	for index, entries := range job.listTasks {
 		prefetchReplicas(job.tasks, index, func(task *applyTask) *localReplica { return task.replica })

@@ -62,6 +62,8 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		s.receiver.HandleOffer(c, operation.OfferSnapshot)
 	case *wire.StoreRequest_SnapshotChunk:
 		s.receiver.HandleChunk(c, operation.SnapshotChunk)
+	case *wire.StoreRequest_UploadChunk:
+		s.uploads.HandleChunk(c, request.RangeId, operation.UploadChunk)
 	default:
 		if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
 			s.handleReplicaRequest(c, r, request)
@@ -119,6 +121,8 @@ func (s *Store) handleLeaderRequest(c call, l *leadership, request *wire.StoreRe
 		l.execute(l.CommitMerge(c, operation.CommitMerge.GetRight()))
 	case *wire.StoreRequest_Unfreeze:
 		l.execute(l.Unfreeze(c, operation.Unfreeze.GetEvidence()))
+	case *wire.StoreRequest_PrepareImport:
+		s.handlePrepareImport(c, l, operation.PrepareImport)
 	case *wire.StoreRequest_Import:
 		s.handleImport(c, l, operation.Import)
 	case *wire.StoreRequest_Verify:

@@ -1,31 +1,165 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
+
+// This file has the leader's part of a bulk load, and connects the store to package staging.
+
+const (
+	// snapshotRequestInterval is how often a replica that lacks the files of an import asks for a snapshot.
+	snapshotRequestInterval = 250 * time.Millisecond
+	maxImportReadBytes      = 64 << 10
+)
+
+// findImportSpan returns the span of the user range d that contains key.
+func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound bool) {
+	for _, span := range apply.GetSpans(d) {
+		if span.Contains(key) && !routing.IsSystem(d) {
+			return span, true
+		}
+	}
+	return storage.Span{}, false
+}
+
+// handlePrepareImport tells an importer where its next records go. The answer is only a hint, because
+// the entry checks every condition again.
+func (s *Store) handlePrepareImport(c call, l *leadership, request *wire.PrepareImport) {
+	key, state := request.GetKey(), l.replica.GetState()
+	d := state.Range
+	span, isFound := findImportSpan(d, key)
+	switch {
+	case !isFound:
+		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+		return
+	case slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }):
+		// A snapshot in transit would lack the files, and the move would end the generation anyway.
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved", d.RangeId)
+		return
+	}
+	target := &wire.ImportTarget{Range: d, LastVersion: state.LastVersion, SpanEnd: span.End, Stores: []*wire.Member{s.self}}
+	for _, member := range d.Replicas {
+		if member.Store.Id != s.self.Id && s.peers.IsLive(member.Store.Id) {
+			target.Stores = append(target.Stores, member.Store)
+		}
+	}
+	s.workers.Run(func() (err error) {
+		remainder := storage.Span{Start: key, End: span.End}
+		if target.GapEnd, err = s.machine.FindGapEnd(remainder); err == nil {
+			target.ReadRecords, target.ReadEnd, err = s.machine.ReadSpans(remainder, request.ReadBounds, maxImportReadBytes)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "read range %d: %v", d.RangeId, err)
+			return
+		}
+		c.Reply(&wire.Message{Body: &wire.Message_ImportTarget{ImportTarget: target}})
+	})
+}
 
 // handleImport proposes one part of a bulk load. It requires l.CanPropose.
 //
 // An import has no deduplication records. A delayed attempt could create a key again that has been
 // deleted since, so the importer ends the generation of every attempt whose outcome it does not know.
 func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
-	r := l.replica
-	d := r.GetDescriptor()
-	switch {
-	case d.FrozenFor != nil:
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being merged", d.RangeId)
-	case load.GetGeneration() == 0:
+	switch d := l.replica.GetDescriptor(); {
+	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
+		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+	case load.Files != nil:
+		if err := s.completeImportedFiles(d, load); err != nil {
+			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
+		} else {
+			l.execute(l.ImportFiles(c, load))
+		}
+	case len(load.Records) == 0 && load.MaxVersion == 0:
 		l.execute(l.IncrementGeneration(c))
-	case load.Generation != d.Generation:
-		replyWithRoute(c, r)
-	case !routing.ContainsKey(d, load.LastKey):
-		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId, load.LastKey)
 	case s.disk.isFull:
 		c.Shed("the store's disk is full")
 	case l.HasBackloggedFollower():
 		c.Shed("a follower has yet to apply earlier entries")
 	default:
-		l.execute(l.ProposeAdminCommand(c, &wire.Command{Import: load}))
+		if err := completeImportedRecords(d, load); err != nil {
+			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		} else {
+			l.execute(l.ProposeAdminCommand(c, &wire.Command{Import: load}))
+		}
 	}
 }
+
+// completeImportedFiles sets the bounds of load, if this store and a majority have its upload.
+func (s *Store) completeImportedFiles(d *wire.Descriptor, load *wire.Import) error {
+	upload := s.machine.FindUpload(load.Files.UploadId)
+	switch {
+	case upload == nil || upload.RangeID != d.RangeId || upload.Generation != d.Generation:
+		return fmt.Errorf("the leader of range %d lacks upload %016x", d.RangeId, load.Files.UploadId)
+	case !routing.HasQuorum(d, func(member *wire.Replica) bool { return slices.Contains(load.Files.StoreIds, member.Store.Id) }):
+		return fmt.Errorf("only %d of the %d replicas of range %d have the upload", len(load.Files.StoreIds), len(d.Replicas), d.RangeId)
+	}
+	load.Files.FirstKey, load.LastKey = upload.GetKeyBounds()
+	return checkImportBounds(d, load.Files.FirstKey, load.LastKey)
+}
+
+// completeImportedRecords validates the records of load, and sets its last key.
+func completeImportedRecords(d *wire.Descriptor, load *wire.Import) error {
+	var firstKey []byte
+	err := apply.VisitImportedRecords(load.Records, func(key, _ []byte) {
+		if load.LastKey = key; firstKey == nil {
+			firstKey = key
+		}
+	})
+	if err != nil || firstKey == nil {
+		return err
+	}
+	return checkImportBounds(d, firstKey, load.LastKey)
+}
+
+func checkImportBounds(d *wire.Descriptor, firstKey, lastKey []byte) error {
+	if span, _ := findImportSpan(d, firstKey); !span.Contains(lastKey) {
+		return errors.New("the imported keys are not within one span of the range")
+	}
+	return nil
+}
+
+// awaitSnapshot replaces the state of a replica that lacks the files of its next entry.
+func (s *Store) awaitSnapshot(r *localReplica) {
+	if s.workers.IsHalted() || r.IsStopped() {
+		return
+	}
+	if !r.NeedsSnapshot() || !s.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }) {
+		r.execute(r.RequestSnapshot())
+	}
+	if r.leader != nil {
+		if successor := r.leader.ChooseSuccessor(0); successor != nil {
+			r.execute(r.leader.TransferTo(successor))
+		}
+	}
+	s.loop.After(snapshotRequestInterval, func() { s.awaitSnapshot(r) })
+}
+
+// stagingHost implements staging.Host.
+type stagingHost struct{ store *Store }
+
+func (h stagingHost) FindDescriptor(rangeID uint64) *wire.Descriptor {
+	if r := h.store.replicas.get(rangeID); r != nil {
+		return r.GetDescriptor()
+	}
+	return nil
+}
+
+func (h stagingHost) RequestGenerationEnd(d *wire.Descriptor, generation uint64) {
+	request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Import{Import: &wire.Import{Generation: generation}}}
+	for _, member := range d.Replicas {
+		h.store.calls.GetMember(member.Store).Send(wrapStoreRequest(request))
+	}
+}
+
+func (h stagingHost) IsDiskFull() bool { return h.store.disk.isFull }

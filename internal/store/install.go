@@ -79,7 +79,7 @@ func (s *Store) checkInstall(offered *wire.RangeState) (err error) {
 			if position < r.GetApplied() { // After a crash, its log would not continue the state.
 				return fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.GetApplied())
 			}
-		case isSameReplica && (position <= r.GetApplied() || r.GetLog().Contains(position)):
+		case isSameReplica && (position <= r.GetApplied() || r.GetLog().Contains(position) && !r.NeedsSnapshot()):
 			// Installing would drop later entries that this replica has acknowledged.
 			return snapshot.ErrNotNeeded
 		case !isSameReplica && !routing.IsReplicaObsolete(r.GetDescriptor(), s.self.Id, d):

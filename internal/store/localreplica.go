@@ -80,6 +80,9 @@ func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome
 	if command.Change != nil && !outcome.IsRejected {
 		s.adoptChange(r, outcome, absorbed)
 	}
+	if outcome.IsImportRefused {
+		r.HandleImportRefused()
+	}
 	r.execute(r.HandleAdminEntryApplied(outcome.State))
 	if command.ComputesChecksum {
 		s.computeChecksum(r)

@@ -18,6 +18,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
+	"github.com/zephyrline/zephyr/internal/store/staging"
 	"github.com/zephyrline/zephyr/internal/store/worker"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
@@ -58,6 +59,7 @@ type Store struct {
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
 	exporter    *exporter.Exporter
+	uploads     *staging.Receiver
 	rangeIDs    *rangeIDAllocator
 	load        *loadMonitor
 	disk        *diskMonitor
@@ -105,6 +107,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	s.reader = newReader(s)
 	s.sender = s.newSnapshotSender()
 	s.receiver = s.newSnapshotReceiver()
+	s.uploads = staging.NewReceiver(stagingHost{s}, s.machine, s.workers)
 	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
 	s.exporter = exporter.New(loop, s.workers, s.machine, config.OpenBackupRepository, config.BackupPartBytes)
 	s.load = newLoadMonitor(s)
@@ -220,6 +223,7 @@ func (s *Store) Close(done func()) {
 	s.workers.AwaitIdle(func() {
 		s.sender.Close()
 		s.receiver.Close()
+		s.uploads.Close()
 		var err error
 		s.loop.Go(func() {
 			if isClean {

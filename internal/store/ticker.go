@@ -49,6 +49,7 @@ func (s *Store) tick(isCurrent bool) {
 	s.disk.tick()
 	s.compactor.tick()
 	s.repairer.tick()
+	s.uploads.Tick(tickInterval)
 	if s.onDrained != nil {
 		s.continueDrain()
 	}

@@ -99,6 +99,8 @@ type Cluster struct {
 	revocations  *revocationMonitor
 	clientCount  int
 	err          error
+	// importer is set by NewImporter.
+	importer *Importer
 }
 
 type rangeGeneration struct{ rangeID, generation uint64 }
@@ -154,6 +156,9 @@ func (c *Cluster) startBootstrap() {
 func (c *Cluster) Close() {
 	for _, node := range c.Nodes {
 		node.Wipe()
+	}
+	if c.importer != nil {
+		c.importer.Close()
 	}
 	if c.foreign != nil {
 		c.foreign.Close()

@@ -59,6 +59,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 		return result, err
 	}
 	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0); err == nil && seed%clockErrorSeedInterval == 0 {
+	if seed%importSeedInterval == 0 {
+		c.NewImporter(minRandomUploadBytes)
+	}
 		err = runClockError(c)
 	}
 	return result, errors.Join(c.History.Check(), err)
@@ -72,7 +75,7 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	if isChosen(c.Rand(), 60) {
 		c.barriers.startProbing(30 * time.Millisecond)
 	}
-	clients, garbageCollectors := newWorkload(c), startCollectors(c)
+	clients, garbageCollectors, imports := newWorkload(c), startCollectors(c), startImports(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
 		duration = 40 * time.Second // long enough for request records to expire
@@ -98,6 +101,9 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 		return err
 	}
 	if err := garbageCollectors.stopAndCheck(); err != nil {
+		return err
+	}
+	if err := imports.stopAndCheck(); err != nil {
 		return err
 	}
 	return c.WaitUntilConsistent()

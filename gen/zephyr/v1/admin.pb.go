@@ -9,7 +9,7 @@ package zephyrv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
+	_ "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1750,38 +1750,28 @@ func (x *RecoverResponse) GetNewRangeId() uint64 {
 	return 0
 }
 
-// ImportedObject is also one line of a file for "zephyr import".
-type ImportedObject struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Bucket       string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Key          string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Size         uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum     []byte                 `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Location     []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
-	UserMetadata map[string]string      `protobuf:"bytes,6,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The default is the time of the import.
-	ModifiedAt *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
-	// How far the version lies above all earlier ones of its range. The default is the object's
-	// number in its request.
-	VersionOffset uint32 `protobuf:"varint,8,opt,name=version_offset,json=versionOffset,proto3" json:"version_offset,omitempty"`
+type LocateKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In storage encoding.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImportedObject) Reset() {
-	*x = ImportedObject{}
+func (x *LocateKeyRequest) Reset() {
+	*x = LocateKeyRequest{}
 	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImportedObject) String() string {
+func (x *LocateKeyRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImportedObject) ProtoMessage() {}
+func (*LocateKeyRequest) ProtoMessage() {}
 
-func (x *ImportedObject) ProtoReflect() protoreflect.Message {
+func (x *LocateKeyRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_zephyr_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1793,93 +1783,43 @@ func (x *ImportedObject) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImportedObject.ProtoReflect.Descriptor instead.
-func (*ImportedObject) Descriptor() ([]byte, []int) {
+// Deprecated: Use LocateKeyRequest.ProtoReflect.Descriptor instead.
+func (*LocateKeyRequest) Descriptor() ([]byte, []int) {
 	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *ImportedObject) GetBucket() string {
-	if x != nil {
-		return x.Bucket
-	}
-	return ""
-}
-
-func (x *ImportedObject) GetKey() string {
+func (x *LocateKeyRequest) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
-	return ""
-}
-
-func (x *ImportedObject) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *ImportedObject) GetChecksum() []byte {
-	if x != nil {
-		return x.Checksum
-	}
 	return nil
 }
 
-func (x *ImportedObject) GetLocation() []byte {
-	if x != nil {
-		return x.Location
-	}
-	return nil
-}
-
-func (x *ImportedObject) GetUserMetadata() map[string]string {
-	if x != nil {
-		return x.UserMetadata
-	}
-	return nil
-}
-
-func (x *ImportedObject) GetModifiedAt() *timestamppb.Timestamp {
-	if x != nil {
-		return x.ModifiedAt
-	}
-	return nil
-}
-
-func (x *ImportedObject) GetVersionOffset() uint32 {
-	if x != nil {
-		return x.VersionOffset
-	}
-	return 0
-}
-
-type ImportRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In strictly ascending order of bucket and key.
-	Objects []*ImportedObject `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
-	// The objects are created only if their range has this generation. 0 creates nothing and starts a
-	// new generation, after which no earlier call can take effect: send it first for each range, and
-	// after each error.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+type LocateKeyResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RangeId   uint64                 `protobuf:"varint,2,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// The store that leads the range, and its native address.
+	LeaderId      uint32 `protobuf:"varint,3,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	LeaderAddress string `protobuf:"bytes,4,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImportRequest) Reset() {
-	*x = ImportRequest{}
+func (x *LocateKeyResponse) Reset() {
+	*x = LocateKeyResponse{}
 	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImportRequest) String() string {
+func (x *LocateKeyResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImportRequest) ProtoMessage() {}
+func (*LocateKeyResponse) ProtoMessage() {}
 
-func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+func (x *LocateKeyResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_zephyr_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1891,85 +1831,37 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
-func (*ImportRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use LocateKeyResponse.ProtoReflect.Descriptor instead.
+func (*LocateKeyResponse) Descriptor() ([]byte, []int) {
 	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *ImportRequest) GetObjects() []*ImportedObject {
+func (x *LocateKeyResponse) GetClusterId() uint64 {
 	if x != nil {
-		return x.Objects
-	}
-	return nil
-}
-
-func (x *ImportRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
+		return x.ClusterId
 	}
 	return 0
 }
 
-type ImportResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The number of leading objects that now exist. It is 0 if the generation did not match.
-	ImportedCount uint32 `protobuf:"varint,1,opt,name=imported_count,json=importedCount,proto3" json:"imported_count,omitempty"`
-	// Of the first object's range. end_key is in storage encoding.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	EndKey        []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ImportResponse) Reset() {
-	*x = ImportResponse{}
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ImportResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ImportResponse) ProtoMessage() {}
-
-func (x *ImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_admin_proto_msgTypes[24]
+func (x *LocateKeyResponse) GetRangeId() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ImportResponse.ProtoReflect.Descriptor instead.
-func (*ImportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_admin_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *ImportResponse) GetImportedCount() uint32 {
-	if x != nil {
-		return x.ImportedCount
+		return x.RangeId
 	}
 	return 0
 }
 
-func (x *ImportResponse) GetGeneration() uint64 {
+func (x *LocateKeyResponse) GetLeaderId() uint32 {
 	if x != nil {
-		return x.Generation
+		return x.LeaderId
 	}
 	return 0
 }
 
-func (x *ImportResponse) GetEndKey() []byte {
+func (x *LocateKeyResponse) GetLeaderAddress() string {
 	if x != nil {
-		return x.EndKey
+		return x.LeaderAddress
 	}
-	return nil
+	return ""
 }
 
 var File_zephyr_v1_admin_proto protoreflect.FileDescriptor
@@ -2127,31 +2019,15 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0fRecoverResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12 \n" +
 	"\fnew_range_id\x18\x02 \x01(\x04R\n" +
-	"newRangeId\"\xfd\x02\n" +
-	"\x0eImportedObject\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\fR\bchecksum\x12\x1a\n" +
-	"\blocation\x18\x05 \x01(\fR\blocation\x12P\n" +
-	"\ruser_metadata\x18\x06 \x03(\v2+.zephyr.v1.ImportedObject.UserMetadataEntryR\fuserMetadata\x12;\n" +
-	"\vmodified_at\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"modifiedAt\x12%\n" +
-	"\x0eversion_offset\x18\b \x01(\rR\rversionOffset\x1a?\n" +
-	"\x11UserMetadataEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"d\n" +
-	"\rImportRequest\x123\n" +
-	"\aobjects\x18\x01 \x03(\v2\x19.zephyr.v1.ImportedObjectR\aobjects\x12\x1e\n" +
+	"newRangeId\"$\n" +
+	"\x10LocateKeyRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x91\x01\n" +
+	"\x11LocateKeyResponse\x12\x1d\n" +
 	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"p\n" +
-	"\x0eImportResponse\x12%\n" +
-	"\x0eimported_count\x18\x01 \x01(\rR\rimportedCount\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey2\xe3\x04\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
+	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x1b\n" +
+	"\tleader_id\x18\x03 \x01(\rR\bleaderId\x12%\n" +
+	"\x0eleader_address\x18\x04 \x01(\tR\rleaderAddress2\xec\x04\n" +
 	"\fAdminService\x12F\n" +
 	"\tGetStatus\x12\x1b.zephyr.v1.GetStatusRequest\x1a\x1c.zephyr.v1.GetStatusResponse\x12I\n" +
 	"\n" +
@@ -2162,8 +2038,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x18.zephyr.v1.VerifyRequest\x1a\x19.zephyr.v1.VerifyResponse\x12I\n" +
 	"\n" +
 	"ExportPart\x12\x1c.zephyr.v1.ExportPartRequest\x1a\x1d.zephyr.v1.ExportPartResponse\x12@\n" +
-	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12=\n" +
-	"\x06Import\x12\x18.zephyr.v1.ImportRequest\x1a\x19.zephyr.v1.ImportResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
+	"\aRecover\x12\x19.zephyr.v1.RecoverRequest\x1a\x1a.zephyr.v1.RecoverResponse\x12F\n" +
+	"\tLocateKey\x12\x1b.zephyr.v1.LocateKeyRequest\x1a\x1c.zephyr.v1.LocateKeyResponseB5Z3github.com/zephyrline/zephyr/gen/zephyr/v1;zephyrv1b\x06proto3"
 
 var (
 	file_zephyr_v1_admin_proto_rawDescOnce sync.Once
@@ -2177,37 +2053,34 @@ func file_zephyr_v1_admin_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_admin_proto_rawDescData
 }
 
-var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_zephyr_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_zephyr_v1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),      // 0: zephyr.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),     // 1: zephyr.v1.GetStatusResponse
-	(*CellStatus)(nil),            // 2: zephyr.v1.CellStatus
-	(*AwaitedStore)(nil),          // 3: zephyr.v1.AwaitedStore
-	(*NodeStatus)(nil),            // 4: zephyr.v1.NodeStatus
-	(*NamedLoad)(nil),             // 5: zephyr.v1.NamedLoad
-	(*CellEvent)(nil),             // 6: zephyr.v1.CellEvent
-	(*ListRangesRequest)(nil),     // 7: zephyr.v1.ListRangesRequest
-	(*ListRangesResponse)(nil),    // 8: zephyr.v1.ListRangesResponse
-	(*IncompleteCell)(nil),        // 9: zephyr.v1.IncompleteCell
-	(*RangeStatus)(nil),           // 10: zephyr.v1.RangeStatus
-	(*SplitRequest)(nil),          // 11: zephyr.v1.SplitRequest
-	(*SplitResponse)(nil),         // 12: zephyr.v1.SplitResponse
-	(*DrainRequest)(nil),          // 13: zephyr.v1.DrainRequest
-	(*DrainResponse)(nil),         // 14: zephyr.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 15: zephyr.v1.RemoveRequest
-	(*RemoveResponse)(nil),        // 16: zephyr.v1.RemoveResponse
-	(*VerifyRequest)(nil),         // 17: zephyr.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 18: zephyr.v1.VerifyResponse
-	(*ReplicaChecksum)(nil),       // 19: zephyr.v1.ReplicaChecksum
-	(*RecoverRequest)(nil),        // 20: zephyr.v1.RecoverRequest
-	(*RecoverResponse)(nil),       // 21: zephyr.v1.RecoverResponse
-	(*ImportedObject)(nil),        // 22: zephyr.v1.ImportedObject
-	(*ImportRequest)(nil),         // 23: zephyr.v1.ImportRequest
-	(*ImportResponse)(nil),        // 24: zephyr.v1.ImportResponse
-	nil,                           // 25: zephyr.v1.ImportedObject.UserMetadataEntry
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
-	(*ExportPartRequest)(nil),     // 27: zephyr.v1.ExportPartRequest
-	(*ExportPartResponse)(nil),    // 28: zephyr.v1.ExportPartResponse
+	(*GetStatusRequest)(nil),   // 0: zephyr.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),  // 1: zephyr.v1.GetStatusResponse
+	(*CellStatus)(nil),         // 2: zephyr.v1.CellStatus
+	(*AwaitedStore)(nil),       // 3: zephyr.v1.AwaitedStore
+	(*NodeStatus)(nil),         // 4: zephyr.v1.NodeStatus
+	(*NamedLoad)(nil),          // 5: zephyr.v1.NamedLoad
+	(*CellEvent)(nil),          // 6: zephyr.v1.CellEvent
+	(*ListRangesRequest)(nil),  // 7: zephyr.v1.ListRangesRequest
+	(*ListRangesResponse)(nil), // 8: zephyr.v1.ListRangesResponse
+	(*IncompleteCell)(nil),     // 9: zephyr.v1.IncompleteCell
+	(*RangeStatus)(nil),        // 10: zephyr.v1.RangeStatus
+	(*SplitRequest)(nil),       // 11: zephyr.v1.SplitRequest
+	(*SplitResponse)(nil),      // 12: zephyr.v1.SplitResponse
+	(*DrainRequest)(nil),       // 13: zephyr.v1.DrainRequest
+	(*DrainResponse)(nil),      // 14: zephyr.v1.DrainResponse
+	(*RemoveRequest)(nil),      // 15: zephyr.v1.RemoveRequest
+	(*RemoveResponse)(nil),     // 16: zephyr.v1.RemoveResponse
+	(*VerifyRequest)(nil),      // 17: zephyr.v1.VerifyRequest
+	(*VerifyResponse)(nil),     // 18: zephyr.v1.VerifyResponse
+	(*ReplicaChecksum)(nil),    // 19: zephyr.v1.ReplicaChecksum
+	(*RecoverRequest)(nil),     // 20: zephyr.v1.RecoverRequest
+	(*RecoverResponse)(nil),    // 21: zephyr.v1.RecoverResponse
+	(*LocateKeyRequest)(nil),   // 22: zephyr.v1.LocateKeyRequest
+	(*LocateKeyResponse)(nil),  // 23: zephyr.v1.LocateKeyResponse
+	(*ExportPartRequest)(nil),  // 24: zephyr.v1.ExportPartRequest
+	(*ExportPartResponse)(nil), // 25: zephyr.v1.ExportPartResponse
 }
 var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: zephyr.v1.GetStatusResponse.cells:type_name -> zephyr.v1.CellStatus
@@ -2220,32 +2093,29 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	9,  // 7: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
 	10, // 8: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
 	19, // 9: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	25, // 10: zephyr.v1.ImportedObject.user_metadata:type_name -> zephyr.v1.ImportedObject.UserMetadataEntry
-	26, // 11: zephyr.v1.ImportedObject.modified_at:type_name -> google.protobuf.Timestamp
-	22, // 12: zephyr.v1.ImportRequest.objects:type_name -> zephyr.v1.ImportedObject
-	0,  // 13: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	7,  // 14: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	11, // 15: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	13, // 16: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	15, // 17: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	17, // 18: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	27, // 19: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	20, // 20: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	23, // 21: zephyr.v1.AdminService.Import:input_type -> zephyr.v1.ImportRequest
-	1,  // 22: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	8,  // 23: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	12, // 24: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	14, // 25: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	16, // 26: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	18, // 27: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	28, // 28: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	21, // 29: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	24, // 30: zephyr.v1.AdminService.Import:output_type -> zephyr.v1.ImportResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	0,  // 10: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	7,  // 11: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	11, // 12: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	13, // 13: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	15, // 14: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	17, // 15: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	24, // 16: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	20, // 17: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	22, // 18: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	1,  // 19: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	8,  // 20: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	12, // 21: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	14, // 22: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	16, // 23: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	18, // 24: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	25, // 25: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	21, // 26: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	23, // 27: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }
@@ -2261,7 +2131,7 @@ func file_zephyr_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_admin_proto_rawDesc), len(file_zephyr_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/bench/checker"
 	"github.com/zephyrline/zephyr/internal/bench/keyspace"
@@ -48,14 +47,13 @@ type bulkJob struct {
 	completedCount atomic.Uint64
 }
 
-// Preload stores this generator's part of the preloaded keys: by import through admins, or by puts
-// if there are none.
-func (d *Driver) Preload(ctx context.Context, admins []zephyrv1connect.AdminServiceClient) error {
+// Preload stores this generator's part of the preloaded keys: by import, or by puts if clients is nil.
+func (d *Driver) Preload(ctx context.Context, clients *ImportClients) error {
 	err := d.beginPreload(ctx)
 	switch {
 	case err != nil:
-	case len(admins) > 0:
-		err = d.importKeys(ctx, admins)
+	case clients != nil:
+		err = d.importKeys(ctx, clients)
 	default:
 		err = d.putKeys(ctx)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync"
+	"unsafe"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -83,6 +84,28 @@ func (w Write) NewRequest() *zephyrv1.PutRequest {
 		request.UserMetadata = map[string]string{MetadataName: string(fields.UserMetadata)}
 	}
 	return request
+}
+
+// BodyEncoder encodes writes in their stored form, without allocating.
+type BodyEncoder struct {
+	request      zephyrv1.PutRequest
+	fields, body []byte
+}
+
+// Encode returns what keys.AppendBody appends for the write's request. It is valid until the next call.
+func (e *BodyEncoder) Encode(w Write) []byte {
+	if e.fields == nil {
+		e.fields, e.request.UserMetadata = make([]byte, 0, maxFieldBytes), map[string]string{}
+	}
+	fields, request := w.appendFields(e.fields), &e.request
+	request.Size, request.Checksum, request.Location = fields.Size, fields.Checksum, fields.Location
+	if w.UserMetadataBytes > 0 {
+		request.UserMetadata[MetadataName] = unsafe.String(&fields.UserMetadata[0], w.UserMetadataBytes)
+	} else {
+		clear(request.UserMetadata)
+	}
+	e.body = keys.AppendBody(e.body[:0], request)
+	return e.body
 }
 
 // IdentifyWrite returns the write to this account that produces exactly these fields, if any.

@@ -23,7 +23,7 @@ func (a *Admin) ScatterDataset(ctx context.Context, dataset keyspace.Dataset, pr
 	var endBucket string
 	for _, space := range dataset {
 		for index := range cells {
-			if key, ok := space.FindFirstPreloadedKey(keyspace.Share{Index: index, Count: len(cells)}); ok {
+			if key, ok := space.GetSlice(keyspace.Share{Index: index, Count: len(cells)}).FindFirstKey(); ok {
 				boundaries = append(boundaries, keys.Encode(key.GetBucket(), key.GetText()))
 			}
 		}

@@ -4,88 +4,159 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"sync/atomic"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-const maxConcurrentChecks = 16
+// A batch ends at either size. The bounds of its buckets must fit in a frame.
+const maxBatchRecordBytes, maxBatchBoundBytes = 1 << 20, 64 << 10
 
-// checkBuckets fails if a bucket of the input holds an object that the input does not, and sets the
-// existingCount of each segment.
-func checkBuckets(ctx context.Context, config Config, staged *stagingFile, count *atomic.Int64) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentChecks)
-	for index, s := range staged.segments {
-		// A segment answers for the keys after its predecessor's last one and before its successor's first.
-		var after, before []byte
-		if index > 0 {
-			after = staged.segments[index-1].lastKey
+// bucketCheck compares one span of the sorted input with the cluster, in batches. It fails if a key is
+// repeated, or if a bucket of the input holds an object that the input does not.
+type bucketCheck struct {
+	loader *Loader
+	inputs []Input
+	// span starts at a key of the input. It ends at another, unless isLast is set.
+	span            storage.Span
+	isFirst, isLast bool
+
+	// incompleteSpans covers the batches with a missing object, which have incompleteCount objects.
+	incompleteSpans                []storage.Span
+	existingCount, incompleteCount int64
+
+	// The batch has encoded records, and the start and end of each of their buckets. A batch answers
+	// for the keys up to the first record of the next one.
+	records     []byte
+	recordCount int64
+	bounds      [][]byte
+	boundBytes  int
+	previous    record
+	target      *wire.ImportTarget
+}
+
+func getBucketSpan(storageKey []byte) storage.Span {
+	bucket, _ := keys.Decode(storageKey)
+	start := keys.Encode(string(bucket), "")
+	return storage.Span{Start: start, End: keys.GetPrefixEnd(start)}
+}
+
+func (c *bucketCheck) run(ctx context.Context, sorted *sortedRuns, count *atomic.Int64) error {
+	if !c.isFirst {
+		c.startBatch(c.span.Start)
+	}
+	err := sorted.visitSpan(c.span, func(next *record) error {
+		if bytes.Equal(next.key, c.previous.key) {
+			return fmt.Errorf("%s: %s is also in %s", next.format(c.inputs), keys.Format(next.key), c.previous.format(c.inputs))
 		}
-		if index+1 < len(staged.segments) {
-			before = staged.segments[index+1].firstKey
+		c.previous.origin, c.previous.key = next.origin, append(c.previous.key[:0], next.key...)
+		if len(c.records) >= maxBatchRecordBytes || c.boundBytes >= maxBatchBoundBytes {
+			boundary := bytes.Clone(next.key)
+			c.endBatchAt(boundary)
+			if err := c.checkBatch(ctx, count); err != nil {
+				return err
+			}
+			c.startBatch(boundary)
 		}
-		group.Go(func() error {
-			objects, err := staged.readSegment(s)
-			for err == nil && len(objects) > 0 {
-				end := 1
-				for end < len(objects) && objects[end].Bucket == objects[0].Bucket {
-					end++
+		c.addBucket(next.key)
+		c.records, c.recordCount = next.appendEncoding(c.records), c.recordCount+1
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if !c.isLast {
+		c.endBatchAt(c.span.End)
+	}
+	err = c.checkBatch(ctx, count)
+	c.records, c.bounds = nil, nil
+	return err
+}
+
+func (c *bucketCheck) startBatch(key []byte) {
+	c.records, c.recordCount, c.bounds, c.boundBytes = c.records[:0], 0, [][]byte{key, getBucketSpan(key).End}, 0
+}
+
+// addBucket extends the bounds to the end of the bucket of key.
+func (c *bucketCheck) addBucket(key []byte) {
+	if len(c.bounds) == 0 || bytes.Compare(key, c.bounds[len(c.bounds)-1]) >= 0 {
+		span := getBucketSpan(key)
+		c.bounds, c.boundBytes = append(c.bounds, span.Start, span.End), c.boundBytes+len(span.Start)+len(span.End)
+	}
+}
+
+func (c *bucketCheck) endBatchAt(key []byte) {
+	c.addBucket(key)
+	c.bounds[len(c.bounds)-1] = key
+}
+
+func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error {
+	span := storage.Span{Start: c.bounds[0], End: c.bounds[len(c.bounds)-1]}
+	previousExistingCount, unmatched, resumeKey := c.existingCount, c.records, span.Start
+	err := c.loader.retry(ctx, &resumeKey, func() (err error) {
+		for len(c.bounds) > 0 {
+			resumeKey = c.bounds[0]
+			if c.target, err = c.loader.prepareImport(ctx, &wire.PrepareImport{Key: resumeKey, ReadBounds: c.bounds}, c.target); err != nil {
+				return err
+			}
+			for key, value := range listRecords(c.target.ReadRecords) {
+				if unmatched, err = consumeMatch(unmatched, key, value); err != nil {
+					return err
 				}
-				var existingCount int
-				existingCount, err = checkBucket(ctx, config, objects[:end], after, before)
-				s.existingCount, objects = s.existingCount+existingCount, objects[end:]
-				count.Add(int64(end))
+				c.existingCount++
 			}
-			return err
-		})
+			c.bounds = trimBounds(c.bounds, c.target.ReadEnd)
+		}
+		return nil
+	})
+	if count.Add(c.recordCount); c.existingCount-previousExistingCount < c.recordCount {
+		c.addIncompleteSpan(span)
 	}
-	return group.Wait()
+	return err
 }
 
-// checkBucket compares objects, which share a bucket, with what that holds between two storage keys.
-func checkBucket(ctx context.Context, config Config, objects []*zephyrv1.ImportedObject, after, before []byte) (existingCount int, err error) {
-	request := &zephyrv1.ListRequest{Bucket: objects[0].Bucket}
-	if bucket, key := keys.Decode(after); string(bucket) == request.Bucket {
-		request.StartAfter = string(key)
-	}
-	for {
-		var page *connect.Response[zephyrv1.ListResponse]
-		err := callWithRetries(ctx, config.Timeout, func(ctx context.Context) (err error) {
-			page, err = config.Metadata.List(ctx, connect.NewRequest(request))
-			return err
-		})
-		if err != nil {
-			return 0, fmt.Errorf("list bucket %s: %w", request.Bucket, err)
-		}
-		for _, listed := range page.Msg.Objects {
-			key := keys.Encode(request.Bucket, listed.Key)
-			if before != nil && bytes.Compare(key, before) >= 0 {
-				return existingCount, nil
-			}
-			index, isFound := slices.BinarySearchFunc(objects, listed.Key, func(object *zephyrv1.ImportedObject, key string) int {
-				return strings.Compare(object.Key, key)
-			})
-			if !isFound || !isSameObject(objects[index], listed) {
-				return 0, fmt.Errorf("bucket %s is not empty: %s is not from this import, and nothing was changed", request.Bucket, keys.Format(key))
-			}
-			existingCount++
-		}
-		if request.PageToken = page.Msg.NextPageToken; request.PageToken == "" {
-			return existingCount, nil
-		}
+func (c *bucketCheck) addIncompleteSpan(span storage.Span) {
+	c.incompleteCount += c.recordCount
+	if last := len(c.incompleteSpans) - 1; last >= 0 && bytes.Equal(c.incompleteSpans[last].End, span.Start) {
+		c.incompleteSpans[last].End = span.End
+	} else {
+		c.incompleteSpans = append(c.incompleteSpans, span)
 	}
 }
 
-func isSameObject(imported *zephyrv1.ImportedObject, listed *zephyrv1.Object) bool {
-	return imported.Size == listed.Size && bytes.Equal(imported.Checksum, listed.Checksum) &&
-		bytes.Equal(imported.Location, listed.Location) && maps.Equal(imported.UserMetadata, listed.UserMetadata) &&
-		(imported.ModifiedAt == nil || imported.ModifiedAt.AsTime().Equal(listed.ModifiedAt.AsTime()))
+// trimBounds removes the keys below start from the spans of bounds.
+func trimBounds(bounds [][]byte, start []byte) [][]byte {
+	for len(bounds) > 0 && bytes.Compare(bounds[1], start) <= 0 {
+		bounds = bounds[2:]
+	}
+	if len(bounds) > 0 {
+		bounds[0] = storage.GetMaxKey(bounds[0], start)
+	}
+	return bounds
+}
+
+// consumeMatch returns the encoded records after the one that an earlier run has stored as key and value.
+func consumeMatch(records, key, value []byte) (rest []byte, err error) {
+	var candidate record
+	for len(records) > 0 && bytes.Compare(candidate.key, key) < 0 {
+		size := getEncodedSize(records)
+		candidate.decode(records[:size])
+		records = records[size:]
+	}
+	if !bytes.Equal(candidate.key, key) || !isSameObject(&candidate, value) {
+		bucket, _ := keys.Decode(key)
+		return nil, fmt.Errorf("bucket %s is not empty: %s is not from this import, and nothing was changed", bucket, keys.Format(key))
+	}
+	return records, nil
+}
+
+// isSameObject compares r with a stored value, which has the version, the time and then the body.
+func isSameObject(r *record, value []byte) bool {
+	fields := keys.FieldReader{Rest: value}
+	for fields.ReadNext() && fields.Number != keys.ModifiedAtField {
+	}
+	modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
+	return bytes.Equal(fields.Rest, r.body) && (r.modifiedAt == noModifiedAt || r.modifiedAt == modifiedAt.UnixNano())
 }

@@ -1,11 +1,13 @@
-// Package importer loads objects in bulk, for "zephyr import" and the benchmark's preload.
+// Package importer loads objects in bulk, for "zephyr import", "zephyr restore" and the benchmark's preload.
 //
-// [Run] has three steps, and changes nothing in the cluster before the last:
+// A [Loader] sends sorted records directly to the stores: as files where they fill a large gap between
+// existing keys, and otherwise through the Raft log. [Run] builds on it in three steps, and changes nothing
+// in the cluster before the last:
 //
-//  1. It parses and sorts all input into a temporary file of segments, each the size of one request.
-//  2. It lists the buckets, which may hold only objects of the input. That is what resumes an
+//  1. It parses all input into sorted runs in temporary files.
+//  2. It reads the buckets, which may hold only objects of the input. That is what resumes an
 //     interrupted run, so no state outside the cluster has to survive.
-//  3. It loads the missing segments, as several ascending streams in ranges of their own.
+//  3. It loads the missing objects, as several ascending streams in ranges of their own.
 package importer
 
 import (
@@ -18,15 +20,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const (
-	// A range takes one segment at a time, so a cell needs several streams to be busy.
-	streamsPerCell = 8
-	// minStreamSegments keeps a small import from splitting ranges.
-	minStreamSegments = 100
-	progressInterval  = 2 * time.Second
+	// A stream uses one core and waits for each installation, so a cell needs several to be busy.
+	streamsPerCell       = 8
+	maxConcurrentStreams = 32
+	// minStreamBytes keeps a small import from splitting ranges.
+	minStreamBytes   = 16 << 20
+	progressInterval = 2 * time.Second
 )
 
 // Input is a file of JSON lines.
@@ -37,11 +42,9 @@ type Input struct {
 
 // Config configures [Run].
 type Config struct {
-	Admin    zephyrv1connect.AdminServiceClient
-	Metadata zephyrv1connect.MetadataServiceClient
-	// Timeout is how long the cluster may fail one request, retries included.
-	Timeout time.Duration
-	// TemporaryDirectory needs about twice the size of the objects.
+	Admin  zephyrv1connect.AdminServiceClient
+	Loader *Loader
+	// TemporaryDirectory needs about the size of the input.
 	TemporaryDirectory string
 	Progress           io.Writer
 }
@@ -54,76 +57,86 @@ type Result struct {
 
 // Run imports the objects of inputs.
 func Run(ctx context.Context, config Config, inputs []Input) (result Result, err error) {
-	var staged *stagingFile
-	err = ReportProgress(config.Progress, "read", 0, func(count *atomic.Int64) (err error) {
-		staged, err = stageInputs(ctx, inputs, config.TemporaryDirectory, count)
-		return err
-	})
+	// A wrong endpoint or certificate is reported before a long sort.
+	statusContext, cancel := context.WithTimeout(ctx, config.Loader.Timeout)
+	defer cancel()
+	cells, err := adminclient.ListCells(statusContext, config.Admin)
 	if err != nil {
+		return result, fmt.Errorf("list the cells: %w", err)
+	}
+	sorted := &sortedRuns{directory: config.TemporaryDirectory, mergeWidth: defaultMergeWidth}
+	defer sorted.close()
+	err = ReportProgress(config.Progress, "read", 0, func(count *atomic.Int64) error {
+		defer func() { result.ObjectCount = count.Load() }()
+		return parseInputs(ctx, inputs, sorted, count)
+	})
+	if err != nil || result.ObjectCount == 0 {
 		return result, err
 	}
-	defer staged.close()
-	result.ObjectCount = countObjects(staged.segments)
 
+	var parts []*bucketCheck
+	for _, span := range sorted.divide(streamsPerCell*len(cells), minStreamBytes) {
+		parts = append(parts, &bucketCheck{loader: config.Loader, inputs: inputs, span: span})
+	}
+	parts[0].isFirst, parts[len(parts)-1].isLast = true, true
 	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
-		return checkBuckets(ctx, config, staged, count)
+		return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })
 	})
-	if err != nil {
+	var remainingCount int64
+	for _, part := range parts {
+		result.ExistingCount, remainingCount = result.ExistingCount+part.existingCount, remainingCount+part.incompleteCount
+	}
+	if err != nil || remainingCount == 0 {
 		return result, err
 	}
-	var missing []*segment
-	for _, s := range staged.segments {
-		if result.ExistingCount += int64(s.existingCount); s.existingCount < s.objectCount {
-			missing = append(missing, s)
+	return result, ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
+		if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
+			return err
 		}
-	}
-	return result, ReportProgress(config.Progress, "loaded", countObjects(missing), func(count *atomic.Int64) error {
-		return loadSegments(ctx, config, staged, missing, count)
+		return loadParts(ctx, config.Loader, sorted, parts, count)
 	})
 }
 
-func loadSegments(ctx context.Context, config Config, staged *stagingFile, segments []*segment, count *atomic.Int64) error {
-	streams, err := prepareStreams(ctx, config, segments)
-	if err != nil {
-		return err
-	}
+func runParts(ctx context.Context, parts []*bucketCheck, work func(context.Context, *bucketCheck) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, segments := range streams {
-		group.Go(func() error {
-			stream := NewStream(config.Admin, config.Timeout)
-			for _, s := range segments {
-				objects, err := staged.readSegment(s)
-				if err == nil {
-					err = stream.Load(ctx, objects)
-				}
-				if err != nil {
-					return err
-				}
-				count.Add(int64(len(objects)))
-			}
-			return nil
-		})
+	group.SetLimit(maxConcurrentStreams)
+	for _, part := range parts {
+		group.Go(func() error { return work(ctx, part) })
 	}
 	return group.Wait()
 }
 
-// prepareStreams divides segments into contiguous parts, and gives each a range.
-func prepareStreams(ctx context.Context, config Config, segments []*segment) (streams [][]*segment, err error) {
-	if len(segments) < 2*minStreamSegments {
-		return [][]*segment{segments}, nil
+// scatterParts gives each of several parts a range.
+func scatterParts(ctx context.Context, admin zephyrv1connect.AdminServiceClient, parts []*bucketCheck, cells []uint32) error {
+	if len(parts) == 1 {
+		return nil
 	}
-	cells, err := adminclient.ListCells(ctx, config.Admin)
-	if err != nil {
-		return nil, err
+	firstBucket, _ := keys.Decode(parts[0].span.Start)
+	boundaries := [][]byte{keys.Encode(string(firstBucket), ""), getBucketSpan(parts[len(parts)-1].span.End).End}
+	for _, part := range parts[1:] {
+		boundaries = append(boundaries, part.span.Start)
 	}
-	streamCount := min(streamsPerCell*len(cells), len(segments)/minStreamSegments)
-	boundaries := [][]byte{segments[len(segments)-1].lastKey}
-	for index := range streamCount {
-		part := segments[index*len(segments)/streamCount : (index+1)*len(segments)/streamCount]
-		streams, boundaries = append(streams, part), append(boundaries, part[0].firstKey)
-	}
-	_, err = adminclient.Scatter(ctx, config.Admin, boundaries, cells)
-	return streams, err
+	_, err := adminclient.Scatter(ctx, admin, boundaries, cells)
+	return err
+}
+
+func loadParts(ctx context.Context, loader *Loader, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
+	now := time.Now().UnixNano()
+	return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error {
+		var value []byte
+		for _, span := range part.incompleteSpans {
+			source := func(start []byte, visit func(key, value []byte) error) error {
+				return sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, span.Start), End: span.End}, func(r *record) error {
+					value = r.appendValue(value[:0], 1, now)
+					return visit(r.key, value)
+				})
+			}
+			if err := loader.Load(ctx, Stream{Source: source, LoadedCount: count}); err != nil {
+				return fmt.Errorf("import from %s: %w", keys.Format(span.Start), err)
+			}
+		}
+		return nil
+	})
 }
 
 // ReportProgress prints the count of objects that work has finished, of total unless that is 0.

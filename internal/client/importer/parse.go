@@ -1,108 +1,175 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
-	"context"
-	"encoding/binary"
+	"encoding/base64"
 	"errors"
 	"fmt"
-	"runtime"
-	"sync/atomic"
+	"io"
+	"math/big"
+	"strconv"
+	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/encoding/protowire"
+	"github.com/go-json-experiment/json/jsontext"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
-const (
-	// maxLineBytes is above the longest valid line, in which an escape takes 6 bytes for one.
-	maxLineBytes  = 256 << 10
-	linesPerBatch = 1024
-)
+// A stored time is a 64-bit count of nanoseconds.
+const minModifiedYear, maxModifiedYear = 1678, 2261
 
-// record is one parsed line: its storage key with a length, the index of its input and its line
-// number as varints, and an encoded zephyr.v1.ImportedObject.
-type record []byte
-
-func (r record) getKey() []byte {
-	key, _ := protowire.ConsumeBytes(r)
-	return key
+// lineParser accepts what protojson would, in a fraction of its time (journal/import.md).
+type lineParser struct {
+	line    bytes.Buffer
+	decoder jsontext.Decoder
+	put     zephyrv1.PutRequest
+	parsed  record
+	// text is the memory for a string with escapes.
+	text []byte
 }
 
-func (r record) decode() (inputIndex, lineNumber uint64, object []byte) {
-	_, keyBytes := protowire.ConsumeBytes(r)
-	inputIndex, indexBytes := binary.Uvarint(r[keyBytes:])
-	lineNumber, numberBytes := binary.Uvarint(r[keyBytes+indexBytes:])
-	return inputIndex, lineNumber, r[keyBytes+indexBytes+numberBytes:]
+func newLineParser() *lineParser {
+	return &lineParser{put: zephyrv1.PutRequest{UserMetadata: map[string]string{}}}
 }
 
-func (r record) formatOrigin(inputs []Input) string {
-	inputIndex, lineNumber, _ := r.decode()
-	return fmt.Sprintf("%s, line %d", inputs[inputIndex].Name, lineNumber)
-}
+// parseLine returns a record without an origin, which is valid until the next call.
+func (p *lineParser) parseLine(line []byte) (*record, error) {
+	put := &p.put
+	put.Bucket, put.Key, put.Size, put.Checksum, put.Location = "", "", 0, put.Checksum[:0], put.Location[:0]
+	clear(put.UserMetadata)
+	p.parsed.modifiedAt, p.line = noModifiedAt, *bytes.NewBuffer(line)
+	p.decoder.Reset(&p.line)
 
-func parseLine(line []byte, inputIndex, lineNumber int) (record, error) {
-	object := &zephyrv1.ImportedObject{}
-	if err := protojson.Unmarshal(line, object); err != nil {
+	err := p.readObject("the line", p.readField)
+	switch {
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return nil, errors.New("the line ends within a JSON value; expected one whole object per line")
+	case err != nil:
 		return nil, err
+	case p.decoder.InputOffset() < int64(len(line)):
+		return nil, fmt.Errorf("%.40q follows the object; expected one JSON object per line", line[p.decoder.InputOffset():])
 	}
-	if err := keys.ValidateImported(object); err != nil {
-		return nil, err
-	}
-	encoded, err := object.MarshalVT()
-	key := keys.Encode(object.Bucket, object.Key)
-	parsed := protowire.AppendBytes(make([]byte, 0, len(key)+len(encoded)+2*binary.MaxVarintLen32), key)
-	return append(binary.AppendUvarint(binary.AppendUvarint(parsed, uint64(inputIndex)), uint64(lineNumber)), encoded...), err
+	p.parsed.key, p.parsed.body = keys.Append(p.parsed.key[:0], put.Bucket, put.Key), keys.AppendBody(p.parsed.body[:0], put)
+	return &p.parsed, keys.ValidatePut(put)
 }
 
-// parseInputs sends the records of inputs in any order. It skips byte order marks and blank lines.
-func parseInputs(ctx context.Context, inputs []Input, records chan<- record, count *atomic.Int64) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	parseBatch := func(inputIndex, firstLineNumber int, lines [][]byte) error {
-		for offset, line := range lines {
-			if len(line) == 0 {
-				continue
-			}
-			parsed, err := parseLine(line, inputIndex, firstLineNumber+offset)
-			if err != nil {
-				return fmt.Errorf("%s, line %d: %w", inputs[inputIndex].Name, firstLineNumber+offset, err)
-			}
-			select {
-			case records <- parsed:
-				count.Add(1)
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		return nil
+// readObject calls readMember for each member, before its value.
+func (p *lineParser) readObject(description string, readMember func(name []byte) error) error {
+	if token, err := p.decoder.ReadToken(); err != nil {
+		return fmt.Errorf("%s is not a JSON object: %w", description, err)
+	} else if token.Kind() != '{' {
+		return fmt.Errorf("%s starts with %.40q, expected a JSON object", description, token.String())
 	}
-	for inputIndex, input := range inputs {
-		scanner := bufio.NewScanner(transform.NewReader(input.Reader, unicode.BOMOverride(transform.Nop)))
-		scanner.Buffer(make([]byte, maxLineBytes), maxLineBytes)
-		lineNumber := 1
-		for isFull := true; isFull && ctx.Err() == nil; {
-			firstLineNumber, lines := lineNumber, make([][]byte, 0, linesPerBatch)
-			for ; len(lines) < linesPerBatch && scanner.Scan(); lineNumber++ {
-				lines = append(lines, bytes.Clone(bytes.TrimSpace(scanner.Bytes())))
-			}
-			isFull = len(lines) == linesPerBatch
-			group.Go(func() error { return parseBatch(inputIndex, firstLineNumber, lines) })
-		}
-		err := scanner.Err()
-		if errors.Is(err, bufio.ErrTooLong) {
-			err = fmt.Errorf("the line has more than %d bytes; expected one JSON object per line", maxLineBytes)
-		}
+	for p.decoder.PeekKind() != '}' {
+		name, err := p.readString("a name")
 		if err != nil {
-			group.Go(func() error { return fmt.Errorf("%s, line %d: %w", input.Name, lineNumber, err) })
-			break
+			return err
+		}
+		if err := readMember(name); err != nil {
+			return err
 		}
 	}
-	return group.Wait()
+	_, err := p.decoder.ReadToken()
+	return err
+}
+
+func (p *lineParser) readField(name []byte) (err error) {
+	var text []byte
+	switch string(name) {
+	case "bucket":
+		text, err = p.readString("bucket")
+		p.put.Bucket = string(text)
+	case "key":
+		text, err = p.readString("key")
+		p.put.Key = string(text)
+	case "size":
+		p.put.Size, err = p.readSize()
+	case "checksum":
+		p.put.Checksum, err = p.readBase64("checksum", p.put.Checksum)
+	case "location":
+		p.put.Location, err = p.readBase64("location", p.put.Location)
+	case "modified_at", "modifiedAt":
+		p.parsed.modifiedAt, err = p.readModifiedAt()
+	case "user_metadata", "userMetadata":
+		if p.decoder.PeekKind() == 'n' {
+			return p.decoder.SkipValue()
+		}
+		return p.readObject("user_metadata", p.readMetadataEntry)
+	default:
+		return fmt.Errorf("unknown field %q; expected bucket, key, size, checksum, location, user_metadata or modified_at", name)
+	}
+	return err
+}
+
+func (p *lineParser) readMetadataEntry(nameText []byte) error {
+	name := string(nameText)
+	value, err := p.readString("a value of user_metadata")
+	if p.put.UserMetadata[name] = string(value); err == nil && value == nil {
+		return fmt.Errorf("the value of %q in user_metadata is null, expected a string", name)
+	}
+	return err
+}
+
+// readString returns nil for null. The result is valid until the next call.
+func (p *lineParser) readString(description string) ([]byte, error) {
+	value, err := p.decoder.ReadValue()
+	switch {
+	case err != nil || value[0] == 'n':
+		return nil, err
+	case value[0] != '"':
+		return nil, fmt.Errorf("%s is %.40s, expected a string", description, value)
+	case bytes.IndexByte(value, '\\') < 0:
+		return value[1 : len(value)-1], nil
+	}
+	p.text, err = jsontext.AppendUnquote(p.text[:0], value)
+	return p.text, err
+}
+
+// readSize accepts a number or a string, also with a fraction of zero or an exponent.
+func (p *lineParser) readSize() (uint64, error) {
+	value, err := p.decoder.ReadValue()
+	if err != nil || value[0] == 'n' {
+		return 0, err
+	}
+	digits := bytes.Trim(value, `"`)
+	if size, err := strconv.ParseUint(string(digits), 10, 64); err == nil {
+		return size, nil
+	}
+	if number, _, err := big.ParseFloat(string(digits), 10, 256, big.ToNearestEven); err == nil && number.IsInt() {
+		if size, accuracy := number.Uint64(); accuracy == big.Exact {
+			return size, nil
+		}
+	}
+	return 0, fmt.Errorf("size is %.40s, expected an integer from 0 to 2^64-1", value)
+}
+
+// readBase64 accepts the standard and the URL alphabet, with or without padding.
+func (p *lineParser) readBase64(field string, buffer []byte) ([]byte, error) {
+	text, err := p.readString(field)
+	if err != nil {
+		return nil, err
+	}
+	unpadded := bytes.TrimRight(text, "=")
+	for _, encoding := range []*base64.Encoding{base64.RawStdEncoding, base64.RawURLEncoding} {
+		if decoded, err := encoding.AppendDecode(buffer, unpadded); err == nil {
+			return decoded, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is %.40q, expected base64", field, text)
+}
+
+func (p *lineParser) readModifiedAt() (int64, error) {
+	text, err := p.readString("modified_at")
+	if text == nil || err != nil {
+		return noModifiedAt, err
+	}
+	var modifiedAt time.Time
+	if modifiedAt.UnmarshalText(text) != nil {
+		return 0, fmt.Errorf("modified_at is %.40q, expected an RFC 3339 time such as 2024-05-06T07:08:09Z", text)
+	}
+	if year := modifiedAt.Year(); year < minModifiedYear || year > maxModifiedYear {
+		return 0, fmt.Errorf("modified_at is %s, expected a year from %d to %d", text, minModifiedYear, maxModifiedYear)
+	}
+	return modifiedAt.UnixNano(), nil
 }

@@ -4,83 +4,177 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"time"
+	"iter"
+	"slices"
+	"sync/atomic"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
-	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-const (
-	// MaxSegmentBytes of encoded objects, and one more object, fit in a request.
-	MaxSegmentBytes = 220 << 10
-	retryDelay      = 50 * time.Millisecond
-)
+// maxEntryBytes of records, and one more of any size, fit in a frame.
+const maxEntryBytes = rpc.MaxAdminFrameBytes - 64<<10
 
-// GetEncodedSize returns what object adds to a request.
-func GetEncodedSize(object *zephyrv1.ImportedObject) int {
-	return protowire.SizeTag(objectsField) + protowire.SizeBytes(object.SizeVT())
-}
+// Source calls visit with ascending storage keys and their stored values, from start or earlier, and
+// returns the first error of visit. start is nil in the first call, and the next calls follow failures.
+// visit retains neither argument.
+type Source func(start []byte, visit func(key, value []byte) error) error
 
-// Stream sends segments one at a time. It is fastest if they ascend.
+// Stream is the argument of [Loader.Load].
 type Stream struct {
-	admin   zephyrv1connect.AdminServiceClient
-	timeout time.Duration
-	// generation is that of a range that holds the keys from startKey to endKey. It is 0 at first, and
-	// after a call that may still take effect.
-	generation       uint64
-	startKey, endKey []byte
+	Source Source
+	// Without KeepsVersions, a value's version says how far it lies at least above all earlier versions
+	// of its range. It is never 0.
+	KeepsVersions bool
+	// LoadedCount, unless it is nil, counts the records that are durable.
+	LoadedCount *atomic.Int64
 }
 
-// NewStream returns a stream that gives up after timeout without progress.
-func NewStream(admin zephyrv1connect.AdminServiceClient, timeout time.Duration) *Stream {
-	return &Stream{admin: admin, timeout: timeout}
+// Load creates those records of stream whose keys do not exist. After a success, none of its attempts
+// can take effect any more. Concurrent streams should have different ranges, or they repeat work.
+func (l *Loader) Load(ctx context.Context, stream Stream) error {
+	s := &streamLoader{Loader: l, Stream: stream, uploadBytes: l.getMaxUploadBytes()}
+	return l.retry(ctx, &s.resumeKey, func() error {
+		err := stream.Source(s.resumeKey, func(key, value []byte) error { return s.addRecord(ctx, key, value) })
+		if err == nil {
+			err = s.finishPart()
+		}
+		s.discardPart(err)
+		return err
+	})
 }
 
-// Load creates those of objects that do not exist. They must be sorted, and fit in a request. After
-// a success, no attempt of the stream can take effect any more.
-func (s *Stream) Load(ctx context.Context, objects []*zephyrv1.ImportedObject) error {
-	for len(objects) > 0 {
-		key := keys.Encode(objects[0].Bucket, objects[0].Key)
-		if bytes.Compare(key, s.startKey) < 0 || bytes.Compare(key, s.endKey) >= 0 {
-			s.generation, s.startKey = 0, key
+// streamLoader divides a stream into parts, each within one range. A part starts in memory. If it
+// reaches the minimum size of an upload before the range's next existing key, it continues as files up
+// to that key. Otherwise its records go through the Raft log, which lets them lie between existing keys.
+type streamLoader struct {
+	*Loader
+	Stream
+	// resumeKey is above the keys that are durable, and previousKey is the last one of this attempt.
+	resumeKey, previousKey []byte
+	// target is that of the current part, or else of the previous one. It is nil at the start of an attempt.
+	target *wire.ImportTarget
+	// The current part is either records, as in wire.Import, or upload.
+	records []byte
+	upload  *upload
+	// uploadBytes halves with each failed upload, so that one succeeds between frequent failures.
+	uploadBytes int
+	// fencedRangeID is a range in whose generation no earlier attempt or run has an unanswered call.
+	fencedRangeID uint64
+}
+
+func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err error) {
+	if bytes.Compare(key, s.previousKey) <= 0 {
+		return fmt.Errorf("the key %s does not sort after %s", keys.Format(key), keys.Format(s.previousKey))
+	}
+	if s.previousKey = append(s.previousKey[:0], key...); bytes.Compare(key, s.resumeKey) < 0 {
+		return nil
+	}
+	if !s.isInPart(key) {
+		if err := s.finishPart(); err != nil {
+			return err
 		}
-		err := callWithRetries(ctx, s.timeout, func(ctx context.Context) error {
-			request := &zephyrv1.ImportRequest{Objects: objects, Generation: s.generation}
-			if s.generation == 0 {
-				request.Objects = objects[:1]
-			}
-			response, err := s.admin.Import(ctx, connect.NewRequest(request))
-			if err != nil {
-				s.generation = 0
-				return err
-			}
-			objects, s.generation, s.endKey = objects[response.Msg.ImportedCount:], response.Msg.Generation, response.Msg.EndKey
-			return nil
-		})
-		if err != nil {
-			return fmt.Errorf("import from %s: %w", keys.Format(key), err)
+		if s.target, err = s.prepareImport(ctx, &wire.PrepareImport{Key: key}, s.target); err != nil {
+			return err
 		}
+	}
+	if s.upload != nil {
+		return s.upload.addRecord(key, value)
+	}
+	s.records = protowire.AppendBytes(protowire.AppendBytes(s.records, key), value)
+	if len(s.records) >= s.getMinUploadBytes() && bytes.Compare(key, s.target.GapEnd) < 0 {
+		return s.startUpload()
 	}
 	return nil
 }
 
-func callWithRetries(ctx context.Context, timeout time.Duration, call func(ctx context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for {
-		err := call(ctx)
-		if !adminclient.IsRetryable(err) && connect.CodeOf(err) != connect.CodeResourceExhausted {
+func (s *streamLoader) isInPart(key []byte) bool {
+	if s.upload != nil {
+		return s.upload.byteCount < s.uploadBytes && bytes.Compare(key, s.target.GapEnd) < 0
+	}
+	return len(s.records) < s.getMinUploadBytes() && bytes.Compare(key, s.target.GetSpanEnd()) < 0
+}
+
+func (s *streamLoader) startUpload() error {
+	s.upload = newUpload(s.Loader, s.target, s.KeepsVersions)
+	for key, value := range listRecords(s.records) {
+		if err := s.upload.addRecord(key, value); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+	}
+	s.records = s.records[:0]
+	return nil
+}
+
+func (s *streamLoader) finishPart() error {
+	if s.upload == nil {
+		return s.sendRecords()
+	}
+	load, err := s.upload.finish()
+	if err != nil {
+		return err
+	}
+	if _, err := s.sendImport(s.target, load); err != nil {
+		return err
+	}
+	s.recordProgress(s.upload.lastKey, s.upload.recordCount)
+	s.upload, s.uploadBytes = nil, min(2*s.uploadBytes, s.getMaxUploadBytes())
+	return nil
+}
+
+// sendRecords loads the current part through the log, one entry at a time.
+func (s *streamLoader) sendRecords() (err error) {
+	if len(s.records) > 0 && s.fencedRangeID != s.target.Range.RangeId {
+		if s.target.Range, err = s.sendImport(s.target, &wire.Import{}); err != nil {
 			return err
-		case <-time.After(retryDelay):
+		}
+		s.fencedRangeID = s.target.Range.RangeId
+	}
+	start, end, recordCount := 0, 0, 0
+	for key, value := range listRecords(s.records) {
+		end += protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
+		if recordCount++; end-start < maxEntryBytes && end < len(s.records) {
+			continue
+		}
+		if _, err := s.sendImport(s.target, &wire.Import{Records: s.records[start:end], KeepsVersions: s.KeepsVersions}); err != nil {
+			return err
+		}
+		s.recordProgress(key, recordCount)
+		start, recordCount = end, 0
+	}
+	s.records = s.records[:0]
+	return nil
+}
+
+func (s *streamLoader) recordProgress(lastKey []byte, recordCount int) {
+	if s.resumeKey = slices.Concat(lastKey, []byte{0}); s.LoadedCount != nil {
+		s.LoadedCount.Add(int64(recordCount))
+	}
+}
+
+// discardPart prepares the next attempt, after one has ended with cause.
+func (s *streamLoader) discardPart(cause error) {
+	if isUnanswered(cause) {
+		s.fencedRangeID = 0
+	}
+	if s.upload != nil {
+		s.uploadBytes = max(s.uploadBytes/2, s.getMinUploadBytes())
+	}
+	s.previousKey, s.target, s.records, s.upload = nil, nil, s.records[:0], nil
+}
+
+// listRecords yields the keys and values of valid wire.Import.Records.
+func listRecords(records []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for rest := records; len(rest) > 0; {
+			key, keyBytes := protowire.ConsumeBytes(rest)
+			value, valueBytes := protowire.ConsumeBytes(rest[keyBytes:])
+			if rest = rest[keyBytes+valueBytes:]; !yield(key, value) {
+				return
+			}
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// maxRequestFrameBytes is above the largest valid request, a Put with thousands of metadata entries.
 	maxRequestFrameBytes = 64 << 10
+	// MaxAdminFrameBytes is for the parts of an import, on a store. The HTTP port has the same limit.
+	MaxAdminFrameBytes = 256 << 10
 	// maxRefusedFrameBytes is for a sender that may send nothing. It lets the refusal name the call.
 	maxRefusedFrameBytes = 256
 
@@ -32,8 +34,10 @@ type FramePolicy struct {
 // GetFramePolicy returns the policy for a sender with role. Only a cache serves clients.
 func GetFramePolicy(role event.Role, servesClients bool) *FramePolicy {
 	switch {
-	case role&event.RoleAdmin != 0:
+	case role&event.RoleAdmin != 0 && servesClients:
 		return &FramePolicy{maxRequestFrameBytes, adminBodies}
+	case role&event.RoleAdmin != 0:
+		return &FramePolicy{MaxAdminFrameBytes, adminBodies}
 	case servesClients:
 		return &FramePolicy{maxRequestFrameBytes, clientBodies}
 	default:

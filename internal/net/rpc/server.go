@@ -37,7 +37,8 @@ func getPermittedRoles(message *wire.Message) event.Role {
 		*wire.Message_ListGarbage, *wire.Message_AckGarbage, *wire.Message_WatchRouting:
 		return event.RoleAny
 	case *wire.Message_StoreRequest:
-		if body.StoreRequest.GetProbe() != nil || body.StoreRequest.GetBootstrap() != nil {
+		switch body.StoreRequest.GetOperation().(type) {
+		case *wire.StoreRequest_Probe, *wire.StoreRequest_Bootstrap, *wire.StoreRequest_PrepareImport, *wire.StoreRequest_UploadChunk, *wire.StoreRequest_Import:
 			return event.RoleNode | event.RoleAdmin
 		}
 	case *wire.Message_Control:

@@ -32,14 +32,13 @@ type service struct {
 	self          *wire.Node
 	joinAddresses []string
 	topology      *topology
-	leaders       *leaderCaller
 }
 
 // NewService returns the service of the cache self. link lives on loop, and the service's methods
 // must be called from other goroutines.
 func NewService(loop event.Loop, link *member.Link, self *wire.Node, joinAddresses []string) zephyrv1connect.AdminServiceHandler {
 	topology := newTopology()
-	return &service{caller: newCaller(loop, link, topology.getSeeds), self: self, joinAddresses: joinAddresses, topology: topology, leaders: newLeaderCaller(loop)}
+	return &service{caller: newCaller(loop, link, topology.getSeeds), self: self, joinAddresses: joinAddresses, topology: topology}
 }
 
 func (s *service) Split(

@@ -18,6 +18,8 @@ type Outcome struct {
 	State *wire.RangeState
 	// IsRejected means that the entry changed only the applied position.
 	IsRejected bool
+	// IsImportRefused means that a condition of wire.ImportedFiles did not hold.
+	IsImportRefused bool
 	// Results has one element per write, if they were requested and the entry is not rejected.
 	Results []*wire.WriteResult
 	// Children are the ranges that a split created, in key order.
@@ -44,10 +46,12 @@ func (b *Batch) Apply(
 	var err error
 	switch {
 	case outcome.IsRejected:
+	case command.GetImport().GetFiles() != nil:
+		outcome.IsImportRefused, err = b.applyImportedFiles(outcome.State, command)
 	case command.GetChange() != nil:
 		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
 	case command.GetImport() != nil:
-		err = b.applyImport(outcome.State, command.Import)
+		err = b.applyImportedRecords(outcome.State, command.Import)
 	case len(command.GetWrites()) > 0:
 		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
 	}

@@ -12,11 +12,36 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// applyImport creates the keys of load that do not exist, and advances state.LastVersion. It must be
-// the only entry of its range in the batch. In an empty span it costs one seek for all keys.
-func (b *Batch) applyImport(state *wire.RangeState, load *wire.Import) error {
+// ErrUploadMissing means that an entry installs files which this store has not staged. Only a snapshot
+// from another replica can advance the range past that entry.
+var ErrUploadMissing = errors.New("the store lacks the files of an import")
+
+// VisitImportedRecords calls visit for each record of wire.Import.Records, until one is invalid.
+func VisitImportedRecords(records []byte, visit func(key, value []byte)) error {
+	for previousKey := []byte(nil); len(records) > 0; {
+		key, keyBytes := protowire.ConsumeBytes(records)
+		value, valueBytes := protowire.ConsumeBytes(records[max(keyBytes, 0):])
+		if bytes.Compare(key, previousKey) <= 0 || keys.GetVersion(value) == 0 {
+			return errors.New("an imported record is truncated, out of order or without a version")
+		}
+		visit(key, value)
+		records, previousKey = records[keyBytes+valueBytes:], key
+	}
+	return nil
+}
+
+// applyImportedRecords creates the keys of load that do not exist, and advances state.LastVersion. It
+// must be the only entry of its range in the batch. In an empty span it costs one seek for all keys.
+func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) error {
+	baseVersion := state.LastVersion
+	if load.KeepsVersions {
+		baseVersion = 0
+	}
+	if state.LastVersion = max(state.LastVersion, load.MaxVersion); len(load.Records) == 0 {
+		return nil
+	}
 	firstKey, _ := protowire.ConsumeBytes(load.Records)
-	span := storage.Span{Start: firstKey, End: slices.Concat(load.LastKey, []byte{0})}
+	span := getInclusiveSpan(firstKey, load.LastKey)
 	view, err := b.machine.engine.NewView(span)
 	if err != nil {
 		return err
@@ -25,15 +50,8 @@ func (b *Batch) applyImport(state *wire.RangeState, load *wire.Import) error {
 	existing := view.NewIterator(span, storage.IteratorOptions{})
 	existingKey, _ := existing.Seek(firstKey)
 
-	baseVersion := state.LastVersion
 	var write wire.Write
-	for records := load.Records; len(records) > 0; {
-		key, keyBytes := protowire.ConsumeBytes(records)
-		value, valueBytes := protowire.ConsumeBytes(records[max(keyBytes, 0):])
-		if len(key) == 0 || len(value) < 2 {
-			return errors.Join(errors.New("an imported record is truncated"), existing.Close())
-		}
-		records = records[keyBytes+valueBytes:]
+	err = VisitImportedRecords(load.Records, func(key, value []byte) {
 		if existingKey != nil && bytes.Compare(existingKey, key) < 0 {
 			existingKey, _ = existing.Seek(key)
 		}
@@ -43,6 +61,95 @@ func (b *Batch) applyImport(state *wire.RangeState, load *wire.Import) error {
 			write.Key, write.Body = key, keys.AppendWithVersion(write.Body[:0], value, version)
 			b.writes.addWrite(&write, 0, 0)
 		}
+	})
+	return errors.Join(err, existing.Close())
+}
+
+// applyImportedFiles installs an upload unless a condition fails, durably and without waiting for the
+// batch's commit. It must be the only entry of the batch.
+//
+// The new state does not depend on the conditions. So if the commit fails and the entry is applied
+// again, it finds its own keys, and still has the same effect as on the other replicas.
+func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command) (isRefused bool, err error) {
+	load := command.Import
+	hasNewVersions := load.KeepsVersions || load.Files.MinVersion > state.LastVersion
+	state.Range, state.LastVersion = command.Change.Range, max(state.LastVersion, load.MaxVersion)
+	span := getInclusiveSpan(load.Files.FirstKey, load.LastKey)
+	gapEnd, err := b.machine.FindGapEnd(span)
+	if err != nil {
+		return false, err
 	}
-	return existing.Close()
+	// A refusal needs no files. A replay may repeat it after they have been deleted.
+	if isRefused = !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
+		err = b.machine.installUpload(load.Files.UploadId, state)
+	}
+	return isRefused, errors.Join(err, b.putRange(state))
+}
+
+// installUpload adds the files of an upload and stores state, in one durable step.
+func (m *StateMachine) installUpload(uploadID uint64, state *wire.RangeState) error {
+	upload := m.FindUpload(uploadID)
+	if upload == nil {
+		return ErrUploadMissing
+	}
+	var records storage.Batch
+	putAppliedRecord(&records, state)
+	if err := putDescriptorRecord(&records, state.Range); err != nil {
+		return err
+	}
+	// The files sort below the memtables, whose deletions would hide their keys. And after a crash the
+	// applied position must not cover entries whose effects were lost.
+	if err := m.engine.Flush(storage.Urgent); err != nil {
+		return err
+	}
+	if err := upload.ingestion.Install([]storage.Span{upload.span}, records.Writes); err != nil {
+		return err
+	}
+	upload.Delete()
+	return nil
+}
+
+// FindGapEnd returns the first existing key of span, or else its end.
+func (m *StateMachine) FindGapEnd(span storage.Span) (end []byte, err error) {
+	reader, err := m.NewReader(span)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	end = span.End
+	err = reader.visitSpan(span.Start, span.End, func(key, _ []byte) bool {
+		end = bytes.Clone(key)
+		return false
+	})
+	return end, err
+}
+
+// ReadSpans returns the records below end in the spans that bounds has as ascending pairs of a start and
+// an end. end is that of limit, unless the records reach targetBytes first.
+func (m *StateMachine) ReadSpans(limit storage.Span, bounds [][]byte, targetBytes int) (records, end []byte, err error) {
+	view, err := m.engine.NewView(limit)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer view.Close()
+	iterator := view.NewIterator(limit, storage.IteratorOptions{ExpectedKeyCount: keys.MaxListKeys})
+	for key, value := iterator.Seek(limit.Start); key != nil && len(bounds) >= 2; {
+		switch {
+		case len(records) >= targetBytes:
+			end = bytes.Clone(key)
+			return records, end, iterator.Close()
+		case bytes.Compare(key, bounds[1]) >= 0:
+			bounds = bounds[2:]
+		case bytes.Compare(key, bounds[0]) < 0:
+			key, value = iterator.Seek(bounds[0])
+		default:
+			records = protowire.AppendBytes(protowire.AppendBytes(records, key), value)
+			key, value = iterator.Next()
+		}
+	}
+	return records, limit.End, iterator.Close()
+}
+
+func getInclusiveSpan(firstKey, lastKey []byte) storage.Span {
+	return storage.Span{Start: firstKey, End: slices.Concat(lastKey, []byte{0})}
 }

@@ -25,6 +25,7 @@ type StateMachine struct {
 	dependencies  installDependencies
 	generation    generationCounter
 	lastLogTailID atomic.Uint64
+	uploads       uploadSet
 }
 
 // New loads the state machine in engine, which stays the caller's to flush and to close.
@@ -41,6 +42,7 @@ func New(engine storage.Engine) (*StateMachine, error) {
 	if err := m.deleteLogTails(reader); err != nil {
 		return nil, err
 	}
+	m.loadUploads()
 	stamp, err := reader.readStamp()
 	if err != nil {
 		return nil, err

@@ -18,9 +18,11 @@ func (r *Replica) GetSummary() *wire.Descriptor { return &r.index.summary }
 // GetApplied returns the position of the last applied entry.
 func (r *Replica) GetApplied() routing.Position { return r.applied }
 
-// IsIdle reports whether the replica has applied all that it knows to be committed, so that no
+// IsIdle reports whether the replica has applied all committed entries that it can, so that no
 // worker has its state or is about to.
-func (r *Replica) IsIdle() bool { return !r.IsStopped() && r.countUnappliedEntries() == 0 }
+func (r *Replica) IsIdle() bool {
+	return !r.IsStopped() && (r.countUnappliedEntries() == 0 || r.needsSnapshot)
+}
 
 func (r *Replica) countUnappliedEntries() uint64 {
 	return r.log.Commit - min(r.log.Commit, r.applied.Index())

@@ -32,6 +32,8 @@ type Replica struct {
 	queue       *actionQueue
 	id, storeID uint32
 	lifecycle   Lifecycle
+	// needsSnapshot is set, for good, by RequestSnapshot.
+	needsSnapshot bool
 
 	// leaderID is the replica that leads the current term, or 0 if it is unknown.
 	leaderID uint32

@@ -49,8 +49,8 @@ const (
 	AdminServiceExportPartProcedure = "/zephyr.v1.AdminService/ExportPart"
 	// AdminServiceRecoverProcedure is the fully-qualified name of the AdminService's Recover RPC.
 	AdminServiceRecoverProcedure = "/zephyr.v1.AdminService/Recover"
-	// AdminServiceImportProcedure is the fully-qualified name of the AdminService's Import RPC.
-	AdminServiceImportProcedure = "/zephyr.v1.AdminService/Import"
+	// AdminServiceLocateKeyProcedure is the fully-qualified name of the AdminService's LocateKey RPC.
+	AdminServiceLocateKeyProcedure = "/zephyr.v1.AdminService/LocateKey"
 )
 
 // AdminServiceClient is a client for the zephyr.v1.AdminService service.
@@ -70,8 +70,8 @@ type AdminServiceClient interface {
 	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
-	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
-	Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error)
+	// LocateKey names the store to which an importer sends the records from a key on.
+	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
 }
 
 // NewAdminServiceClient constructs a client for the zephyr.v1.AdminService service. By default, it
@@ -133,10 +133,10 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
-		_import: connect.NewClient[v1.ImportRequest, v1.ImportResponse](
+		locateKey: connect.NewClient[v1.LocateKeyRequest, v1.LocateKeyResponse](
 			httpClient,
-			baseURL+AdminServiceImportProcedure,
-			connect.WithSchema(adminServiceMethods.ByName("Import")),
+			baseURL+AdminServiceLocateKeyProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("LocateKey")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -152,7 +152,7 @@ type adminServiceClient struct {
 	verify     *connect.Client[v1.VerifyRequest, v1.VerifyResponse]
 	exportPart *connect.Client[v1.ExportPartRequest, v1.ExportPartResponse]
 	recover    *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
-	_import    *connect.Client[v1.ImportRequest, v1.ImportResponse]
+	locateKey  *connect.Client[v1.LocateKeyRequest, v1.LocateKeyResponse]
 }
 
 // GetStatus calls zephyr.v1.AdminService.GetStatus.
@@ -195,9 +195,9 @@ func (c *adminServiceClient) Recover(ctx context.Context, req *connect.Request[v
 	return c.recover.CallUnary(ctx, req)
 }
 
-// Import calls zephyr.v1.AdminService.Import.
-func (c *adminServiceClient) Import(ctx context.Context, req *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error) {
-	return c._import.CallUnary(ctx, req)
+// LocateKey calls zephyr.v1.AdminService.LocateKey.
+func (c *adminServiceClient) LocateKey(ctx context.Context, req *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error) {
+	return c.locateKey.CallUnary(ctx, req)
 }
 
 // AdminServiceHandler is an implementation of the zephyr.v1.AdminService service.
@@ -217,8 +217,8 @@ type AdminServiceHandler interface {
 	ExportPart(context.Context, *connect.Request[v1.ExportPartRequest]) (*connect.Response[v1.ExportPartResponse], error)
 	// Recover rebuilds a range whose majority is gone. It can lose acknowledged writes.
 	Recover(context.Context, *connect.Request[v1.RecoverRequest]) (*connect.Response[v1.RecoverResponse], error)
-	// Import creates objects in bulk, in one range per call. It leaves existing keys as they are.
-	Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error)
+	// LocateKey names the store to which an importer sends the records from a key on.
+	LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -276,10 +276,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceImportHandler := connect.NewUnaryHandler(
-		AdminServiceImportProcedure,
-		svc.Import,
-		connect.WithSchema(adminServiceMethods.ByName("Import")),
+	adminServiceLocateKeyHandler := connect.NewUnaryHandler(
+		AdminServiceLocateKeyProcedure,
+		svc.LocateKey,
+		connect.WithSchema(adminServiceMethods.ByName("LocateKey")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/zephyr.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -300,8 +300,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceExportPartHandler.ServeHTTP(w, r)
 		case AdminServiceRecoverProcedure:
 			adminServiceRecoverHandler.ServeHTTP(w, r)
-		case AdminServiceImportProcedure:
-			adminServiceImportHandler.ServeHTTP(w, r)
+		case AdminServiceLocateKeyProcedure:
+			adminServiceLocateKeyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -343,6 +343,6 @@ func (UnimplementedAdminServiceHandler) Recover(context.Context, *connect.Reques
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Recover is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) Import(context.Context, *connect.Request[v1.ImportRequest]) (*connect.Response[v1.ImportResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.Import is not implemented"))
+func (UnimplementedAdminServiceHandler) LocateKey(context.Context, *connect.Request[v1.LocateKeyRequest]) (*connect.Response[v1.LocateKeyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("zephyr.v1.AdminService.LocateKey is not implemented"))
 }

@@ -63,6 +63,7 @@ type Message struct {
 	//	*Message_VerifyResponse
 	//	*Message_ExportPartResponse
 	//	*Message_ProbeResponse
+	//	*Message_ImportTarget
 	//	*Message_RecoveryStatus
 	//	*Message_EvidenceRequest
 	//	*Message_EvidenceResponse
@@ -394,6 +395,15 @@ func (x *Message) GetProbeResponse() *ProbeResponse {
 	return nil
 }
 
+func (x *Message) GetImportTarget() *ImportTarget {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ImportTarget); ok {
+			return x.ImportTarget
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetRecoveryStatus() *RecoveryStatus {
 	if x != nil {
 		if x, ok := x.Body.(*Message_RecoveryStatus); ok {
@@ -589,6 +599,10 @@ type Message_ProbeResponse struct {
 	ProbeResponse *ProbeResponse `protobuf:"bytes,30,opt,name=probe_response,json=probeResponse,proto3,oneof"`
 }
 
+type Message_ImportTarget struct {
+	ImportTarget *ImportTarget `protobuf:"bytes,63,opt,name=import_target,json=importTarget,proto3,oneof"`
+}
+
 type Message_RecoveryStatus struct {
 	RecoveryStatus *RecoveryStatus `protobuf:"bytes,34,opt,name=recovery_status,json=recoveryStatus,proto3,oneof"`
 }
@@ -671,6 +685,8 @@ func (*Message_ExportPartResponse) isMessage_Body() {}
 
 func (*Message_ProbeResponse) isMessage_Body() {}
 
+func (*Message_ImportTarget) isMessage_Body() {}
+
 func (*Message_RecoveryStatus) isMessage_Body() {}
 
 func (*Message_EvidenceRequest) isMessage_Body() {}
@@ -724,7 +740,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x9b\x13\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xe0\x13\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -761,7 +777,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"rangeState\x12D\n" +
 	"\x0fverify_response\x18\x1d \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x0everifyResponse\x12Q\n" +
 	"\x14export_part_response\x182 \x01(\v2\x1d.zephyr.v1.ExportPartResponseH\x00R\x12exportPartResponse\x12F\n" +
-	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12I\n" +
+	"\x0eprobe_response\x18\x1e \x01(\v2\x1d.zephyr.wire.v1.ProbeResponseH\x00R\rprobeResponse\x12C\n" +
+	"\rimport_target\x18? \x01(\v2\x1c.zephyr.wire.v1.ImportTargetH\x00R\fimportTarget\x12I\n" +
 	"\x0frecovery_status\x18\" \x01(\v2\x1e.zephyr.wire.v1.RecoveryStatusH\x00R\x0erecoveryStatus\x12L\n" +
 	"\x10evidence_request\x18# \x01(\v2\x1f.zephyr.wire.v1.EvidenceRequestH\x00R\x0fevidenceRequest\x12O\n" +
 	"\x11evidence_response\x18$ \x01(\v2 .zephyr.wire.v1.EvidenceResponseH\x00R\x10evidenceResponse\x12O\n" +
@@ -820,12 +837,13 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*v1.VerifyResponse)(nil),     // 27: zephyr.v1.VerifyResponse
 	(*v1.ExportPartResponse)(nil), // 28: zephyr.v1.ExportPartResponse
 	(*ProbeResponse)(nil),         // 29: zephyr.wire.v1.ProbeResponse
-	(*RecoveryStatus)(nil),        // 30: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),       // 31: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),      // 32: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),      // 33: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil), // 34: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),  // 35: zephyr.v1.AckGarbageRequest
+	(*ImportTarget)(nil),          // 30: zephyr.wire.v1.ImportTarget
+	(*RecoveryStatus)(nil),        // 31: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),       // 32: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),      // 33: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),      // 34: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil), // 35: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),  // 36: zephyr.v1.AckGarbageRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -857,17 +875,18 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	27, // 26: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
 	28, // 27: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
 	29, // 28: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
-	30, // 29: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	31, // 30: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
-	32, // 31: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
-	33, // 32: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	34, // 33: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
-	35, // 34: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 29: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
+	31, // 30: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	32, // 31: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	33, // 32: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	34, // 33: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	35, // 34: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	36, // 35: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -881,6 +900,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 	file_zephyr_wire_v1_describe_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
 	file_zephyr_wire_v1_error_proto_init()
+	file_zephyr_wire_v1_import_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
 	file_zephyr_wire_v1_store_proto_init()
@@ -915,6 +935,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_VerifyResponse)(nil),
 		(*Message_ExportPartResponse)(nil),
 		(*Message_ProbeResponse)(nil),
+		(*Message_ImportTarget)(nil),
 		(*Message_RecoveryStatus)(nil),
 		(*Message_EvidenceRequest)(nil),
 		(*Message_EvidenceResponse)(nil),

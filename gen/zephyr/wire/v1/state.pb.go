@@ -30,10 +30,11 @@ type Command struct {
 	Writes          []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
 	Change          *Change  `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"`
 	// Every replica computes a checksum of its state at this entry.
-	ComputesChecksum bool    `protobuf:"varint,6,opt,name=computes_checksum,json=computesChecksum,proto3" json:"computes_checksum,omitempty"`
-	Import           *Import `protobuf:"bytes,16,opt,name=import,proto3" json:"import,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ComputesChecksum bool `protobuf:"varint,6,opt,name=computes_checksum,json=computesChecksum,proto3" json:"computes_checksum,omitempty"`
+	// An import of files comes with a change that only raises the generation.
+	Import        *Import `protobuf:"bytes,16,opt,name=import,proto3" json:"import,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -108,71 +109,6 @@ func (x *Command) GetImport() *Import {
 	return nil
 }
 
-// Import creates the keys that do not exist. As a request to a leader it is answered with a Route,
-// and has taken effect if that has the same generation. Generation 0 only starts a new one.
-type Import struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Ascending pairs of a key and a stored value, each with its length. A value's version is relative
-	// to the range's last one.
-	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
-	// The last key of records.
-	LastKey       []byte `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Import) Reset() {
-	*x = Import{}
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Import) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Import) ProtoMessage() {}
-
-func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Import.ProtoReflect.Descriptor instead.
-func (*Import) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Import) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Import) GetRecords() []byte {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *Import) GetLastKey() []byte {
-	if x != nil {
-		return x.LastKey
-	}
-	return nil
-}
-
 // Change replaces the descriptor if its generation is still base_generation.
 type Change struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +124,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +136,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +149,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Change) GetBaseGeneration() uint64 {
@@ -256,7 +192,7 @@ type RangeState struct {
 
 func (x *RangeState) Reset() {
 	*x = RangeState{}
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +204,7 @@ func (x *RangeState) String() string {
 func (*RangeState) ProtoMessage() {}
 
 func (x *RangeState) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +217,7 @@ func (x *RangeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeState.ProtoReflect.Descriptor instead.
 func (*RangeState) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RangeState) GetRange() *Descriptor {
@@ -321,7 +257,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +269,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_state_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +282,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SnapshotChunk) GetData() []byte {
@@ -388,20 +324,14 @@ var File_zephyr_wire_v1_state_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\"\x9b\x02\n" +
+	"\x1azephyr/wire/v1/state.proto\x12\x0ezephyr.wire.v1\x1a\x19zephyr/wire/v1/data.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\"\x9b\x02\n" +
 	"\aCommand\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12)\n" +
 	"\x10unix_nanoseconds\x18\x03 \x01(\x03R\x0funixNanoseconds\x12-\n" +
 	"\x06writes\x18\x04 \x03(\v2\x15.zephyr.wire.v1.WriteR\x06writes\x12.\n" +
 	"\x06change\x18\x05 \x01(\v2\x16.zephyr.wire.v1.ChangeR\x06change\x12+\n" +
 	"\x11computes_checksum\x18\x06 \x01(\bR\x10computesChecksum\x12.\n" +
-	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03\"]\n" +
-	"\x06Import\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x18\n" +
-	"\arecords\x18\x02 \x01(\fR\arecords\x12\x19\n" +
-	"\blast_key\x18\x03 \x01(\fR\alastKey\"\xd3\x01\n" +
+	"\x06import\x18\x10 \x01(\v2\x16.zephyr.wire.v1.ImportR\x06importJ\x04\b\x02\x10\x03\"\xd3\x01\n" +
 	"\x06Change\x12'\n" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
@@ -431,20 +361,20 @@ func file_zephyr_wire_v1_state_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_state_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_zephyr_wire_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_zephyr_wire_v1_state_proto_goTypes = []any{
 	(*Command)(nil),       // 0: zephyr.wire.v1.Command
-	(*Import)(nil),        // 1: zephyr.wire.v1.Import
-	(*Change)(nil),        // 2: zephyr.wire.v1.Change
-	(*RangeState)(nil),    // 3: zephyr.wire.v1.RangeState
-	(*SnapshotChunk)(nil), // 4: zephyr.wire.v1.SnapshotChunk
-	(*Write)(nil),         // 5: zephyr.wire.v1.Write
+	(*Change)(nil),        // 1: zephyr.wire.v1.Change
+	(*RangeState)(nil),    // 2: zephyr.wire.v1.RangeState
+	(*SnapshotChunk)(nil), // 3: zephyr.wire.v1.SnapshotChunk
+	(*Write)(nil),         // 4: zephyr.wire.v1.Write
+	(*Import)(nil),        // 5: zephyr.wire.v1.Import
 	(*Descriptor)(nil),    // 6: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_state_proto_depIdxs = []int32{
-	5, // 0: zephyr.wire.v1.Command.writes:type_name -> zephyr.wire.v1.Write
-	2, // 1: zephyr.wire.v1.Command.change:type_name -> zephyr.wire.v1.Change
-	1, // 2: zephyr.wire.v1.Command.import:type_name -> zephyr.wire.v1.Import
+	4, // 0: zephyr.wire.v1.Command.writes:type_name -> zephyr.wire.v1.Write
+	1, // 1: zephyr.wire.v1.Command.change:type_name -> zephyr.wire.v1.Change
+	5, // 2: zephyr.wire.v1.Command.import:type_name -> zephyr.wire.v1.Import
 	6, // 3: zephyr.wire.v1.Change.range:type_name -> zephyr.wire.v1.Descriptor
 	6, // 4: zephyr.wire.v1.Change.children:type_name -> zephyr.wire.v1.Descriptor
 	6, // 5: zephyr.wire.v1.Change.absorbed:type_name -> zephyr.wire.v1.Descriptor
@@ -463,13 +393,14 @@ func file_zephyr_wire_v1_state_proto_init() {
 	}
 	file_zephyr_wire_v1_data_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_import_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_state_proto_rawDesc), len(file_zephyr_wire_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -534,6 +534,8 @@ type StoreRequest struct {
 	//	*StoreRequest_Bootstrap
 	//	*StoreRequest_DeclareLost
 	//	*StoreRequest_GetRecoveryStatus
+	//	*StoreRequest_PrepareImport
+	//	*StoreRequest_UploadChunk
 	//	*StoreRequest_Import
 	//	*StoreRequest_Describe
 	Operation     isStoreRequest_Operation `protobuf_oneof:"operation"`
@@ -738,6 +740,24 @@ func (x *StoreRequest) GetGetRecoveryStatus() *GetRecoveryStatus {
 	return nil
 }
 
+func (x *StoreRequest) GetPrepareImport() *PrepareImport {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_PrepareImport); ok {
+			return x.PrepareImport
+		}
+	}
+	return nil
+}
+
+func (x *StoreRequest) GetUploadChunk() *UploadChunk {
+	if x != nil {
+		if x, ok := x.Operation.(*StoreRequest_UploadChunk); ok {
+			return x.UploadChunk
+		}
+	}
+	return nil
+}
+
 func (x *StoreRequest) GetImport() *Import {
 	if x != nil {
 		if x, ok := x.Operation.(*StoreRequest_Import); ok {
@@ -828,6 +848,14 @@ type StoreRequest_GetRecoveryStatus struct {
 	GetRecoveryStatus *GetRecoveryStatus `protobuf:"bytes,17,opt,name=get_recovery_status,json=getRecoveryStatus,proto3,oneof"`
 }
 
+type StoreRequest_PrepareImport struct {
+	PrepareImport *PrepareImport `protobuf:"bytes,28,opt,name=prepare_import,json=prepareImport,proto3,oneof"`
+}
+
+type StoreRequest_UploadChunk struct {
+	UploadChunk *UploadChunk `protobuf:"bytes,29,opt,name=upload_chunk,json=uploadChunk,proto3,oneof"`
+}
+
 type StoreRequest_Import struct {
 	Import *Import `protobuf:"bytes,30,opt,name=import,proto3,oneof"`
 }
@@ -869,6 +897,10 @@ func (*StoreRequest_Bootstrap) isStoreRequest_Operation() {}
 func (*StoreRequest_DeclareLost) isStoreRequest_Operation() {}
 
 func (*StoreRequest_GetRecoveryStatus) isStoreRequest_Operation() {}
+
+func (*StoreRequest_PrepareImport) isStoreRequest_Operation() {}
+
+func (*StoreRequest_UploadChunk) isStoreRequest_Operation() {}
 
 func (*StoreRequest_Import) isStoreRequest_Operation() {}
 
@@ -1649,7 +1681,7 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
@@ -1704,7 +1736,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\rawaited_index\x18\x13 \x01(\x04R\fawaitedIndex\";\n" +
 	"\tRaftEntry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x06R\bposition\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\t\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd4\n" +
+	"\n" +
 	"\fStoreRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12?\n" +
 	"\vreconfigure\x18\x02 \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vreconfigure\x12-\n" +
@@ -1725,7 +1758,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x05probe\x18\x0e \x01(\v2\x15.zephyr.wire.v1.ProbeH\x00R\x05probe\x129\n" +
 	"\tbootstrap\x18\x0f \x01(\v2\x19.zephyr.wire.v1.BootstrapH\x00R\tbootstrap\x12@\n" +
 	"\fdeclare_lost\x18\x10 \x01(\v2\x1b.zephyr.wire.v1.DeclareLostH\x00R\vdeclareLost\x12S\n" +
-	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatus\x120\n" +
+	"\x13get_recovery_status\x18\x11 \x01(\v2!.zephyr.wire.v1.GetRecoveryStatusH\x00R\x11getRecoveryStatus\x12F\n" +
+	"\x0eprepare_import\x18\x1c \x01(\v2\x1d.zephyr.wire.v1.PrepareImportH\x00R\rprepareImport\x12@\n" +
+	"\fupload_chunk\x18\x1d \x01(\v2\x1b.zephyr.wire.v1.UploadChunkH\x00R\vuploadChunk\x120\n" +
 	"\x06import\x18\x1e \x01(\v2\x16.zephyr.wire.v1.ImportH\x00R\x06import\x126\n" +
 	"\bdescribe\x18\x12 \x01(\v2\x18.zephyr.wire.v1.DescribeH\x00R\bdescribeB\v\n" +
 	"\toperation\"\xcf\x01\n" +
@@ -1822,9 +1857,11 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 24: zephyr.wire.v1.SnapshotChunk
 	(*DeclareLost)(nil),          // 25: zephyr.wire.v1.DeclareLost
 	(*GetRecoveryStatus)(nil),    // 26: zephyr.wire.v1.GetRecoveryStatus
-	(*Import)(nil),               // 27: zephyr.wire.v1.Import
-	(*Describe)(nil),             // 28: zephyr.wire.v1.Describe
-	(*RangeState)(nil),           // 29: zephyr.wire.v1.RangeState
+	(*PrepareImport)(nil),        // 27: zephyr.wire.v1.PrepareImport
+	(*UploadChunk)(nil),          // 28: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),               // 29: zephyr.wire.v1.Import
+	(*Describe)(nil),             // 30: zephyr.wire.v1.Describe
+	(*RangeState)(nil),           // 31: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
@@ -1852,24 +1889,26 @@ var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	18, // 22: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	25, // 23: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
 	26, // 24: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	27, // 25: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
-	28, // 26: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	19, // 27: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	19, // 28: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 29: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 30: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 31: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 32: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	19, // 33: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	19, // 34: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	29, // 35: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	18, // 36: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	19, // 37: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 25: zephyr.wire.v1.StoreRequest.prepare_import:type_name -> zephyr.wire.v1.PrepareImport
+	28, // 26: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
+	29, // 27: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
+	30, // 28: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	19, // 29: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	19, // 30: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	22, // 31: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	22, // 32: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	22, // 33: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	22, // 34: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	19, // 35: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	19, // 36: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	31, // 37: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	18, // 38: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	19, // 39: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1879,6 +1918,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	}
 	file_zephyr_wire_v1_describe_proto_init()
 	file_zephyr_wire_v1_descriptor_proto_init()
+	file_zephyr_wire_v1_import_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
 	file_zephyr_wire_v1_store_proto_msgTypes[4].OneofWrappers = []any{
@@ -1899,6 +1939,8 @@ func file_zephyr_wire_v1_store_proto_init() {
 		(*StoreRequest_Bootstrap)(nil),
 		(*StoreRequest_DeclareLost)(nil),
 		(*StoreRequest_GetRecoveryStatus)(nil),
+		(*StoreRequest_PrepareImport)(nil),
+		(*StoreRequest_UploadChunk)(nil),
 		(*StoreRequest_Import)(nil),
 		(*StoreRequest_Describe)(nil),
 	}

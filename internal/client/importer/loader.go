@@ -1,0 +1,140 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const retryDelay = 50 * time.Millisecond
+
+// Network is how a [Loader] reaches a cluster and its clock. It is safe for concurrent use.
+type Network interface {
+	// FindLeader returns the range of a user key. An error that a retry may remove is a [CallError].
+	FindLeader(ctx context.Context, key []byte) (rangeID uint64, leader *wire.Member, err error)
+	// StartCall sends request after the earlier ones to store. The caller must not modify request.
+	StartCall(store *wire.Member, request *wire.StoreRequest) (awaitReply func() *wire.Message)
+	NewUploadID() uint64
+	Now() time.Time
+	Sleep(duration time.Duration)
+	Close()
+}
+
+// CallError is the failure of a call to the node at Address.
+type CallError struct {
+	Address string
+	Failure *wire.Error
+}
+
+func (e *CallError) Error() string { return e.Address + ": " + e.Failure.Message }
+
+func convertReply(store *wire.Member, reply *wire.Message) (*wire.Message, error) {
+	if failure := reply.GetError(); failure != nil {
+		return nil, &CallError{"store " + store.Address, failure}
+	}
+	return reply, nil
+}
+
+// getCode returns the code of a [CallError], and CODE_UNSPECIFIED for any other error.
+func getCode(err error) wire.Code {
+	if failed, ok := errors.AsType[*CallError](err); ok {
+		return failed.Failure.Code
+	}
+	return wire.Code_CODE_UNSPECIFIED
+}
+
+func isRetryable(err error) bool {
+	code := getCode(err)
+	return code != wire.Code_CODE_UNSPECIFIED && code != wire.Code_CODE_INVALID_ARGUMENT && code != wire.Code_CODE_PERMISSION_DENIED
+}
+
+// isUnanswered reports whether a call that returned err may still take effect.
+func isUnanswered(err error) bool {
+	return getCode(err) == wire.Code_CODE_UNAVAILABLE || getCode(err) == wire.Code_CODE_DEADLINE_EXCEEDED
+}
+
+// Loader loads sorted records directly into the stores. It is safe for concurrent use.
+type Loader struct {
+	Network
+	// Timeout is how long the cluster may fail every attempt.
+	Timeout time.Duration
+	// MinUploadBytes of records, before their encoding, are worth a file and a flush of the memtables.
+	// MaxUploadBytes of pages is the most that a failure repeats. 0 selects the default.
+	MinUploadBytes, MaxUploadBytes int
+}
+
+func (l *Loader) getMinUploadBytes() int { return cmp.Or(l.MinUploadBytes, 8<<20) }
+func (l *Loader) getMaxUploadBytes() int { return cmp.Or(l.MaxUploadBytes, 128<<20) }
+
+// RaiseVersions makes the ranges of the user keys in [start, end) issue only versions above lastVersion.
+func (l *Loader) RaiseVersions(ctx context.Context, start, end []byte, lastVersion uint64) error {
+	return l.retry(ctx, &start, func() error {
+		for bytes.Compare(start, end) < 0 {
+			target, err := l.prepareImport(ctx, &wire.PrepareImport{Key: start}, nil)
+			if err != nil {
+				return err
+			}
+			if _, err := l.sendImport(target, &wire.Import{MaxVersion: lastVersion}); err != nil {
+				return err
+			}
+			start = target.SpanEnd
+		}
+		return nil
+	})
+}
+
+// retry repeats attempt until it has failed for l.Timeout without advancing *resumeKey.
+func (l *Loader) retry(ctx context.Context, resumeKey *[]byte, attempt func() error) error {
+	var deadline time.Time
+	for failedKey := *resumeKey; ; l.Sleep(retryDelay) {
+		err := attempt()
+		if !isRetryable(err) {
+			return err
+		}
+		if deadline.IsZero() || !bytes.Equal(failedKey, *resumeKey) {
+			deadline, failedKey = l.Now().Add(l.Timeout), *resumeKey
+		}
+		if l.Now().After(deadline) {
+			return fmt.Errorf("every attempt has failed for %v: %w", l.Timeout, err)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// prepareImport calls the leader for prepare.Key. It skips the lookup if previous, which may be nil, has that key.
+func (l *Loader) prepareImport(ctx context.Context, prepare *wire.PrepareImport, previous *wire.ImportTarget) (_ *wire.ImportTarget, err error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	key, request := prepare.Key, &wire.StoreRequest{Operation: &wire.StoreRequest_PrepareImport{PrepareImport: prepare}}
+	var leader *wire.Member
+	switch {
+	case bytes.Compare(key, previous.GetSpanEnd()) < 0:
+		request.RangeId, leader = previous.Range.RangeId, previous.Stores[0]
+	case keys.IsGarbage(key):
+		request.RangeId, leader, err = l.FindLeader(ctx, keys.DecodeGarbageKey(key))
+	default:
+		request.RangeId, leader, err = l.FindLeader(ctx, key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply, err := convertReply(leader, l.StartCall(leader, request)())
+	return reply.GetImportTarget(), err
+}
+
+// sendImport returns the range's descriptor after load.
+func (l *Loader) sendImport(target *wire.ImportTarget, load *wire.Import) (*wire.Descriptor, error) {
+	load.Generation = target.Range.Generation
+	leader, request := target.Stores[0], &wire.StoreRequest{RangeId: target.Range.RangeId, Operation: &wire.StoreRequest_Import{Import: load}}
+	reply, err := convertReply(leader, l.StartCall(leader, request)())
+	return reply.GetRoute().GetRange(), err
+}

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// ImportFiles proposes load, which names an upload. The entry also ends the generation, so no duplicate
+// of it can take effect, and the replicas delete the files that it does not install. It requires CanPropose.
+func (l *Leader) ImportFiles(call rpc.IncomingCall, load *wire.Import) Actions {
+	change := &wire.Change{BaseGeneration: load.Generation, Range: l.newDescriptor()}
+	return l.ProposeAdminCommand(call, &wire.Command{Change: change, Import: load})
+}
+
+// HandleImportRefused precedes HandleAdminEntryApplied for files that were not installed.
+func (r *Replica) HandleImportRefused() {
+	if r.leader != nil && r.leader.adminEntry != nil {
+		entry := r.leader.adminEntry
+		entry.onApplied = Reply{entry.call, rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+			"range %d has applied writes that conflict with the upload", r.GetRangeID())}
+	}
+}
+
+// RequestSnapshot asks a random live member for a snapshot, because the replica lacks the files of its
+// next entry. The replica keeps voting and acknowledging, because the member that has the files may
+// need it to learn that the entry is committed. It cannot lead.
+func (r *Replica) RequestSnapshot() Actions {
+	r.needsSnapshot = true
+	sources := slices.DeleteFunc(slices.Clone(r.GetDescriptor().Replicas), func(member *wire.Replica) bool {
+		return member.Id == r.id || !r.isLive(member)
+	})
+	// The members of the applied descriptor may all have been replaced since.
+	if storeID := r.unlistedSenders[r.leaderID]; storeID != 0 {
+		sources = append(sources, &wire.Replica{Id: r.leaderID, Store: &wire.Member{Id: storeID}})
+	}
+	if len(sources) > 0 {
+		source := sources[r.env.Random.IntN(len(sources))]
+		r.emit(SendNotice{source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.id, To: source.Id, IsMissing: true}})
+	}
+	return r.getActions()
+}
+
+// NeedsSnapshot reports whether the replica cannot apply its log. See RequestSnapshot.
+func (r *Replica) NeedsSnapshot() bool { return r.needsSnapshot }
