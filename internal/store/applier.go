@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/zephyrline/zephyr/internal/base/batching"
@@ -54,9 +53,21 @@ type applyQueue struct {
 	deleteCount int
 }
 
+// applyHandlers receive the results of the applier's jobs.
+type applyHandlers struct {
+	onApplied func(task *applyTask, entries []jobEntry)
+	// onDamage receives each replica of a job that has had no effect. Its entries wait for a call of schedule.
+	onDamage func(r *localReplica, damage *storage.SpanError)
+	// onUploadMissing receives a replica that lacks the files of its next entry.
+	onUploadMissing func(r *localReplica)
+}
+
 // applier applies committed entries on workers. A job is one atomic batch for several replicas.
 type applier struct {
-	store   *Store
+	*resources
+	log      *logWriter
+	handlers applyHandlers
+
 	trigger *event.Trigger
 	queue   []*localReplica
 	// delayed holds the followers that delayTrigger will queue.
@@ -73,10 +84,10 @@ type applier struct {
 	retainedBytes int
 }
 
-func newApplier(s *Store) *applier {
-	a := &applier{store: s}
-	a.trigger = event.NewTrigger(s.loop, a.startJobs)
-	a.delayTrigger = event.NewTrigger(s.loop, a.scheduleDelayed)
+func newApplier(shared *resources, log *logWriter, handlers applyHandlers) *applier {
+	a := &applier{resources: shared, log: log, handlers: handlers}
+	a.trigger = event.NewTrigger(a.loop, a.startJobs)
+	a.delayTrigger = event.NewTrigger(a.loop, a.scheduleDelayed)
 	return a
 }
 
@@ -87,9 +98,9 @@ func (a *applier) enqueue(r *localReplica) {
 	r.apply.queuedIndex += uint64(len(entries))
 	r.apply.byteCount += byteCount
 	a.retainedBytes += byteCount
-	if log := a.store.log; slices.ContainsFunc(entries, replica.IsAdminEntry) {
-		r.apply.commitWrite = log.open.number
-		log.runAfterSync(a.unblock)
+	if slices.ContainsFunc(entries, replica.IsAdminEntry) {
+		r.apply.commitWrite = a.log.open.number
+		a.log.runAfterSync(a.unblock)
 	} else if r.leader == nil && len(r.waitingReads) == 0 && r.apply.byteCount < maxSharedJobBytes {
 		a.delay(r)
 		return
@@ -133,11 +144,6 @@ func (a *applier) tick() {
 	if a.jobCount > 0 {
 		a.stallTicks++
 	}
-	if a.isDeadlocked() {
-		a.store.retire(fmt.Sprintf("the disk is an old one: range %d merges a frozen replica that the store has confirmed and now lacks",
-			a.blocked[0].GetRangeID()))
-		return
-	}
 	a.unblock()
 }
 
@@ -145,8 +151,8 @@ func (a *applier) tick() {
 // Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
 func (a *applier) isDeadlocked() bool {
 	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
-		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.store.log.syncedNumber }) &&
-		!slices.ContainsFunc(a.store.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
+		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.log.syncedNumber }) &&
+		!slices.ContainsFunc(a.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
 }
 
 func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
@@ -160,7 +166,7 @@ func (a *applier) unblock() {
 
 func (a *applier) startJobs() {
 	takenCount := 0
-	for takenCount < len(a.queue) && a.jobCount < min(a.store.config.WorkerCount, maxApplyJobs) {
+	for takenCount < len(a.queue) && a.jobCount < min(a.config.WorkerCount, maxApplyJobs) {
 		job := a.takeJob()
 		for byteCount := 0; takenCount < len(a.queue) && byteCount < maxSharedJobBytes; takenCount++ {
 			prefetchReplicas(a.queue, takenCount, getListedReplica)
@@ -176,7 +182,7 @@ func (a *applier) startJobs() {
 			continue
 		}
 		a.jobCount++
-		a.store.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.store.machine)) }, func() {
+		a.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.machine)) }, func() {
 			a.jobCount, a.stallTicks = a.jobCount-1, 0
 			a.finishJob(job)
 		})
@@ -188,12 +194,12 @@ func (a *applier) startJobs() {
 // beside those of the other ranges.
 func (a *applier) startInstall(task applyTask, entry jobEntry) {
 	r, isUploadMissing := task.replica, false
-	task.entryCount, r.apply.phase = 1, applyRunning
-	r.apply.byteCount -= countEntryBytes([]raft.Entry{entry.Entry})
+	task.entryCount, task.byteCount, r.apply.phase = 1, countEntryBytes([]raft.Entry{entry.Entry}), applyRunning
+	r.apply.byteCount -= task.byteCount
 	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
 	a.installCount++
-	a.store.workers.MustRun("install imported files", func() error {
-		err := job.run(a.store.machine)
+	a.workers.MustRun("install imported files", func() error {
+		err := job.run(a.machine)
 		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
 			return nil
 		}
@@ -201,7 +207,7 @@ func (a *applier) startInstall(task applyTask, entry jobEntry) {
 	}, func() {
 		if a.installCount--; isUploadMissing {
 			r.apply.phase = applyEnded
-			a.store.awaitSnapshot(r)
+			a.handlers.onUploadMissing(r)
 		} else {
 			a.finishJob(job)
 		}
@@ -225,7 +231,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 	task := applyTask{replica: r, leader: r.leader, initial: r.GetState()}
 	entries := r.GetLog().GetEntries(r.GetApplied().Index(), r.apply.queuedIndex)
 	if replica.IsAdminEntry(entries[0]) {
-		if r.apply.commitWrite > a.store.log.syncedNumber {
+		if r.apply.commitWrite > a.log.syncedNumber {
 			a.blocked = append(a.blocked, r)
 			return 0
 		}
@@ -235,7 +241,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 			return 0
 		}
 		var isReady bool
-		if task.absorbed, isReady = a.store.replicas.findAbsorbed(r, command.Change); !isReady {
+		if task.absorbed, isReady = a.replicas.findAbsorbed(r, command.Change); !isReady {
 			a.blocked = append(a.blocked, r)
 			return 0
 		}
@@ -257,10 +263,10 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 			dataBytes += len(entry.Data)
 		}
 	}
-	byteCount = countEntryBytes(entries[:task.entryCount])
+	task.byteCount = countEntryBytes(entries[:task.entryCount])
 	job.tasks, r.apply.phase = append(job.tasks, task), applyRunning
-	r.apply.byteCount -= byteCount
-	return byteCount
+	r.apply.byteCount -= task.byteCount
+	return task.byteCount
 }
 
 func (a *applier) finishJob(job *applyJob) {
@@ -268,58 +274,20 @@ func (a *applier) finishJob(job *applyJob) {
 	for index, entries := range job.listTasks {
 		prefetchReplicas(job.tasks, index, func(task *applyTask) *localReplica { return task.replica })
 		task := &job.tasks[index]
+		task.replica.apply.phase = applyIdle
 		if job.damage != nil {
-			a.returnTask(task.replica, entries, job.damage)
+			task.replica.apply.byteCount += task.byteCount
+			a.handlers.onDamage(task.replica, job.damage)
 			continue
 		}
-		a.finishTask(task, entries)
+		a.handlers.onApplied(task, entries)
 		a.schedule(task.replica)
 	}
-	a.store.replicas.changed.Signal()
+	a.replicas.changed.Signal()
 	job.reset()
 	a.idleJobs = append(a.idleJobs, job)
 	a.unblock()
 	if len(a.queue) > 0 {
 		a.trigger.Schedule()
-	}
-}
-
-// finishTask answers the writes among entries, and tells the replica its new state.
-func (a *applier) finishTask(task *applyTask, entries []jobEntry) {
-	s, r, last := a.store, task.replica, &entries[len(entries)-1]
-	r.apply.phase = applyIdle
-	s.proposer.rounds.RecordApplied(task.writeCount)
-	s.compactor.countDeletes(r, task.deleteCount)
-	if task.isAdmin {
-		s.finishAdminEntry(r, last.command, last.outcome, task.absorbed)
-	} else {
-		for index := range entries {
-			if entry := &entries[index]; entry.proposal != nil && task.leader == r.leader {
-				s.proposer.finishWrites(task.leader, entry.Position, &entry.outcome)
-			}
-		}
-		r.execute(r.HandleWritesApplied(last.outcome.State))
-	}
-	s.reader.retryWaitingReads(r)
-	if r.leader != nil {
-		s.proposer.schedule(r.leader)
-	}
-}
-
-// returnTask queues the entries of a job that has met damage again. They wait for the repair of
-// their replica, if the damage may be in its range.
-func (a *applier) returnTask(r *localReplica, entries []jobEntry, damage *storage.SpanError) {
-	r.apply.phase = applyIdle
-	for _, entry := range entries {
-		r.apply.byteCount += countEntryBytes([]raft.Entry{entry.Entry})
-	}
-	switch s := a.store; {
-	case s.workers.IsHalted() || r.IsStopped():
-	case !damage.Span.Overlaps(apply.GetSpan(r.GetDescriptor())):
-		a.schedule(r)
-	case s.repairer.stopped != nil:
-		s.loop.After(tickInterval, func() { a.schedule(r) })
-	case s.repairer.needsRebuild() || !s.repairer.tryRepair(r):
-		s.retire(fmt.Sprintf("the data is damaged: apply committed entries: %v", damage))
 	}
 }

@@ -27,9 +27,9 @@ type applyJob struct {
 
 // applyTask is one replica's part of a job: a run of write entries, or one admin entry.
 type applyTask struct {
-	replica    *localReplica
-	entryCount int
-	isAdmin    bool
+	replica               *localReplica
+	entryCount, byteCount int
+	isAdmin               bool
 	// leader is the leadership that proposed some of the entries, if it still exists.
 	leader   *leadership
 	initial  *wire.RangeState

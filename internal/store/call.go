@@ -17,34 +17,6 @@ func replyWithRoute(c call, r *localReplica) {
 	c.Reply(&wire.Message{Body: &wire.Message_Route{Route: r.GetRoute()}})
 }
 
-// redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.
-func (s *Store) redirect(c call, code wire.Code, rangeID uint64, storageKeys ...[]byte) {
-	const maxRoutes = 16
-	failure := &wire.Error{Code: code, Message: "the store has no replica that matches the request"}
-	if code == wire.Code_CODE_NOT_LEADER {
-		failure.Message = "the store does not lead the range"
-	}
-	addRoute := func(r *localReplica) {
-		for _, route := range failure.Routes {
-			if route.Range == r.GetDescriptor() {
-				return
-			}
-		}
-		if len(failure.Routes) < maxRoutes {
-			failure.Routes = append(failure.Routes, r.GetRoute())
-		}
-	}
-	if r := s.replicas.get(rangeID); r != nil {
-		addRoute(r)
-	}
-	for _, key := range storageKeys {
-		if r := s.replicas.findByKey(key); r != nil {
-			addRoute(r)
-		}
-	}
-	c.Reply(rpc.WrapError(failure))
-}
-
 // handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".
 func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
@@ -68,7 +40,7 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 		if r := s.replicas.get(request.RangeId); r != nil && !r.IsStopped() {
 			s.handleReplicaRequest(c, r, request)
 		} else {
-			s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId)
+			s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, request.RangeId)
 		}
 	}
 }
@@ -88,13 +60,13 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 	default:
 		l := r.leader
 		if l == nil {
-			s.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+			s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
 			return
 		}
 		s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), func() bool { return l.HasEnded() || l.CanPropose() }, func(bool) {
 			switch {
 			case l.HasEnded():
-				s.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
+				s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
 			case l.CanPropose():
 				s.handleLeaderRequest(c, l, request)
 			default:

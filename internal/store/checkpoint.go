@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/snapshot"
 )
 
 // maxCheckpointTicks bounds the age of unflushed state, so that deletes reach compaction.
@@ -18,40 +19,44 @@ const maxCheckpointTicks = int(2 * time.Minute / tickInterval)
 // machine with the ID of that segment, and only then releases the older segments. A crash at any
 // point leaves the segment that the flushed state names on disk, and so every entry above it.
 type checkpointer struct {
-	store      *Store
+	*resources
+	log     *logWriter
+	applier *applier
+	sender  *snapshot.Sender
+	retire  func(reason string)
+
 	isRunning  bool
 	dirtyTicks int
 }
 
 func (c *checkpointer) tick() {
-	s := c.store
-	if s.tickCount%10 == 0 {
+	if c.tickCount%10 == 0 {
 		c.limitLogMemory()
 	}
-	if c.isRunning || s.log.bytesSinceCheckpoint == 0 {
+	if c.isRunning || c.log.bytesSinceCheckpoint == 0 {
 		return
 	}
 	c.dirtyTicks++
-	if !c.isDue() || s.replicas.isReplaying() {
+	if !c.isDue() || c.replicas.isReplaying() {
 		return
 	}
 	c.isRunning, c.dirtyTicks = true, 0
-	s.log.startSegment(func() {
-		s.workers.Run(func() error {
-			checkpointIDs := s.log.file.ListCheckpointIDs()
-			if err := s.machine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
+	c.log.startSegment(func() {
+		c.workers.Run(func() error {
+			checkpointIDs := c.log.file.ListCheckpointIDs()
+			if err := c.machine.SetCheckpoint(checkpointIDs[len(checkpointIDs)-1]); err != nil {
 				return err
 			}
-			if err := s.engine.Flush(storage.Background); err != nil {
+			if err := c.engine.Flush(storage.Background); err != nil {
 				return err
 			}
-			return s.log.file.ReleaseOldSegments()
+			return c.log.file.ReleaseOldSegments()
 		}, func(err error) {
 			c.isRunning = false
 			if isDamage(err) {
-				s.retire(fmt.Sprintf("the data is damaged: write a checkpoint: %v", err))
+				c.retire(fmt.Sprintf("the data is damaged: write a checkpoint: %v", err))
 			} else if err != nil {
-				s.logger.Error("a checkpoint failed, so the Raft log keeps growing", "error", err)
+				c.logger.Error("a checkpoint failed, so the Raft log keeps growing", "error", err)
 			}
 		})
 	})
@@ -60,20 +65,18 @@ func (c *checkpointer) tick() {
 // isDue prefers a moment at which the flush is of a full memtable. A small flush costs the
 // compactions as much as a large one, because it overlaps the same files.
 func (c *checkpointer) isDue() bool {
-	s := c.store
-	return c.dirtyTicks >= maxCheckpointTicks || s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes ||
-		s.log.bytesSinceCheckpoint >= s.config.CheckpointBytes/2 && s.engine.GetStatus().IsFlushImminent
+	return c.dirtyTicks >= maxCheckpointTicks || c.log.bytesSinceCheckpoint >= c.config.CheckpointBytes ||
+		c.log.bytesSinceCheckpoint >= c.config.CheckpointBytes/2 && c.engine.GetStatus().IsFlushImminent
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that
 // needed those entries get snapshots, so neither a dead store nor a stalled transfer pins a log. The
 // entries that a transfer has yet to forward go last.
 func (c *checkpointer) limitLogMemory() {
-	s := c.store
-	if s.applier.retainedBytes <= s.config.MaxLogMemoryBytes {
+	if c.applier.retainedBytes <= c.config.MaxLogMemoryBytes {
 		return
 	}
-	replicas := s.replicas.list()
+	replicas := c.replicas.list()
 	total := 0
 	for _, r := range replicas {
 		total += r.GetLog().CountBytes()
@@ -87,7 +90,7 @@ func (c *checkpointer) limitLogMemory() {
 			total += r.GetLog().CountBytes()
 		}
 	}
-	truncateLogs(s.config.MaxLogMemoryBytes*3/4, func(r *localReplica) uint64 { return s.sender.GetTruncationLimit(r) })
-	truncateLogs(s.config.MaxLogMemoryBytes, func(r *localReplica) uint64 { return r.GetApplied().Index() })
-	s.applier.retainedBytes = total
+	truncateLogs(c.config.MaxLogMemoryBytes*3/4, func(r *localReplica) uint64 { return c.sender.GetTruncationLimit(r) })
+	truncateLogs(c.config.MaxLogMemoryBytes, func(r *localReplica) uint64 { return r.GetApplied().Index() })
+	c.applier.retainedBytes = total
 }

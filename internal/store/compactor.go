@@ -21,7 +21,10 @@ const (
 // compactor compacts spans that deletes have emptied, and on a full disk those with any deletes. The
 // engine would otherwise keep their space until further writes reach them.
 type compactor struct {
-	store *Store
+	*resources
+	disk *diskMonitor
+	load *loadMonitor
+
 	// deleting holds the ranges that have reached minDeleteCount and may get more deletes.
 	deleting []deletingRange
 	// compactions wait for the running ones to finish.
@@ -41,11 +44,11 @@ type compaction struct {
 }
 
 func (c *compactor) tick() {
-	if c.store.tickCount%compactorTicks != 0 {
+	if c.tickCount%compactorTicks != 0 {
 		return
 	}
 	c.collectFinishedDeletes()
-	if c.store.disk.isFull && !c.isCompacting {
+	if c.disk.isFull && !c.isCompacting {
 		c.collectMostDeletes()
 	}
 	if !c.isCompacting && len(c.compactions) > 0 {
@@ -76,7 +79,7 @@ func (c *compactor) collectFinishedDeletes() {
 
 func (c *compactor) collectMostDeletes() {
 	var most *localReplica
-	for _, r := range c.store.replicas.list() {
+	for _, r := range c.replicas.list() {
 		if r.apply.deleteCount > 0 && (most == nil || r.apply.deleteCount > most.apply.deleteCount) {
 			most = r
 		}
@@ -89,21 +92,21 @@ func (c *compactor) collectMostDeletes() {
 }
 
 func (c *compactor) compact() {
-	s, compactions := c.store, c.compactions
+	compactions := c.compactions
 	c.compactions, c.isCompacting = nil, true
-	s.workers.Run(func() (err error) {
+	c.workers.Run(func() (err error) {
 		for _, job := range compactions {
-			err = errors.Join(err, job.run(s.engine, s.machine))
+			err = errors.Join(err, job.run(c.engine, c.machine))
 		}
 		return err
 	}, func(err error) {
 		c.isCompacting = false
 		if err != nil {
-			s.logger.Warn("compacting deleted keys failed", "error", err)
+			c.logger.Warn("compacting deleted keys failed", "error", err)
 		}
 		for _, job := range compactions {
-			if r := s.replicas.get(job.span.RangeId); r != nil && r.leader != nil {
-				s.load.markResized(r.leader)
+			if r := c.replicas.get(job.span.RangeId); r != nil && r.leader != nil {
+				c.load.markResized(r.leader)
 			}
 		}
 	})

@@ -10,19 +10,24 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // controllerHost runs a controller for each system range that this store leads.
 type controllerHost struct {
-	store  *Store
+	*resources
+	link      *member.Link
+	proposer  *proposer
+	confirmer *confirmer
+
 	hosted []*hostedController
 }
 
 // hostedController implements systemrange.Range for one leadership.
 type hostedController struct {
-	store      *Store
+	host       *controllerHost
 	leader     *leadership
 	cell       uint32
 	controller systemrange.Controller
@@ -37,16 +42,16 @@ type completion struct {
 
 // start reads the range's records and starts its controller, if l leads a system range.
 func (h *controllerHost) start(l *leadership) {
-	s, d := h.store, l.replica.GetDescriptor()
-	if !routing.IsSystem(d) || s.config.StartController == nil {
+	d := l.replica.GetDescriptor()
+	if !routing.IsSystem(d) || h.config.StartController == nil {
 		return
 	}
-	hosted := &hostedController{store: s, leader: l, cell: keys.GetSystemCell(d.StartKey)}
+	hosted := &hostedController{host: h, leader: l, cell: keys.GetSystemCell(d.StartKey)}
 	term := systemrange.Term{
-		Cell: hosted.cell, Number: l.GetTerm(), Host: s.self, Range: hosted, JoinAddresses: s.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
+		Cell: hosted.cell, Number: l.GetTerm(), Host: h.self, Range: hosted, JoinAddresses: h.config.JoinAddresses, Bootstrap: &wire.Bootstrap{},
 	}
-	s.workers.MustRun("read a system range", func() error {
-		source, err := s.machine.NewReader(apply.GetSpan(d))
+	h.workers.MustRun("read a system range", func() error {
+		source, err := h.machine.NewReader(apply.GetSpan(d))
 		if err != nil {
 			return err
 		}
@@ -63,7 +68,7 @@ func (h *controllerHost) start(l *leadership) {
 		return errors.Join(err, decodeErr)
 	}, func() {
 		if !l.HasEnded() {
-			hosted.controller = s.config.StartController(term)
+			hosted.controller = h.config.StartController(term)
 			h.hosted = append(h.hosted, hosted)
 		}
 	})
@@ -80,8 +85,7 @@ func (h *controllerHost) stop(l *leadership) {
 // handleMessage passes a Control message to its controller or else to the cell's own, which
 // knows where the other controllers are.
 func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
-	s := h.store
-	candidates := []uint32{message.GetControl().GetCell(), s.config.Node.Cell}
+	candidates := []uint32{message.GetControl().GetCell(), h.config.Node.Cell}
 	for _, cell := range candidates {
 		for _, hosted := range h.hosted {
 			if hosted.cell == cell {
@@ -93,12 +97,12 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
 	for _, cell := range candidates {
 		start, _ := keys.GetSystemSpan(cell)
-		if r := s.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil {
+		if r := h.replicas.findByKey(start); r != nil && failure.RedirectAddresses == nil {
 			failure.RedirectAddresses = r.getStoreAddresses()
 		}
 	}
 	if failure.RedirectAddresses == nil {
-		failure.RedirectAddresses = s.link.GetControllerAddresses()
+		failure.RedirectAddresses = h.link.GetControllerAddresses()
 	}
 	rpc.Reply(conn, message, rpc.WrapError(failure))
 }
@@ -137,7 +141,7 @@ func (c *hostedController) Commit(records []systemrange.Record, done func()) {
 		batch.onApplied()
 		return
 	}
-	c.store.proposer.enqueueWrites(c.leader, batch)
+	c.host.proposer.enqueueWrites(c.leader, batch)
 }
 
 func (c *hostedController) ConfirmLeadership(done func()) {
@@ -145,7 +149,7 @@ func (c *hostedController) ConfirmLeadership(done func()) {
 		return
 	}
 	complete := c.expectCompletion(done)
-	c.store.confirmer.confirm(c.leader, func(result confirmation) {
+	c.host.confirmer.confirm(c.leader, func(result confirmation) {
 		if result.isConfirmed() {
 			complete()
 		}
@@ -158,7 +162,7 @@ func (c *hostedController) expectCompletion(callback func()) (complete func()) {
 	c.completions = append(c.completions, entry)
 	return func() {
 		entry.isComplete = true
-		c.store.loop.Defer(c.runCompletions)
+		c.host.loop.Defer(c.runCompletions)
 	}
 }
 

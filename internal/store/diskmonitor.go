@@ -11,7 +11,7 @@ const (
 
 // diskMonitor measures the free disk space. The same periodic job expires request records.
 type diskMonitor struct {
-	store *Store
+	*resources
 
 	capacityBytes, availableBytes uint64
 	// isFull means that availableBytes is below the reserve.
@@ -19,41 +19,40 @@ type diskMonitor struct {
 	isRefreshing bool
 }
 
-func newDiskMonitor(s *Store) *diskMonitor {
-	m := &diskMonitor{store: s}
+func newDiskMonitor(shared *resources) *diskMonitor {
+	m := &diskMonitor{resources: shared}
 	m.refresh()
 	return m
 }
 
 func (m *diskMonitor) tick() {
-	if m.store.tickCount%diskMonitorTicks == 0 && !m.isRefreshing {
+	if m.tickCount%diskMonitorTicks == 0 && !m.isRefreshing {
 		m.refresh()
 	}
 }
 
 func (m *diskMonitor) refresh() {
-	s := m.store
-	now, wallTime := s.loop.Now(), s.loop.WallTime()
+	now, wallTime := m.loop.Now(), m.loop.WallTime()
 	var capacity, available uint64
 	m.isRefreshing = true
-	s.workers.Run(func() error {
-		if usage, err := s.config.FS.GetDiskUsage(s.config.Directory); err == nil { // Some file systems do not report it.
+	m.workers.Run(func() error {
+		if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil { // Some file systems do not report it.
 			capacity, available = usage.TotalBytes, usage.AvailBytes
 		}
-		s.config.borrowMemory(s.engine, s.machine.GetRequestMemoryBytes())
-		return s.machine.ExpireRequests(now, wallTime)
+		m.config.borrowMemory(m.engine, m.machine.GetRequestMemoryBytes())
+		return m.machine.ExpireRequests(now, wallTime)
 	}, func(err error) {
 		m.isRefreshing = false
 		if err != nil {
-			s.logger.Warn("expiring request records failed", "error", err)
+			m.logger.Warn("expiring request records failed", "error", err)
 		}
 		m.capacityBytes, m.availableBytes = capacity, available
 		if isFull := available < min(diskReserveBytes, capacity/8); isFull != m.isFull {
 			m.isFull = isFull
-			s.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", available)
+			m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", available)
 		}
-		s.metrics.replicas.Set(float64(len(s.replicas.byID)))
-		s.metrics.diskAvailableBytes.Set(float64(available))
-		s.metrics.diskCapacityBytes.Set(float64(capacity))
+		m.metrics.replicas.Set(float64(len(m.replicas.byID)))
+		m.metrics.diskAvailableBytes.Set(float64(available))
+		m.metrics.diskCapacityBytes.Set(float64(capacity))
 	})
 }

@@ -11,18 +11,14 @@ import (
 
 // This file connects the store and its replicas to package recovery.
 
-type recoveryHost struct{ store *Store }
-
-func (h recoveryHost) GetIdentity() *wire.Identity { return h.store.config.Identity.Get() }
-func (h recoveryHost) GetMark() *wire.Mark         { return h.store.log.mark }
-
-func (h recoveryHost) CountSilentTicks(storeID uint32) int {
-	return h.store.peers.CountSilentTicks(storeID)
+func (s *Store) newEvidenceCollector() *recovery.Collector {
+	return recovery.NewCollector(s.loop, recovery.Config{
+		SkipTicks: countTicks(s.config.DeadTimeout), GetIdentity: s.config.Identity.Get,
+		GetMark: s.getMark, CountSilentTicks: s.peers.CountSilentTicks, CheckMark: s.checkMark,
+	})
 }
 
-func (h recoveryHost) CheckMark(mark *wire.Mark, holderAddress string) bool {
-	return h.store.checkMark(mark, holderAddress)
-}
+func (s *Store) getMark() *wire.Mark { return s.log.mark }
 
 // checkMark retires the store unless its disk has reached a mark that it once advertised.
 func (s *Store) checkMark(mark *wire.Mark, holderAddress string) (isReached bool) {

@@ -64,7 +64,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 	case replica.Reply:
 		action.Call.Reply(action.Message)
 	case replica.Redirect:
-		s.redirect(action.Call, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID(), action.Keys...)
+		s.replicas.redirect(action.Call, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID(), action.Keys...)
 	case replica.ReportRoute:
 		s.reporter.markChanged(r.GetRangeID())
 

@@ -8,6 +8,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 )
@@ -38,7 +39,7 @@ func (s *Store) handlePrepareImport(c call, l *leadership, request *wire.Prepare
 	span, isFound := findImportSpan(d, key)
 	switch {
 	case !isFound:
-		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 		return
 	case slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }):
 		// A snapshot in transit would lack the files, and the move would end the generation anyway.
@@ -73,7 +74,7 @@ func (s *Store) handlePrepareImport(c call, l *leadership, request *wire.Prepare
 func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
 	switch d := l.replica.GetDescriptor(); {
 	case load.GetGeneration() != d.Generation || d.FrozenFor != nil:
-		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
+		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 	case load.Files != nil:
 		if err := s.completeImportedFiles(d, load); err != nil {
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
@@ -146,10 +147,14 @@ func (s *Store) awaitSnapshot(r *localReplica) {
 }
 
 // stagingHost implements staging.Host.
-type stagingHost struct{ store *Store }
+type stagingHost struct {
+	replicas *replicaSet
+	calls    *rpc.Pool
+	disk     *diskMonitor
+}
 
 func (h stagingHost) FindDescriptor(rangeID uint64) *wire.Descriptor {
-	if r := h.store.replicas.get(rangeID); r != nil {
+	if r := h.replicas.get(rangeID); r != nil {
 		return r.GetDescriptor()
 	}
 	return nil
@@ -158,8 +163,8 @@ func (h stagingHost) FindDescriptor(rangeID uint64) *wire.Descriptor {
 func (h stagingHost) RequestGenerationEnd(d *wire.Descriptor, generation uint64) {
 	request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Import{Import: &wire.Import{Generation: generation}}}
 	for _, member := range d.Replicas {
-		h.store.calls.GetMember(member.Store).Send(wrapStoreRequest(request))
+		h.calls.GetMember(member.Store).Send(wrapStoreRequest(request))
 	}
 }
 
-func (h stagingHost) IsDiskFull() bool { return h.store.disk.isFull }
+func (h stagingHost) IsDiskFull() bool { return h.disk.isFull }

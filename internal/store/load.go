@@ -36,7 +36,9 @@ type rangeLoad struct {
 
 // loadMonitor measures the ranges that this store leads, and splits those that are hot or large.
 type loadMonitor struct {
-	store *Store
+	*resources
+	reporter *reporter
+
 	// totalUsage is the recent usage of all stores, or nil if it is unknown.
 	totalUsage *wire.CellUsage
 
@@ -49,8 +51,8 @@ type loadMonitor struct {
 	inherited, olderInherited map[uint64]rangeLoad
 }
 
-func newLoadMonitor(s *Store) *loadMonitor {
-	return &loadMonitor{store: s, lastEvaluatedAt: s.loop.Now(), inherited: map[uint64]rangeLoad{}}
+func newLoadMonitor(shared *resources, reporter *reporter) *loadMonitor {
+	return &loadMonitor{resources: shared, reporter: reporter, lastEvaluatedAt: shared.loop.Now(), inherited: map[uint64]rangeLoad{}}
 }
 
 func (m *loadMonitor) startTracking(l *leadership) {
@@ -59,7 +61,7 @@ func (m *loadMonitor) startTracking(l *leadership) {
 		if share, ok := shares[rangeID]; ok {
 			l.load.readsPerSecond, l.load.writesPerSecond, l.load.sizeBytes = share.readsPerSecond, share.writesPerSecond, share.sizeBytes
 			m.markActive(l)
-			m.store.reporter.markLoadChanged(rangeID)
+			m.reporter.markLoadChanged(rangeID)
 		}
 	}
 	m.markResized(l)
@@ -80,7 +82,7 @@ func (m *loadMonitor) divide(parent *leadership, children []*wire.RangeState) {
 		}
 	}
 	parent.load = getPart(shares[0])
-	m.store.reporter.markLoadChanged(parent.replica.GetRangeID())
+	m.reporter.markLoadChanged(parent.replica.GetRangeID())
 	for index, child := range children {
 		m.inherited[child.Range.RangeId] = getPart(shares[index+1])
 	}
@@ -115,10 +117,10 @@ func (m *loadMonitor) markResized(l *leadership) {
 }
 
 func (m *loadMonitor) tick() {
-	if m.store.tickCount%loadIntervalTicks != 0 {
+	if m.tickCount%loadIntervalTicks != 0 {
 		return
 	}
-	elapsed := m.store.loop.Now() - m.lastEvaluatedAt
+	elapsed := m.loop.Now() - m.lastEvaluatedAt
 	m.lastEvaluatedAt += elapsed
 	m.olderInherited, m.inherited = m.inherited, map[uint64]rangeLoad{}
 	active := m.active
@@ -137,7 +139,7 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	d := l.replica.GetDescriptor()
 	decision := l.load.tracker.Evaluate(elapsed, d, m.totalUsage)
 	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
-	m.store.reporter.markLoadChanged(d.RangeId)
+	m.reporter.markLoadChanged(d.RangeId)
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
 		m.markActive(l)
 	}
@@ -146,14 +148,13 @@ func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	}
 	if decision.EndsHalving {
 		m.finishHalving(l, decision.SplitKeys)
-	} else if len(decision.SplitKeys) > 0 && !m.store.config.DisableLoadSplits {
+	} else if len(decision.SplitKeys) > 0 && !m.config.DisableLoadSplits {
 		m.splitForLoad(l, decision.SplitKeys)
 	}
 }
 
 func (m *loadMonitor) estimateSizes() {
-	s := m.store
-	rotating := s.replicas.listFrom(m.rotationKey, rotatingSizeEstimates)
+	rotating := m.replicas.listFrom(m.rotationKey, rotatingSizeEstimates)
 	m.rotationKey = nil
 	for _, r := range rotating {
 		if r.leader != nil {
@@ -174,14 +175,14 @@ func (m *loadMonitor) estimateSizes() {
 		descriptors[index], l.load.isSizeStale = l.replica.GetDescriptor(), false
 	}
 	m.isEstimating = true
-	s.workers.Run(func() (err error) {
+	m.workers.Run(func() (err error) {
 		for index := 0; index < count && err == nil; index++ {
-			sizes[index], err = s.machine.EstimateSize(descriptors[index])
+			sizes[index], err = m.machine.EstimateSize(descriptors[index])
 		}
 		return err
 	}, func(err error) {
 		if m.isEstimating = false; err != nil {
-			s.logger.Warn("estimating range sizes failed", "error", err)
+			m.logger.Warn("estimating range sizes failed", "error", err)
 			return
 		}
 		for index, l := range leaders {
@@ -196,9 +197,9 @@ func (m *loadMonitor) setSize(l *leadership, sizeBytes uint64) {
 	d := l.replica.GetDescriptor()
 	if sizeBytes != l.load.sizeBytes || !l.load.hasSize {
 		l.load.sizeBytes, l.load.hasSize = sizeBytes, true
-		m.store.reporter.markLoadChanged(d.RangeId)
+		m.reporter.markLoadChanged(d.RangeId)
 	}
-	if sizeBytes > m.store.config.MaxRangeBytes && !routing.IsSystem(d) && l.CanPropose() {
+	if sizeBytes > m.config.MaxRangeBytes && !routing.IsSystem(d) && l.CanPropose() {
 		l.execute(l.Split(call{}, nil))
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/store/replica"
@@ -59,6 +58,22 @@ func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, 
 	return r
 }
 
+// continueReplica starts a replica with state, and with the term, vote and log of the stopped one.
+// It drops the entries unless they continue state.
+func (s *Store) continueReplica(stopped *localReplica, state *wire.RangeState) *localReplica {
+	log := stopped.GetLog()
+	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
+	r := s.addReplica(state, previous, stopped.GetFence())
+	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
+	return r
+}
+
+// restartReplica undoes the stop of r.
+func (s *Store) restartReplica(r *localReplica) {
+	s.forgetReplica(r, 0)
+	s.continueReplica(r, r.GetState())
+}
+
 // forgetReplica releases the keys of a stopped replica, whose ID is dead up to tombstone.
 func (s *Store) forgetReplica(r *localReplica, tombstone uint32) {
 	s.replicas.remove(r, tombstone)
@@ -74,33 +89,4 @@ func (s *Store) retainMembers(d *wire.Descriptor) {
 func (s *Store) releaseMembers(d *wire.Descriptor) {
 	s.peers.Release(d)
 	s.announcer.Release(d.Witnesses)
-}
-
-func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome apply.Outcome, absorbed *localReplica) {
-	if command.Change != nil && !outcome.IsRejected {
-		s.adoptChange(r, outcome, absorbed)
-	}
-	if outcome.IsImportRefused {
-		r.HandleImportRefused()
-	}
-	r.execute(r.HandleAdminEntryApplied(outcome.State))
-	if command.ComputesChecksum {
-		s.computeChecksum(r)
-	}
-}
-
-// adoptChange brings the store in line with a descriptor change that r has applied and has yet to learn of.
-func (s *Store) adoptChange(r *localReplica, outcome apply.Outcome, absorbed *localReplica) {
-	s.retainMembers(outcome.State.Range)
-	s.releaseMembers(r.GetDescriptor())
-	if absorbed != nil {
-		s.forgetReplica(absorbed, replica.RangeTombstone)
-		s.metrics.merges.Inc()
-	}
-	if len(outcome.Children) > 0 {
-		s.startChildren(r, outcome.State.Range, outcome.Children)
-	}
-	if r.leader != nil {
-		s.load.markResized(r.leader)
-	}
 }

@@ -2,8 +2,10 @@ package store
 
 import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
@@ -18,7 +20,11 @@ const (
 // logWriter is the group commit of all replicas: while one batch is being synced, the next one
 // fills. Records reach the disk in the order of the calls.
 type logWriter struct {
-	store   *Store
+	*resources
+	peers *liveness.Tracker
+	// rounds aligns the syncs with the rounds of proposals.
+	rounds *batching.Rounds
+
 	file    *raftlog.Log
 	trigger *event.Trigger
 
@@ -56,9 +62,9 @@ type waitingMessage struct {
 
 func (b *logBatch) isAwaited() bool { return len(b.messages) > 0 || len(b.callbacks) > 0 }
 
-func newLogWriter(s *Store, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
-	w := &logWriter{store: s, file: file, mark: bootMark, open: &logBatch{number: 1}, other: &logBatch{}}
-	w.trigger = event.NewTrigger(s.loop, w.write)
+func newLogWriter(shared *resources, peers *liveness.Tracker, rounds *batching.Rounds, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
+	w := &logWriter{resources: shared, peers: peers, rounds: rounds, file: file, mark: bootMark, open: &logBatch{number: 1}, other: &logBatch{}}
+	w.trigger = event.NewTrigger(w.loop, w.write)
 	return w
 }
 
@@ -81,7 +87,7 @@ func (w *logWriter) startSegment(done func()) {
 // an older segment has.
 func (w *logWriter) saveSegmentHeader() {
 	w.open.startsSegment = true
-	for _, r := range w.store.replicas.list() {
+	for _, r := range w.replicas.list() {
 		if r.GetID() == 0 {
 			continue
 		}
@@ -101,7 +107,7 @@ func (w *logWriter) saveHardState(r *localReplica, state raft.HardState, mustSyn
 
 // saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
 func (w *logWriter) saveStateGeneration() {
-	if generation := w.store.machine.GetGeneration(); generation > w.stateGeneration {
+	if generation := w.machine.GetGeneration(); generation > w.stateGeneration {
 		w.open.SetStateGeneration(generation)
 		w.stateGeneration = generation
 	}
@@ -139,7 +145,7 @@ func (w *logWriter) deliverAfterSync(r *localReplica, message *raft.Message) {
 func (w *logWriter) tick() {
 	if w.isWriting {
 		w.writeTicks++
-	} else if w.store.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.store.peers.HasUnsavedMarks()) {
+	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedMarks()) {
 		w.scheduleWrite()
 	}
 }
@@ -147,7 +153,7 @@ func (w *logWriter) tick() {
 func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
 
 func (w *logWriter) scheduleWrite() {
-	w.trigger.ScheduleAfter(w.store.proposer.rounds.GetSyncDelay(w.store.loop.WallTime()))
+	w.trigger.ScheduleAfter(w.rounds.GetSyncDelay(w.loop.WallTime()))
 }
 
 func (w *logWriter) write() {
@@ -155,7 +161,7 @@ func (w *logWriter) write() {
 		return
 	}
 	batch := w.open
-	w.store.peers.SaveMarks(batch.SetPeerMark)
+	w.peers.SaveMarks(batch.SetPeerMark)
 	w.saveStateGeneration()
 	w.open, w.other, w.isWriting = w.other, batch, true
 	w.open.number = batch.number + 1
@@ -168,13 +174,13 @@ func (w *logWriter) write() {
 // writeBatch may have to wait for disk space or file descriptors. Meanwhile the log is stalled, so
 // the store acknowledges nothing and soon takes no part in Raft, which bounds the open batch.
 func (w *logWriter) writeBatch(batch *logBatch) {
-	s, startedAt := w.store, w.store.loop.Now()
+	startedAt := w.loop.Now()
 	var mark *wire.Mark
-	s.workers.MustRun("write the Raft log", func() (err error) {
+	w.workers.MustRun("write the Raft log", func() (err error) {
 		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
 	}, func() {
-		s.metrics.logSyncSeconds.Observe((s.loop.Now() - startedAt).Seconds())
+		w.metrics.logSyncSeconds.Observe((w.loop.Now() - startedAt).Seconds())
 		w.finishWrite(batch, mark)
 	})
 }

@@ -28,7 +28,7 @@ func (s *Store) confirmGeneration(l *leadership, action replica.ConfirmGeneratio
 func (s *Store) handleInspectReplica(c call, r *localReplica, minGeneration uint64) {
 	s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetDescriptor().Generation >= minGeneration }, func(bool) {
 		if r.IsStopped() {
-			s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID())
+			s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID())
 		} else {
 			c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.GetState()}})
 		}

@@ -13,7 +13,7 @@ func (s *Store) newPeerTracker(marks map[uint32]*wire.Mark) *liveness.Tracker {
 	return liveness.NewTracker(s.loop, liveness.Config{
 		Cell: s.config.Node.Cell, AbsenceTicks: countTicks(s.config.AbsenceDelay), Marks: marks, Logger: s.logger,
 		GetSelf:                func() *wire.Member { return s.self },
-		GetMark:                func() *wire.Mark { return s.log.mark },
+		GetMark:                s.getMark,
 		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
 		IsHealthy:              s.isHealthy,
 		IsCorrupt:              s.isCorrupt,

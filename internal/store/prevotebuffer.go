@@ -15,8 +15,8 @@ const (
 // preVoteBuffer retains pre-vote requests for unknown ranges. The leader of a range that has just
 // split campaigns for the new ranges before its followers have applied the split.
 type preVoteBuffer struct {
-	store    *Store
-	requests []bufferedPreVote
+	tickCount int
+	requests  []bufferedPreVote
 }
 
 type bufferedPreVote struct {
@@ -28,18 +28,19 @@ type bufferedPreVote struct {
 // add ignores any other type of message, and drops a request while the buffer is full.
 func (b *preVoteBuffer) add(fromStoreID uint32, message *wire.RaftMessage) {
 	if raft.MessageType(message.Type) == raft.MsgPreVote && len(b.requests) < maxBufferedPreVotes {
-		b.requests = append(b.requests, bufferedPreVote{fromStoreID, message.CloneVT(), b.store.tickCount + preVoteRetentionTicks})
+		b.requests = append(b.requests, bufferedPreVote{fromStoreID, message.CloneVT(), b.tickCount + preVoteRetentionTicks})
 	}
 }
 
-func (b *preVoteBuffer) deliverTo(r *localReplica) {
+func (b *preVoteBuffer) deliverTo(r *localReplica, handle func(fromStoreID uint32, message *wire.RaftMessage)) {
 	for _, request := range b.requests {
 		if request.message.RangeId == r.GetRangeID() && request.message.To == r.GetID() {
-			b.store.handleRaftMessage(request.fromStoreID, request.message)
+			handle(request.fromStoreID, request.message)
 		}
 	}
 }
 
 func (b *preVoteBuffer) tick() {
-	b.requests = slices.DeleteFunc(b.requests, func(request bufferedPreVote) bool { return request.expiryTick <= b.store.tickCount })
+	b.tickCount++
+	b.requests = slices.DeleteFunc(b.requests, func(request bufferedPreVote) bool { return request.expiryTick <= b.tickCount })
 }

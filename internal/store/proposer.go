@@ -39,10 +39,14 @@ type delayedRequest struct {
 
 // proposer admits writes and starts the rounds in which every led range proposes its queue.
 type proposer struct {
-	store    *Store
+	*resources
+	disk      *diskMonitor
+	load      *loadMonitor
+	rounds    *batching.Rounds
+	isHealthy func() bool
+
 	limiter  *admission.FairLimiter
 	throttle *writeThrottle
-	rounds   batching.Rounds
 	trigger  *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
@@ -63,18 +67,19 @@ type proposer struct {
 	isLoadingRecords bool
 }
 
-func newProposer(s *Store) *proposer {
-	p := &proposer{store: s, limiter: admission.NewFairLimiter(writeCapacity), throttle: newWriteThrottle(s.config.MemoryBytes)}
+func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, rounds *batching.Rounds, isHealthy func() bool) *proposer {
+	p := &proposer{resources: shared, disk: disk, load: load, rounds: rounds, isHealthy: isHealthy}
+	p.limiter, p.throttle = admission.NewFairLimiter(writeCapacity), newWriteThrottle(p.config.MemoryBytes)
 	p.nextBatch = takeWriteBatch()
 	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
 	p.delayLimiter = admission.NewFairLimiter(delayCapacity)
-	p.trigger = event.NewTrigger(s.loop, p.runRound)
+	p.trigger = event.NewTrigger(p.loop, p.runRound)
 	return p
 }
 
 func (p *proposer) tick() {
-	p.rounds.UpdateInterval(p.store.loop.Now())
-	p.throttle.tick(p.store.machine.GetRequestSizes())
+	p.rounds.UpdateInterval(p.loop.Now())
+	p.throttle.tick(p.machine.GetRequestSizes())
 	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
 }
 
@@ -107,7 +112,7 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 func (p *proposer) resumeRequest(request delayedRequest) bool {
 	account := request.writes[0].Account
 	switch {
-	case request.call.Deadline <= p.store.loop.Now():
+	case request.call.Deadline <= p.loop.Now():
 		request.call.Shed("the account has used up its share of the deduplication records")
 	case p.throttle.isThrottled(request.writes[0]):
 		return false
@@ -119,17 +124,17 @@ func (p *proposer) resumeRequest(request delayedRequest) bool {
 }
 
 func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
-	s, c, writes := p.store, batch.call, batch.writes
-	r := s.replicas.getAndPrefetch(rangeID)
+	c, writes := batch.call, batch.writes
+	r := p.replicas.getAndPrefetch(rangeID)
 	switch {
 	case r == nil || routing.IsSystem(r.GetSummary()):
-		s.redirect(c, wire.Code_CODE_RANGE_MISMATCH, rangeID, getWriteKeys(writes)...)
+		p.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, rangeID, getWriteKeys(writes)...)
 		return
 	case r.leader == nil:
-		s.redirect(c, wire.Code_CODE_NOT_LEADER, rangeID, getWriteKeys(writes)...)
+		p.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, rangeID, getWriteKeys(writes)...)
 		return
-	case !s.isHealthy():
-		c.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", s.self.Address)
+	case !p.isHealthy():
+		c.Fail(wire.Code_CODE_NOT_LEADER, "the disk of store %s is stalled", p.self.Address)
 		return
 	}
 	if len(r.leader.writes.pending) == 0 {
@@ -137,7 +142,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	}
 	// admitted shares the request's list up to the first refusal.
 	for index, write := range writes {
-		hasSpace := write.IsDelete || !s.disk.isFull
+		hasSpace := write.IsDelete || !p.disk.isFull
 		switch {
 		case !hasSpace || p.throttle.isThrottled(write) || !p.limiter.TryAcquire(write.Account, batch.getCost(write, len(batch.admitted))):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}
@@ -147,7 +152,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 			batch.admitted = append(batch.admitted, write)
 		}
 	}
-	s.metrics.countShed(len(writes) - len(batch.admitted))
+	p.metrics.countShed(len(writes) - len(batch.admitted))
 	if len(batch.admitted) == 0 {
 		p.reply(batch, 0, 0)
 		batch.recycle()
@@ -156,7 +161,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	for _, write := range batch.admitted {
 		p.throttle.chargeWrite(write)
 	}
-	p.rounds.RecordArrival(s.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
+	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)
 }
 
@@ -193,7 +198,7 @@ func (p *proposer) schedule(l *leadership) {
 }
 
 func (p *proposer) getRemainingPause() time.Duration {
-	return p.rounds.GetNextStart() - p.store.loop.Now()
+	return p.rounds.GetNextStart() - p.loop.Now()
 }
 
 func (p *proposer) runRound() {
@@ -201,7 +206,7 @@ func (p *proposer) runRound() {
 		p.trigger.ScheduleAfter(remaining)
 		return
 	}
-	p.rounds.StartRound(p.store.loop.Now(), p.store.loop.WallTime())
+	p.rounds.StartRound(p.loop.Now(), p.loop.WallTime())
 	isRunning := len(p.round) > 0
 	p.round = append(p.round, p.queue...)
 	clear(p.queue)
@@ -211,7 +216,7 @@ func (p *proposer) runRound() {
 }
 
 func (p *proposer) continueRound() {
-	if p.store.workers.IsHalted() {
+	if p.workers.IsHalted() {
 		return
 	}
 	count := min(len(p.round), maxRangesPerIteration)
@@ -223,7 +228,7 @@ func (p *proposer) continueRound() {
 		}
 	}
 	if p.round = slices.Delete(p.round, 0, count); len(p.round) > 0 {
-		p.store.loop.Post(p.continueRound)
+		p.loop.Post(p.continueRound)
 	}
 }
 
@@ -251,7 +256,7 @@ func (p *proposer) prefetchWrites(leaders []*leadership) {
 			}
 		}
 	}
-	p.store.machine.PrefetchRequests(writes)
+	p.machine.PrefetchRequests(writes)
 	p.prefetched = writes
 }
 

@@ -59,7 +59,11 @@ type readState struct {
 
 // reader serves lookups on the loop where it can, and other reads on workers.
 type reader struct {
-	store        *Store
+	*resources
+	confirmer *confirmer
+	applier   *applier
+	load      *loadMonitor
+
 	limiter      *admission.FairLimiter
 	trigger      *event.Trigger
 	scans        *scanGate
@@ -76,26 +80,26 @@ type reader struct {
 	responseBody wire.Message_ReadResponse
 }
 
-func newReader(s *Store) *reader {
-	reader := &reader{store: s, limiter: admission.NewFairLimiter(readCapacity)}
-	reader.trigger = event.NewTrigger(s.loop, func() {
+func newReader(shared *resources, confirmer *confirmer, applier *applier, load *loadMonitor) *reader {
+	reader := &reader{resources: shared, confirmer: confirmer, applier: applier, load: load, limiter: admission.NewFairLimiter(readCapacity)}
+	reader.trigger = event.NewTrigger(shared.loop, func() {
 		reader.runLoopReads()
 		reader.startJobs()
 	})
-	reader.pageCache = listing.NewPageCache(getPageCacheBytes(s.config.MemoryBytes))
-	reader.scans = newScanGate(s.loop, s.config.MemoryBytes, reader.trigger.Schedule)
+	reader.pageCache = listing.NewPageCache(getPageCacheBytes(shared.config.MemoryBytes))
+	reader.scans = newScanGate(shared.loop, shared.config.MemoryBytes, reader.trigger.Schedule)
 	return reader
 }
 
 func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
-	item := newRead(c, request, r.store.replicas.getAndPrefetch(request.RangeId))
+	item := newRead(c, request, r.replicas.getAndPrefetch(request.RangeId))
 	switch {
 	case len(request.Accounts) != len(item.getKeys()) || request.Scan != nil && len(request.Keys) > 0:
 		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "a read needs keys or a scan, and one account for each")
 	case item.replica == nil:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case !item.replica.IsServing():
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.store.self.Address)
+		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d on %s is not in service", request.RangeId, r.self.Address)
 	case request.UseReadIndex:
 		r.confirmAndRead(item)
 	case r.tryStart(item):
@@ -114,11 +118,11 @@ func (i *read) getKeys() [][]byte {
 }
 
 func (r *reader) redirect(item *read, code wire.Code) {
-	r.store.redirect(item.call, code, item.request.RangeId, item.getKeys()...)
+	r.replicas.redirect(item.call, code, item.request.RangeId, item.getKeys()...)
 }
 
 func (r *reader) shed(item *read) {
-	r.store.metrics.countShed(len(item.request.Accounts))
+	r.metrics.countShed(len(item.request.Accounts))
 	item.call.Shed("the store's read queue is full")
 }
 
@@ -130,7 +134,7 @@ func (r *reader) confirmAndRead(item *read) {
 	case l.readIndex.isFull():
 		r.shed(item)
 	default:
-		r.store.confirmer.confirm(l, func(c confirmation) {
+		r.confirmer.confirm(l, func(c confirmation) {
 			if item.minIndex = c.CommitIndex; !c.isConfirmed() {
 				r.redirect(item, wire.Code_CODE_NOT_LEADER)
 			} else if !r.tryStart(item) {
@@ -148,7 +152,7 @@ func (r *reader) wait(item *read) {
 	r.waitingCount++
 	item.replica.waitingReads = append(item.replica.waitingReads, item)
 	item.replica.execute(item.replica.AwaitCommit(routing.Position(item.request.MinPosition).Index()))
-	r.store.applier.schedule(item.replica)
+	r.applier.schedule(item.replica)
 }
 
 func (r *reader) retryWaitingReads(replica *localReplica) {
@@ -167,7 +171,7 @@ func (r *reader) tryStart(item *read) bool {
 	switch {
 	case replica.IsStopped() || d.WitnessEpoch > request.WitnessEpoch:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
-	case item.call.Deadline <= r.store.loop.Now():
+	case item.call.Deadline <= r.loop.Now():
 		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)
 	case d.WitnessEpoch < request.WitnessEpoch || uint64(applied) < request.MinPosition || applied.Index() < item.minIndex:
 		return false
@@ -180,7 +184,7 @@ func (r *reader) tryStart(item *read) bool {
 		} else if replica.leader != nil {
 			prefetch.ForWrite(&replica.leader.load)
 		}
-		if r.store.config.DisableLoopReads || request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
+		if r.config.DisableLoopReads || request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
 		} else {
 			r.loopReads = append(r.loopReads, item)
@@ -196,12 +200,12 @@ func (r *reader) tryStart(item *read) bool {
 // runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
 // others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
 func (r *reader) runLoopReads() {
-	if !r.store.workers.IsHalted() {
-		r.store.engine.TryGet(r.loopLookups, nil)
+	if !r.workers.IsHalted() {
+		r.engine.TryGet(r.loopLookups, nil)
 	}
 	keyIndex := 0
 	for _, item := range r.loopReads {
-		if r.store.workers.IsHalted() {
+		if r.workers.IsHalted() {
 			break
 		}
 		values := item.memory.values
@@ -217,7 +221,7 @@ func (r *reader) runLoopReads() {
 			continue
 		}
 		for _, key := range item.request.Keys {
-			r.store.load.recordRead(item.replica.leader, key, 1)
+			r.load.recordRead(item.replica.leader, key, 1)
 		}
 		r.finish(item, nil)
 		item.recycle()
@@ -235,7 +239,7 @@ func (r *reader) admit(item *read) {
 	for index, key := range item.getKeys() {
 		if r.limiter.TryAcquire(item.request.Accounts[index], item.unitCost) {
 			item.cost += item.unitCost
-			r.store.load.recordRead(item.replica.leader, key, 1)
+			r.load.recordRead(item.replica.leader, key, 1)
 		} else {
 			item.response.ShedIndexes = append(item.response.ShedIndexes, uint32(index))
 		}
@@ -244,7 +248,7 @@ func (r *reader) admit(item *read) {
 		r.shed(item)
 		return
 	}
-	r.store.metrics.countShed(len(item.response.ShedIndexes))
+	r.metrics.countShed(len(item.response.ShedIndexes))
 	r.queue = append(r.queue, item)
 }
 
@@ -270,8 +274,8 @@ func (i *read) forEachPending(visit func(index int)) {
 }
 
 func (r *reader) startJobs() {
-	jobCost := max(minReadJobCost, r.limiter.GetTotalCost()/r.store.config.WorkerCount)
-	for len(r.queue) > 0 && r.jobCount < r.store.config.WorkerCount {
+	jobCost := max(minReadJobCost, r.limiter.GetTotalCost()/r.config.WorkerCount)
+	for len(r.queue) > 0 && r.jobCount < r.config.WorkerCount {
 		firstIndex := slices.IndexFunc(r.queue, r.canStart)
 		if firstIndex < 0 {
 			r.scans.scheduleRetry()
@@ -296,31 +300,31 @@ func (r *reader) startJobs() {
 
 // canStart lets an expired scan pass a full connection, because it builds no page.
 func (r *reader) canStart(item *read) bool {
-	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.store.loop.Now()
+	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.loop.Now()
 }
 
 func (r *reader) startJob(job []*read) {
 	r.jobCount++
-	now := r.store.loop.Now()
+	now := r.loop.Now()
 	for _, item := range job {
 		if scan := item.request.Scan; scan != nil {
 			byteCount := int(min(scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
-			item.pageBuffer = slices.Grow(r.store.loop.TakeBuffer(byteCount), byteCount)
+			item.pageBuffer = slices.Grow(r.loop.TakeBuffer(byteCount), byteCount)
 		}
 	}
-	r.store.workers.Run(func() error {
+	r.workers.Run(func() error {
 		var lookups []*read
 		for _, item := range job {
 			switch {
 			case item.call.Deadline <= now:
 				item.err = errReadExpired
 			case item.request.Scan != nil:
-				item.response.Page, item.err = r.store.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, r.pageCache)
+				item.response.Page, item.err = r.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, r.pageCache)
 			default:
 				lookups = append(lookups, item)
 			}
 		}
-		readPendingKeys(r.store.engine, lookups)
+		readPendingKeys(r.engine, lookups)
 		return nil
 	}, func(err error) {
 		r.jobCount--
@@ -365,21 +369,21 @@ func (r *reader) finish(item *read, jobErr error) {
 	case errors.Is(err, errReadExpired):
 		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", err)
 	case err != nil:
-		r.store.metrics.readErrors.Inc()
-		item.call.Fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.store.self.Address, err)
+		r.metrics.readErrors.Inc()
+		item.call.Fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.self.Address, err)
 	default:
 		r.reply(item)
 	}
 }
 
 func (r *reader) reply(item *read) {
-	r.store.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
+	r.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
 	r.responseBody.ReadResponse, r.response.Body = &item.response, &r.responseBody
 	item.call.Reply(&r.response)
 	if page := item.response.Page; page != nil {
-		r.store.loop.RecycleBuffer(page.Items)
+		r.loop.RecycleBuffer(page.Items)
 		r.scanCosts.recordCost(item.request.Accounts[0], int(page.Cost))
 		// The leader serves only its share of the scans, so each stands for one per replica.
-		r.store.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.GetDescriptor().Replicas))
+		r.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.GetDescriptor().Replicas))
 	}
 }

@@ -10,8 +10,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
-	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 	"github.com/zephyrline/zephyr/internal/store/replica"
+	"github.com/zephyrline/zephyr/internal/store/snapshot"
 )
 
 const (
@@ -29,7 +30,11 @@ const (
 // state only moves forward. To that end it stops, as if its store were down, and asks another voter
 // for a snapshot at or after its applied position. If none comes, it continues as it was.
 type repairer struct {
-	store *Store
+	*resources
+	peers          *liveness.Tracker
+	receiver       *snapshot.Receiver
+	restartReplica func(r *localReplica)
+
 	// stopped is the replica under repair, or nil.
 	stopped *localReplica
 	// waitTicks counts down to the end of the current attempt, or else to the next.
@@ -44,7 +49,7 @@ func hasLocalRecords(span storage.Span) bool {
 
 // needsRebuild reports whether the store has damage that no repair removes.
 func (p *repairer) needsRebuild() bool {
-	spans := p.store.engine.GetStatus().DamagedSpans
+	spans := p.engine.GetStatus().DamagedSpans
 	return len(spans) > 0 && p.failureCount >= maxRepairFailures || slices.ContainsFunc(spans, hasLocalRecords)
 }
 
@@ -58,23 +63,22 @@ func (p *repairer) tick() {
 }
 
 func (p *repairer) startAttempt() {
-	s := p.store
 	var spans []storage.Span
-	for _, damaged := range s.engine.GetStatus().DamagedSpans {
+	for _, damaged := range p.engine.GetStatus().DamagedSpans {
 		spans = append(spans, apply.GetOwnerSpan(damaged))
 	}
 	if len(spans) == 0 || slices.ContainsFunc(spans, hasLocalRecords) {
 		return
 	}
 	for _, span := range spans {
-		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(s.replicas.findOverlapping(d)) == 0 && !s.replicas.isReserved(d) {
+		if d := (&wire.Descriptor{StartKey: span.Start, EndKey: span.End}); len(p.replicas.findOverlapping(d)) == 0 && !p.replicas.isReserved(d) {
 			// A file can cover the gap between two replicas.
-			s.replicas.reserve(d)
-			s.workers.MustRun("delete a damaged span", func() error { return s.machine.ClearSpan(span) }, func() { s.replicas.endReservation(d) })
+			p.replicas.reserve(d)
+			p.workers.MustRun("delete a damaged span", func() error { return p.machine.ClearSpan(span) }, func() { p.replicas.endReservation(d) })
 			return
 		}
 	}
-	for _, r := range s.replicas.list() {
+	for _, r := range p.replicas.list() {
 		// A leader first hands its range off, because its store is degraded.
 		if r.leader == nil && slices.ContainsFunc(spans, apply.GetSpan(r.GetDescriptor()).Overlaps) && p.tryRepair(r) {
 			return
@@ -84,14 +88,14 @@ func (p *repairer) startAttempt() {
 
 // tryRepair starts an attempt, if r can stop. No other attempt may be running.
 func (p *repairer) tryRepair(r *localReplica) bool {
-	s, sources := p.store, p.listSources(r)
+	sources := p.listSources(r)
 	if len(sources) == 0 || !r.canStopForRepair() {
 		return false
 	}
 	source := sources[p.failureCount%len(sources)]
-	s.logger.Warn("replacing a replica's damaged data", "range", r.GetRangeID(), "source", source.Store.Address)
+	p.logger.Warn("replacing a replica's damaged data", "range", r.GetRangeID(), "source", source.Store.Address)
 	r.stop()
-	s.peers.SendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.GetID(), To: source.Id, IsMissing: true})
+	p.peers.SendNotice(source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.GetID(), To: source.Id, IsMissing: true})
 	p.stopped, p.waitTicks = r, repairOfferTicks
 	return true
 }
@@ -102,7 +106,7 @@ func (p *repairer) listSources(r *localReplica) (sources []*wire.Replica) {
 		if member.Id == r.GetID() || !routing.IsVoter(member) {
 			continue
 		}
-		if member.IsAbsent || !p.store.peers.IsLive(member.Store.Id) {
+		if member.IsAbsent || !p.peers.IsLive(member.Store.Id) {
 			return nil
 		}
 		sources = append(sources, member)
@@ -117,27 +121,16 @@ func (r *localReplica) canStopForRepair() bool {
 }
 
 func (p *repairer) watchAttempt() {
-	s, r := p.store, p.stopped
+	r := p.stopped
 	switch {
-	case s.replicas.get(r.GetRangeID()) != r:
-		s.logger.Info("replaced a replica's damaged data", "range", r.GetRangeID())
+	case p.replicas.get(r.GetRangeID()) != r:
+		p.logger.Info("replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks, p.failureCount = nil, 0, 0
-	case s.replicas.isReserved(r.GetDescriptor()):
-	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !s.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }):
-		s.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
+	case p.replicas.isReserved(r.GetDescriptor()):
+	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !p.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }):
+		p.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
 		p.stopped, p.waitTicks = nil, repairRetryTicks
 		p.failureCount++
-		s.forgetReplica(r, 0)
-		s.continueReplica(r, r.GetState())
+		p.restartReplica(r)
 	}
-}
-
-// continueReplica starts a replica with state, and with the term, vote and log of the stopped one.
-// It drops the entries unless they continue state.
-func (s *Store) continueReplica(stopped *localReplica, state *wire.RangeState) *localReplica {
-	log := stopped.GetLog()
-	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
-	r := s.addReplica(state, previous, stopped.GetFence())
-	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
-	return r
 }

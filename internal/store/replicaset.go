@@ -10,6 +10,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
@@ -170,4 +171,32 @@ func (s *replicaSet) isReplaying() bool {
 	}
 	s.recoveredLogs = nil
 	return false
+}
+
+// redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.
+func (s *replicaSet) redirect(c call, code wire.Code, rangeID uint64, storageKeys ...[]byte) {
+	const maxRoutes = 16
+	failure := &wire.Error{Code: code, Message: "the store has no replica that matches the request"}
+	if code == wire.Code_CODE_NOT_LEADER {
+		failure.Message = "the store does not lead the range"
+	}
+	addRoute := func(r *localReplica) {
+		for _, route := range failure.Routes {
+			if route.Range == r.GetDescriptor() {
+				return
+			}
+		}
+		if len(failure.Routes) < maxRoutes {
+			failure.Routes = append(failure.Routes, r.GetRoute())
+		}
+	}
+	if r := s.get(rangeID); r != nil {
+		addRoute(r)
+	}
+	for _, key := range storageKeys {
+		if r := s.findByKey(key); r != nil {
+			addRoute(r)
+		}
+	}
+	c.Reply(rpc.WrapError(failure))
 }

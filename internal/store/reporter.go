@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/queue"
+	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
 // maxReportedRanges bounds each list of one heartbeat. The rest follows in the next.
@@ -14,20 +15,20 @@ const maxReportedRanges = 2000
 
 // reporter keeps the cell controller informed about the local replicas, by deltas.
 type reporter struct {
-	store                       *Store
+	*resources
+	link *member.Link
+
 	changedRanges, changedLoads queue.Unique[uint64]
 	blockingWitnessIDs          []uint32
 
-	hasReachedController bool
-	hasRemovedQuarantine bool
-	lastReportAt         time.Duration
-	lastShedCount        int
+	lastReportAt  time.Duration
+	lastShedCount int
 }
 
 // markChanged reports a replica that is new, gone, or has another descriptor or leader.
 func (r *reporter) markChanged(rangeID uint64) {
 	r.changedRanges.Push(rangeID)
-	r.store.link.Expedite()
+	r.link.Expedite()
 }
 
 func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.Push(rangeID) }
@@ -37,33 +38,29 @@ func (r *reporter) markBlocking(witnessIDs []uint32) {
 	for _, id := range witnessIDs {
 		if !slices.Contains(r.blockingWitnessIDs, id) {
 			r.blockingWitnessIDs = append(r.blockingWitnessIDs, id)
-			r.store.link.Expedite()
+			r.link.Expedite()
 		}
 	}
 }
 
-func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
-	s := r.store
+func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 	if isFirst {
-		for _, replica := range s.replicas.list() {
+		for _, replica := range r.replicas.list() {
 			r.changedRanges.Push(replica.GetRangeID())
 			r.changedLoads.Push(replica.GetRangeID())
 		}
 	}
-	report := &wire.StoreReport{
-		IsFirst: isFirst, IsStopping: s.isStopping, IsRecovering: !s.hasRecovered, ShedPerSecond: r.measureShedRate(),
-		DiskCapacityBytes: s.disk.capacityBytes, DiskAvailableBytes: s.disk.availableBytes, RefusesImports: !s.acceptsImports && !s.receiver.IsReceiving(s.isImport),
-	}
+	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate()}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
-		if replica := s.replicas.get(rangeID); replica != nil {
+		if replica := r.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.GetRoute())
 		} else {
 			report.RemovedRangeIds = append(report.RemovedRangeIds, rangeID)
 		}
 	}
 	for _, rangeID := range r.changedLoads.Pop(maxReportedRanges) {
-		if replica := s.replicas.get(rangeID); replica != nil && replica.leader != nil {
+		if replica := r.replicas.get(rangeID); replica != nil && replica.leader != nil {
 			load := &replica.leader.load
 			report.Loads = append(report.Loads, &wire.RangeLoad{
 				RangeId: rangeID, ReadsPerSecond: load.readsPerSecond, WritesPerSecond: load.writesPerSecond, SizeBytes: load.sizeBytes,
@@ -71,23 +68,30 @@ func (r *reporter) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 		}
 	}
 	if report.IsComplete = r.changedRanges.Len() == 0; !report.IsComplete {
-		s.link.Expedite()
+		r.link.Expedite()
 	}
-	heartbeat.Store = report
+	return report
 }
 
 func (r *reporter) measureShedRate() float64 {
-	now, shedCount := r.store.loop.Now(), r.store.metrics.shedCount
+	now, shedCount := r.loop.Now(), r.metrics.shedCount
 	rate := float64(shedCount-r.lastShedCount) / max(now-r.lastReportAt, tickInterval).Seconds()
 	r.lastReportAt, r.lastShedCount = now, shedCount
 	return rate
 }
 
-func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
-	s := r.store
+func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
+	report := s.reporter.takeReport(isFirst)
+	report.IsStopping, report.IsRecovering = s.isStopping, !s.hasRecovered
+	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
+	report.RefusesImports = !s.acceptsImports && !s.receiver.IsReceiving(s.isImport)
+	heartbeat.Store = report
+}
+
+func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	if response.IsRetired {
 		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
-		if r.changedRanges.Len() == 0 {
+		if s.reporter.changedRanges.Len() == 0 {
 			s.retire("the cell's controller has replaced it")
 		}
 		return
@@ -103,9 +107,9 @@ func (r *reporter) handleResponse(response *wire.HeartbeatResponse, _ time.Durat
 	s.acceptsImports = !response.RefusesImports
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
-	if r.hasReachedController && response.IsFullyReplicated && !r.hasRemovedQuarantine {
-		r.hasRemovedQuarantine = true
+	if s.hasReachedController && response.IsFullyReplicated && !s.hasRemovedQuarantine {
+		s.hasRemovedQuarantine = true
 		s.removeQuarantinedData()
 	}
-	r.hasReachedController = true
+	s.hasReachedController = true
 }

@@ -30,7 +30,7 @@ func (m *loadMonitor) finishHalving(l *leadership, splitKeys [][]byte) {
 func (m *loadMonitor) splitForLoad(l *leadership, splitKeys [][]byte) {
 	l.execute(l.AbandonMove("it is hot and splits first"))
 	canSplit := func() bool { return l.CanPropose() && routing.IsSettled(l.replica.GetDescriptor()) }
-	m.store.replicas.changed.Wait(m.store.loop.Now()+loadIntervalTicks*tickInterval, canSplit, func(canSplit bool) {
+	m.replicas.changed.Wait(m.loop.Now()+loadIntervalTicks*tickInterval, canSplit, func(canSplit bool) {
 		if canSplit {
 			l.execute(l.Split(call{}, splitKeys))
 		}
@@ -68,6 +68,6 @@ func (s *Store) startChildren(parent *localReplica, d *wire.Descriptor, children
 	for _, childState := range children {
 		child := s.addReplica(childState, nil, s.getFenceOfNewReplica(childState.Range))
 		child.execute(child.StartFirstElection(&parent.Replica))
-		s.preVotes.deliverTo(child)
+		s.preVotes.deliverTo(child, s.handleRaftMessage)
 	}
 }

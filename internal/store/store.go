@@ -3,15 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
-	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
@@ -29,24 +28,14 @@ var ErrRetired = errors.New("the store's ID is retired")
 
 // Store connects the components of a store. All methods must be called on its loop.
 type Store struct {
-	loop    event.Loop
-	config  Config
-	logger  *slog.Logger
-	metrics *metrics
-	// self has ID 0 until the store has joined a cluster.
-	self *wire.Member
+	*resources
 
-	// workers is halted by a fatal error or by Close. No callback of the store runs afterwards.
-	workers   *worker.Runner
-	engine    storage.Engine
-	machine   *apply.StateMachine
 	link      *member.Link
 	announcer *witness.Announcer
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
 	calls    *rpc.Pool
 	recovery *recovery.Collector
 
-	replicas    *replicaSet
 	peers       *liveness.Tracker
 	log         *logWriter
 	checkpoints *checkpointer
@@ -54,7 +43,7 @@ type Store struct {
 	confirmer   *confirmer
 	proposer    *proposer
 	applier     *applier
-	preVotes    *preVoteBuffer
+	preVotes    preVoteBuffer
 	reader      *reader
 	sender      *snapshot.Sender
 	receiver    *snapshot.Receiver
@@ -72,14 +61,13 @@ type Store struct {
 	replicaEnvironment *replica.Environment
 	executor           executor
 
-	tickCount  int
-	onDrained  func()
-	isStopping bool
+	onDrained            func()
+	isStopping, isClosed bool
 	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
 	hasRecovered bool
 	// acceptsImports is from the last heartbeat response, and false before the first. See isImport.
-	acceptsImports bool
-	isClosed       bool
+	acceptsImports                             bool
+	hasReachedController, hasRemovedQuarantine bool
 }
 
 // Open recovers the store from its directory and starts it. It blocks while disk space or file
@@ -90,49 +78,62 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{
-		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics),
-		self: &wire.Member{Address: config.Node.Address}, engine: disk.engine, machine: disk.machine, calls: rpc.NewPool(loop),
-	}
+	s := &Store{resources: &resources{
+		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics), self: &wire.Member{Address: config.Node.Address},
+		engine: disk.engine, machine: disk.machine, replicas: newReplicaSet(loop, disk.Tombstones, disk.groups),
+	}}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
-	s.replicas = newReplicaSet(loop, disk.Tombstones, disk.groups)
+	s.adoptIdentity()
+	s.createComponents(disk)
+	s.openReplicas(disk.Ranges)
+	s.scheduleTicks()
+	return s, nil
+}
+
+// createComponents creates each component after those that it calls.
+func (s *Store) createComponents(disk *disk) {
+	// Connections to other nodes.
+	s.calls = rpc.NewPool(s.loop)
 	s.peers = s.newPeerTracker(disk.log.GetPeerMarks())
-	s.log = newLogWriter(s, disk.log, disk.bootMark)
-	s.checkpoints = &checkpointer{store: s}
-	s.scheduler = &scheduler{awakeReplicas: s.metrics.awakeReplicas}
-	s.confirmer = newConfirmer(loop)
-	s.proposer = newProposer(s)
-	s.applier = newApplier(s)
-	s.preVotes = &preVoteBuffer{store: s}
-	s.reader = newReader(s)
-	s.sender = s.newSnapshotSender()
-	s.receiver = s.newSnapshotReceiver()
-	s.uploads = staging.NewReceiver(stagingHost{s}, s.machine, s.workers)
-	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
-	s.exporter = exporter.New(loop, s.workers, s.machine, config.OpenBackupRepository, config.BackupPartBytes)
-	s.load = newLoadMonitor(s)
-	s.disk = newDiskMonitor(s)
-	s.compactor = &compactor{store: s}
-	s.repairer = &repairer{store: s}
-	s.reporter = &reporter{store: s}
-	s.controllers = &controllerHost{store: s}
-	s.announcer = witness.NewAnnouncer(loop, witness.AnnouncerConfig{
+	s.announcer = witness.NewAnnouncer(s.loop, witness.AnnouncerConfig{
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
 		IsRevoked: s.peers.IsWitnessRevoked,
 	})
-	s.adoptIdentity()
-	s.link = member.NewLink(loop, member.LinkConfig{
-		Node: config.Node, Identity: config.Identity, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, Logger: s.logger,
-		FillHeartbeat: s.reporter.fillHeartbeat,
-		OnResponse:    s.reporter.handleResponse,
+	s.link = member.NewLink(s.loop, member.LinkConfig{
+		Node: s.config.Node, Identity: s.config.Identity, JoinAddresses: s.config.JoinAddresses, ClusterID: s.config.ClusterID, Logger: s.logger,
+		FillHeartbeat: s.fillHeartbeat,
+		OnResponse:    s.handleHeartbeatResponse,
 	})
-	s.recovery = recovery.NewCollector(loop, recoveryHost{s}, countTicks(config.DeadTimeout))
+	s.reporter = &reporter{resources: s.resources, link: s.link}
+
+	// The request path.
+	rounds := &batching.Rounds{}
+	s.disk = newDiskMonitor(s.resources)
+	s.load = newLoadMonitor(s.resources, s.reporter)
+	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
+	s.log = newLogWriter(s.resources, s.peers, rounds, disk.log, disk.bootMark)
+	s.applier = newApplier(s.resources, s.log, applyHandlers{
+		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
+	})
+	s.confirmer = newConfirmer(s.loop)
+	s.reader = newReader(s.resources, s.confirmer, s.applier, s.load)
+
+	// Background work.
+	s.recovery = s.newEvidenceCollector()
+	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
+	s.checkpoints = &checkpointer{resources: s.resources, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
+	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
+	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
+	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers)
+	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
+	garbagemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
+	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, confirmer: s.confirmer}
+
+	// What replicas need.
+	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
+	s.scheduler = &scheduler{awakeReplicas: s.metrics.awakeReplicas}
 	s.replicaEnvironment, s.executor = s.newReplicaEnvironment(), s.execute
-	s.openReplicas(disk.Ranges)
-	garbagemeter.Start(loop, s.workers, s.engine, config.Metrics)
-	s.scheduleTicks()
-	return s, nil
 }
 
 func (s *Store) adoptIdentity() {
@@ -185,7 +186,7 @@ func (s *Store) HandleClose(conn event.Conn, err error) {
 // IsReady reports whether the store has joined, has reached its controller, has a working disk
 // and counts in the quorums of its ranges.
 func (s *Store) IsReady() bool {
-	return s.reporter.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.workers.IsHalted()
+	return s.hasReachedController && s.hasRecovered && s.isHealthy() && !s.isStopping && !s.workers.IsHalted()
 }
 
 // ListDescriptors returns the applied descriptors of the local replicas, in key order. The caller

@@ -35,7 +35,7 @@ func (s *Store) isIdle() bool {
 func (s *Store) tick(isCurrent bool) {
 	s.tickCount++
 	s.log.tick()
-	s.applier.tick()
+	s.tickApplier()
 	s.preVotes.tick()
 	s.peers.Tick()
 	if isCurrent {

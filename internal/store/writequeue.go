@@ -82,12 +82,12 @@ func (p *proposer) proposeWrites(l *leadership) {
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers
 // a batch that has nothing left to propose.
 func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBatch) (byteCount int) {
-	s, d := p.store, l.replica.GetSummary()
+	d := l.replica.GetSummary()
 	if d.FrozenFor != nil || slices.ContainsFunc(batch.writes, func(write *wire.Write) bool { return !routing.ContainsKey(d, write.Key) }) {
 		p.redirectWrites(l, batch, wire.Code_CODE_RANGE_MISMATCH)
 		return 0
 	}
-	wallTime := s.loop.WallTime()
+	wallTime := p.loop.WallTime()
 	for index, write := range batch.writes {
 		if batch.results[index] != nil {
 			continue
@@ -97,7 +97,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 				batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 				continue
 			}
-			if batch.results[index] = s.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
+			if batch.results[index] = p.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
 				if batch.results[index].Code == wire.Code_CODE_UNAVAILABLE {
 					p.loadRequestedRecords()
 				}
@@ -107,7 +107,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		}
 		entry.command.Writes = append(entry.command.Writes, write)
 		byteCount += len(write.Key) + len(write.Body) + 1
-		s.load.recordWrite(l, write.Key)
+		p.load.recordWrite(l, write.Key)
 	}
 	if byteCount == 0 {
 		p.reply(batch, 0, 0)
@@ -122,7 +122,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 func (p *proposer) loadRequestedRecords() {
 	if !p.isLoadingRecords {
 		p.isLoadingRecords = true
-		p.store.workers.MustRun("read deduplication records", p.store.machine.LoadRequestedRecords, func() { p.isLoadingRecords = false })
+		p.workers.MustRun("read deduplication records", p.machine.LoadRequestedRecords, func() { p.isLoadingRecords = false })
 	}
 }
 
@@ -132,14 +132,14 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 		panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", l.replica.GetRangeID(), position))
 	}
 	results := outcome.Results
-	q, s := &l.writes, p.store
+	q := &l.writes
 	entry := q.proposals[0]
 	q.proposals = slices.Delete(q.proposals, 0, 1)
 	for index, write := range entry.command.Writes {
 		p.inFlight.Set(write.RequestHashLow, false)
 		p.throttle.correctCharge(write, results[index])
 	}
-	s.metrics.writes.Add(float64(len(results)))
+	p.metrics.writes.Add(float64(len(results)))
 	for _, batch := range entry.batches {
 		for index := range batch.results {
 			if batch.results[index] == nil {
@@ -156,16 +156,14 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 
 // redirectWrites refuses a batch that is in no entry.
 func (p *proposer) redirectWrites(l *leadership, batch *writeBatch, code wire.Code) {
-	s := p.store
-	s.redirect(batch.call, code, l.replica.GetRangeID(), getWriteKeys(batch.writes)...)
+	p.replicas.redirect(batch.call, code, l.replica.GetRangeID(), getWriteKeys(batch.writes)...)
 	p.release(batch)
 }
 
 // expireWrites drops the queued batches whose callers no longer wait.
 func (p *proposer) expireWrites(l *leadership) {
-	s := p.store
 	l.writes.pending = slices.DeleteFunc(l.writes.pending, func(batch *writeBatch) bool {
-		isExpired := batch.onApplied == nil && batch.call.Deadline <= s.loop.Now()
+		isExpired := batch.onApplied == nil && batch.call.Deadline <= p.loop.Now()
 		if isExpired {
 			batch.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
 			p.release(batch)

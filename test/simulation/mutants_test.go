@@ -62,9 +62,9 @@ var mutants = []mutant{
 	{"acknowledgement-before-sync", simulationPackage, replace("store/execute.go", "s.log.deliverAfterSync(r, &action.Message)",
 		"s.log.runAfterSync(func() {})\nr.HandleSynced(&action.Message)")},
 	{"vote-request-before-sync", simulationPackage, replace("store/raft/election.go", "n.host.SendAfterSync(request)", "n.host.Send(request)")},
-	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := s.engine.Flush(storage.Background); err != nil", "err := error(nil); storage.Background < 0")},
-	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "s.machine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
-	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.store.log.syncedNumber {", "if false {")},
+	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := c.engine.Flush(storage.Background); err != nil", "err := error(nil); storage.Background < 0")},
+	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "p.machine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
+	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.log.syncedNumber {", "if false {")},
 
 	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
 		replace("witness/announcer.go", "type AnnouncerConfig struct {", "type AnnouncerConfig struct {\nlatest map[[2]uint64]*gateEntry"),
@@ -147,7 +147,7 @@ var mutants = []mutant{
 	{"lease-during-revocation", "internal/control/controller", replace("control/controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:")},
 	{"failed-write-fills-entry", "internal/cache", replace("cache/write.go", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",
 		"case wire.Code_CODE_FAILED_PRECONDITION:\nw.fillEntry(result, tag, position)\n")},
-	{"lease-without-read-index", "internal/control/controller", replace("store/controllers.go", "\tc.store.confirmer.confirm(c.leader, ",
+	{"lease-without-read-index", "internal/control/controller", replace("store/controllers.go", "\tc.host.confirmer.confirm(c.leader, ",
 		"func(done func(confirmation)) { done(confirmation{CommitIndex: 1}) }(")},
 	{"acknowledgement-is-cumulative", "internal/witness", replace("witness/stream.go", "d.entry.acknowledged |= d.witnessBit", `
 		for _, earlier := range d.entry.gate.entries[:slices.Index(d.entry.gate.entries, d.entry)+1] {
@@ -167,7 +167,7 @@ var mutants = []mutant{
 	{"id-is-reused", "internal/control/controller", replace("control/controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
 	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
-	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if r.changedRanges.Len() == 0 {", "{")},
+	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if s.reporter.changedRanges.Len() == 0 {", "{")},
 	{"other-cell-revokes", "internal/base/routing", replace("base/routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
 	{"apply-ignores-stamp", "internal/store/apply", replace("store/apply/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},

@@ -42,7 +42,7 @@ var recoveryMutants = []mutant{
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(mark);", "isReached = true;")},
 	{"batch-from-before-boot-counts", scenariosPackage, replace("store/liveness/receive.go", "batch.BootEpoch < p.bootEpoch", "false")},
 	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/replica/message.go", "case r.hasForgottenAcknowledgement(message):", "case false:")},
-	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applier.go", "if a.isDeadlocked() {", "if false {")},
+	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applied.go", "if s.applier.isDeadlocked() {", "if false {")},
 	{"diverged-replica-goes-on", scenariosPackage, replace("store/replica/message.go", "case r.log.isCommitContradicted(message):", "case false:")},
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},
 

@@ -20,24 +20,24 @@ const (
 	callTimeout      = 2 * time.Second
 )
 
-// Host is the store of a [Collector].
-type Host interface {
-	GetIdentity() *wire.Identity
+// Config connects a [Collector] to its store.
+type Config struct {
+	// SkipTicks calls of Tick without an answer let a voter be skipped.
+	SkipTicks   int
+	GetIdentity func() *wire.Identity
 	// GetMark returns how far the store has synced its log.
-	GetMark() *wire.Mark
+	GetMark func() *wire.Mark
 	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
-	CountSilentTicks(storeID uint32) int
+	CountSilentTicks func(storeID uint32) int
 	// CheckMark receives a mark of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
-	CheckMark(mark *wire.Mark, holderAddress string) bool
+	CheckMark func(mark *wire.Mark, holderAddress string) bool
 }
 
 // Collector gathers evidence for the replicas of one store. It belongs to one loop.
 type Collector struct {
-	loop event.Loop
-	host Host
-	// skipTicks of silence let a voter be skipped.
-	skipTicks int
+	loop      event.Loop
+	config    Config
 	tickCount int
 	sender    *event.Trigger
 	isClosed  bool
@@ -58,9 +58,9 @@ type Collector struct {
 	hasAskedWitnesses bool
 }
 
-// NewCollector returns a collector that skips a voter after skipTicks calls of Tick without an answer.
-func NewCollector(loop event.Loop, host Host, skipTicks int) *Collector {
-	c := &Collector{loop: loop, host: host, skipTicks: skipTicks, inquiries: map[uint64]*Inquiry{}}
+// NewCollector returns a collector without inquiries.
+func NewCollector(loop event.Loop, config Config) *Collector {
+	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}}
 	c.sender = event.NewTrigger(loop, c.sendCalls)
 	c.offerMark()
 	return c
@@ -113,13 +113,13 @@ func (c *Collector) IsLost(store *wire.Member) bool { return c.getStoreState(sto
 
 func (c *Collector) getStoreState(store *wire.Member) storeState {
 	switch s := c.findSource(store); {
-	case slices.Contains(c.host.GetIdentity().LostStoreIds, store.Id):
+	case slices.Contains(c.config.GetIdentity().LostStoreIds, store.Id):
 		return storeLost
 	case s == nil:
 		return storeExpected
 	case s.isLost:
 		return storeLost
-	case s.isFailing && c.tickCount-s.answeredAt >= c.skipTicks:
+	case s.isFailing && c.tickCount-s.answeredAt >= c.config.SkipTicks:
 		return storeTimedOut
 	}
 	return storeExpected
@@ -139,7 +139,7 @@ func (c *Collector) useSource(node *wire.Member) *source {
 	s := c.findSource(node)
 	if s == nil {
 		s = &source{storeID: node.Id, peer: rpc.NewPeer(c.loop, strings.Clone(node.Address)), isDue: true}
-		s.answeredAt = c.tickCount - c.host.CountSilentTicks(node.Id)
+		s.answeredAt = c.tickCount - c.config.CountSilentTicks(node.Id)
 		c.sources = append(c.sources, s)
 	}
 	s.neededAt = c.tickCount
@@ -148,8 +148,8 @@ func (c *Collector) useSource(node *wire.Member) *source {
 }
 
 func (c *Collector) offerMark() {
-	mark := c.host.GetMark()
-	for _, address := range c.host.GetIdentity().WitnessAddresses {
+	mark := c.config.GetMark()
+	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		s := c.useSource(&wire.Member{Address: address})
 		s.isDue = s.isDue || mark != c.sentMark || c.tickCount%markRepeatTicks == 0
 	}
@@ -164,7 +164,7 @@ func (c *Collector) updateWitnessRound() {
 		return
 	}
 	answerCount, pendingCount := 0, 0
-	for _, address := range c.host.GetIdentity().WitnessAddresses {
+	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		if s := c.useSource(&wire.Member{Address: address}); s.hasAnswered {
 			answerCount++
 		} else if !s.isFailing {
@@ -188,7 +188,7 @@ func (c *Collector) sendCalls() {
 }
 
 func (c *Collector) sendCall(s *source) {
-	identity := c.host.GetIdentity()
+	identity := c.config.GetIdentity()
 	if c.isClosed || identity.NodeId == 0 || s.isCalling || !s.isDue && s.rangeIDs.Len() == 0 {
 		return
 	}
@@ -196,7 +196,7 @@ func (c *Collector) sendCall(s *source) {
 		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
 	}
 	if s.storeID == 0 && s.hasAnswered && !s.isFailing {
-		request.Mark = c.host.GetMark() // Sent any earlier, it would replace the proof of a rollback.
+		request.Mark = c.config.GetMark() // Sent any earlier, it would replace the proof of a rollback.
 	}
 	s.isCalling, s.isDue = true, false
 	round := c.round
@@ -226,7 +226,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		c.updateWitnessRound()
 		return
 	}
-	if !c.host.CheckMark(response.Mark, s.peer.Address()) {
+	if !c.config.CheckMark(response.Mark, s.peer.Address()) {
 		return
 	}
 	s.isDue = s.isDue || s.storeID == 0 && request.Mark == nil

@@ -79,7 +79,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 	for _, i := range c.ordered {
 		for _, store := range i.voters {
 			if s := c.findSource(store); i.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) {
-				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.skipTicks-c.tickCount), Veto: i.veto})
+				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), Veto: i.veto})
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func (i *Inquiry) closeIfRecovered() {
 	if i.isClosed || !fence.IsAdmitted {
 		return
 	}
-	own, selfID := i.replica.GetEvidence(), i.collector.host.GetIdentity().NodeId
+	own, selfID := i.replica.GetEvidence(), i.collector.config.GetIdentity().NodeId
 	isAbsent := func(d *wire.Descriptor) bool { return routing.FindReplicaOnStore(d, selfID).GetIsAbsent() }
 	if routing.Position(own.LastPosition) >= fence.Floor && !isAbsent(own.Committed) && !slices.ContainsFunc(own.Uncommitted, isAbsent) {
 		i.collector.Stop(i.rangeID)
@@ -134,7 +134,7 @@ func (i *Inquiry) advance(repeatsQuestions bool) {
 		return
 	}
 	c := i.collector
-	answers := append(answerList{{c.host.GetIdentity().NodeId, i.replica.GetEvidence()}}, i.answers...)
+	answers := append(answerList{{c.config.GetIdentity().NodeId, i.replica.GetEvidence()}}, i.answers...)
 	v := evaluate(answers, c.getStoreState)
 	i.voters, i.veto = v.voters, ""
 	for _, store := range slices.Concat(v.voters, i.contacts) {
@@ -164,7 +164,7 @@ func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repe
 	}
 	reachable := max(ownPosition, v.fence.Floor)
 	// The cell's witnesses hold the store's marks, and the range's its positions. They differ during a move.
-	for _, addresses := range [][]string{i.collector.host.GetIdentity().WitnessAddresses, rangeAddresses} {
+	for _, addresses := range [][]string{i.collector.config.GetIdentity().WitnessAddresses, rangeAddresses} {
 		answerCount := 0
 		for _, address := range addresses {
 			i.ask(&wire.Member{Address: address}, repeatsQuestions)

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"fmt"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/replica"
+)
+
+// This file has what follows the work of the applier.
+
+// finishApplyTask answers the writes among entries, and tells the replica its new state.
+func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
+	r, last := task.replica, &entries[len(entries)-1]
+	s.proposer.rounds.RecordApplied(task.writeCount)
+	s.compactor.countDeletes(r, task.deleteCount)
+	if task.isAdmin {
+		s.finishAdminEntry(r, last.command, last.outcome, task.absorbed)
+	} else {
+		for index := range entries {
+			if entry := &entries[index]; entry.proposal != nil && task.leader == r.leader {
+				s.proposer.finishWrites(task.leader, entry.Position, &entry.outcome)
+			}
+		}
+		r.execute(r.HandleWritesApplied(last.outcome.State))
+	}
+	s.reader.retryWaitingReads(r)
+	if r.leader != nil {
+		s.proposer.schedule(r.leader)
+	}
+}
+
+func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome apply.Outcome, absorbed *localReplica) {
+	if command.Change != nil && !outcome.IsRejected {
+		s.adoptChange(r, outcome, absorbed)
+	}
+	if outcome.IsImportRefused {
+		r.HandleImportRefused()
+	}
+	r.execute(r.HandleAdminEntryApplied(outcome.State))
+	if command.ComputesChecksum {
+		s.computeChecksum(r)
+	}
+}
+
+// adoptChange brings the store in line with a descriptor change that r has applied and has yet to learn of.
+func (s *Store) adoptChange(r *localReplica, outcome apply.Outcome, absorbed *localReplica) {
+	s.retainMembers(outcome.State.Range)
+	s.releaseMembers(r.GetDescriptor())
+	if absorbed != nil {
+		s.forgetReplica(absorbed, replica.RangeTombstone)
+		s.metrics.merges.Inc()
+	}
+	if len(outcome.Children) > 0 {
+		s.startChildren(r, outcome.State.Range, outcome.Children)
+	}
+	if r.leader != nil {
+		s.load.markResized(r.leader)
+	}
+}
+
+// handleApplyDamage lets the entries of r wait for its repair, if the damage may be in its range.
+func (s *Store) handleApplyDamage(r *localReplica, damage *storage.SpanError) {
+	switch {
+	case r.IsStopped():
+	case !damage.Span.Overlaps(apply.GetSpan(r.GetDescriptor())):
+		s.applier.schedule(r)
+	case s.repairer.stopped != nil:
+		s.loop.After(tickInterval, func() { s.applier.schedule(r) })
+	case s.repairer.needsRebuild() || !s.repairer.tryRepair(r):
+		s.retire(fmt.Sprintf("the data is damaged: apply committed entries: %v", damage))
+	}
+}
+
+func (s *Store) tickApplier() {
+	if s.applier.isDeadlocked() {
+		s.retire(fmt.Sprintf("the disk is an old one: range %d merges a frozen replica that the store has confirmed and now lacks",
+			s.applier.blocked[0].GetRangeID()))
+		return
+	}
+	s.applier.tick()
+}
