@@ -10,13 +10,13 @@ import (
 // every acknowledged write.
 func (s *Store) handleExportPart(c call, r *localReplica, request *zephyrv1.ExportPartRequest) {
 	if r.leader == nil || r.leader.readIndex.isFull() {
-		s.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
+		s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
 		return
 	}
 	s.confirmer.confirm(r.leader, func(round confirmation) {
 		s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetApplied().Index() >= round.CommitIndex }, func(isInTime bool) {
 			if !round.isConfirmed() || !isInTime || r.IsStopped() {
-				s.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
+				s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
 				return
 			}
 			s.exporter.Export(c, request, exporter.Source{ClusterID: s.loop.GetIdentity().ClusterID, State: r.GetState(), IsStopped: r.IsStopped})

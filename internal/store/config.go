@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +28,8 @@ type Config struct {
 	Node     *wire.Node
 	Identity *member.IdentityFile
 	FS       vfs.FS
+	// OpenEngine defaults to lsm.Open.
+	OpenEngine storage.OpenFunc
 	// Directory holds one subdirectory per incarnation.
 	Directory     string
 	JoinAddresses []string
@@ -38,12 +42,11 @@ type Config struct {
 	EngineBytes int64
 	// OnBorrow, unless it is nil, is told on a worker how much of EngineBytes the Go heap may use now.
 	OnBorrow func(borrowedBytes int64)
+	// MemTableBytes is that of storage.Options.
+	MemTableBytes int64
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
 	// concurrent apply batches.
 	WorkerCount int
-	// DisableLoopReads sends every read to a worker, as if it needed the disk. It is for tests of the
-	// races that this opens, and costs a thread switch per read (journal/main-job-speed.md).
-	DisableLoopReads bool
 	// MaxRangeBytes is the size on disk at which a range splits.
 	MaxRangeBytes     uint64
 	DisableLoadSplits bool
@@ -62,8 +65,6 @@ type Config struct {
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
 	// restarts do not wait for it. The default is a sixth of DeadTimeout.
 	AbsenceDelay time.Duration
-	// IsDeterministic turns off the database's background work, for a simulation.
-	IsDeterministic bool
 
 	StartController systemrange.StartFunc
 	// OnFatal is called at most once. The store then does nothing more, and must be closed.
@@ -75,9 +76,10 @@ type Config struct {
 func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.EngineBytes = cmp.Or(c.EngineBytes, c.MemoryBytes/2)
+	c.MemTableBytes = cmp.Or(c.MemTableBytes, getMemTableBytes(c.EngineBytes))
 	c.WorkerCount = cmp.Or(c.WorkerCount, 32)
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, splitpolicy.DefaultMaxRangeBytes)
-	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.getMemTableBytes()), 512<<20))
+	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.MemTableBytes), 512<<20))
 	c.MaxLogMemoryBytes = cmp.Or(c.MaxLogMemoryBytes, int(getMaxLogBytes(c.MemoryBytes)))
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 256<<10)
 	c.BackupPartBytes = cmp.Or(c.BackupPartBytes, int(getBackupPartBytes(c.MemoryBytes)))
@@ -86,6 +88,9 @@ func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.OpenBackupRepository == nil {
 		c.OpenBackupRepository = repository.Open
+	}
+	if c.OpenEngine == nil {
+		c.OpenEngine = lsm.Open
 	}
 	if c.FS == nil {
 		c.FS = vfs.Default

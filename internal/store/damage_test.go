@@ -15,7 +15,9 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 )
 
 const testStoreID = 7
@@ -23,7 +25,11 @@ const testStoreID = 7
 func openTestConfig(fileSystem vfs.FS) (Config, error) {
 	node := &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: 1, Address: "store"}
 	identity, err := member.OpenIdentity(fileSystem, "/data", node, rand.New(rand.NewPCG(1, 1)))
-	return Config{Node: node, Identity: identity, FS: fileSystem, Directory: "/data", IsDeterministic: true, MemoryBytes: 4 << 20}.applyDefaults(), err
+	openEngine := func(options storage.Options) (storage.Engine, error) {
+		options.IsDeterministic = true
+		return lsm.Open(options)
+	}
+	return Config{Node: node, Identity: identity, FS: fileSystem, Directory: "/data", OpenEngine: openEngine, MemTableBytes: 1 << 20, MemoryBytes: 4 << 20}.applyDefaults(), err
 }
 
 // bootOnce opens and closes the data in fileSystem, without a retry, and returns the store's ID.

@@ -9,7 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/worker"
 
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/lsm"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -66,14 +65,14 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	}
 	stateOptions := storage.Options{
 		FS: config.FS, Directory: config.FS.PathJoin(directory, upgrade.StateDirectoryName),
-		MemoryBytes: config.EngineBytes, MemTableBytes: config.getMemTableBytes(),
-		IsDeterministic: config.IsDeterministic, Logger: config.Logger, Metrics: config.Metrics,
+		MemoryBytes: config.EngineBytes, MemTableBytes: config.MemTableBytes,
+		Logger: config.Logger, Metrics: config.Metrics,
 	}
-	if err := upgrade.Convert(lsm.Open, stateOptions); err != nil {
+	if err := upgrade.Convert(config.OpenEngine, stateOptions); err != nil {
 		return nil, err
 	}
 	d, storeID := &disk{}, config.Identity.Get().NodeId
-	if d.Summary, err = apply.ReadSummary(lsm.Open, stateOptions); err != nil {
+	if d.Summary, err = apply.ReadSummary(config.OpenEngine, stateOptions); err != nil {
 		return nil, err
 	}
 	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes}
@@ -87,7 +86,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 		return nil, errors.Join(fmt.Errorf("%w in %s: %w", errInconsistentFiles, directory, err), d.log.Close())
 	}
 	if err = upgrade.RemoveOriginal(config.FS, stateOptions.Directory); err == nil {
-		d.engine, err = lsm.Open(stateOptions)
+		d.engine, err = config.OpenEngine(stateOptions)
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.log.Close())

@@ -51,9 +51,4 @@ func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<
 // getPageCacheBytes limits the encoded LIST pages that are kept for the next scan.
 func getPageCacheBytes(memoryBytes int64) int64 { return min(memoryBytes/128, 64<<20) }
 
-func (c Config) getMemTableBytes() int64 {
-	if c.IsDeterministic {
-		return 1 << 20
-	}
-	return min(max(c.EngineBytes/10, 2<<20), 256<<20)
-}
+func getMemTableBytes(engineBytes int64) int64 { return min(max(engineBytes/10, 2<<20), 256<<20) }

@@ -184,7 +184,7 @@ func (r *reader) tryStart(item *read) bool {
 		} else if replica.leader != nil {
 			prefetch.ForWrite(&replica.leader.load)
 		}
-		if r.config.DisableLoopReads || request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
+		if request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
 		} else {
 			r.loopReads = append(r.loopReads, item)

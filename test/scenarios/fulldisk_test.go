@@ -30,7 +30,8 @@ func (s *scenario) restartWithInjector(n *node, injector errorfs.Injector) (stop
 	identity, err := member.OpenIdentity(fs, dataDirectory, n.Node, process.Rand())
 	require.NoError(s.t, err)
 	running, err := store.Open(process, store.Config{
-		Node: n.Node, Identity: identity, FS: fs, Directory: dataDirectory, MemoryBytes: 4 << 20, IsDeterministic: true,
+		Node: n.Node, Identity: identity, FS: fs, Directory: dataDirectory, MemoryBytes: 4 << 20,
+		OpenEngine: simulation.OpenEngine, MemTableBytes: simulation.MemTableBytes,
 		StartController: controller.NewStarter(process, controller.Config{}),
 		OnFatal:         func(err error) { s.Failf("%s failed: %w", n.Name, err) },
 	})

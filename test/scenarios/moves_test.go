@@ -31,7 +31,7 @@ func (s *scenario) overflowLogMemory(key string) {
 }
 
 func TestQueuedReadOfRemovedReplicaIsRefused(t *testing.T) {
-	s := newScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{WorkerCount: 1, DisableLoopReads: true}})
+	s := newScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{WorkerCount: 1, OpenEngine: simulation.OpenUncachedEngine}})
 	s.putValue(leftKey)
 	s.RunFor(settleDelay)
 	leader, removed, other := s.getReplicas(leftKey)

@@ -38,7 +38,7 @@ func TestReplicaRefusesKeyOfAnotherRange(t *testing.T) {
 }
 
 func TestReadNeverReportsPositionNewerThanItsValue(t *testing.T) {
-	s := newScenario(t, simulation.Options{Store: store.Config{DisableLoopReads: true}})
+	s := newScenario(t, simulation.Options{Store: store.Config{OpenEngine: simulation.OpenUncachedEngine}})
 	leader, d := s.getLeader(leftKey), s.getRoute(leftKey).Range
 	s.putValue(leftKey)
 	leader.Process.SetWorkDelay(simloop.Interval{Max: 20 * time.Millisecond}) // so that jobs overtake each other

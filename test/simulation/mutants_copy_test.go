@@ -8,6 +8,6 @@ var copyMutants = []mutant{
 	{"log-tail-is-not-flushed", "internal/store/apply", replace("store/apply/log_tail.go", "return t.machine.FlushGeneration()", "return nil")},
 	{"log-tail-is-not-sent", scenariosPackage, replace("store/snapshot/sender.go", "len(tail) < maxLogTailBytes", "len(tail) > maxLogTailBytes")},
 	{"repair-moves-state-back", scenariosPackage, replace("store/install.go", "if position < r.GetApplied() {", "if false {")},
-	{"repair-forgets-log", scenariosPackage, replace("store/repair.go", ", Entries: log.GetEntriesAfter(log.GetBase().Index())", "")},
+	{"repair-forgets-log", scenariosPackage, replace("store/localreplica.go", ", Entries: log.GetEntriesAfter(log.GetBase().Index())", "")},
 	{"repair-outlasts-quorum", scenariosPackage, replace("store/repair.go", "len(p.listSources(r)) == 0 || ", "")},
 }

@@ -157,7 +157,10 @@ func (n *Node) startStore() error {
 	controllerConfig, config := n.cluster.options.Controller, n.cluster.options.Store
 	controllerConfig.Logger = n.logger
 	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
-	config.FS, config.Directory, config.IsDeterministic = n.disk.getFS(), dataDirectory, true
+	config.FS, config.Directory, config.MemTableBytes = n.disk.getFS(), dataDirectory, MemTableBytes
+	if config.OpenEngine == nil {
+		config.OpenEngine = OpenEngine
+	}
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, controllerConfig.DeadTimeout)
 	config.OpenBackupRepository = n.cluster.Backups.Open
 	config.StartController = controller.NewStarter(loop, controllerConfig)

@@ -32,7 +32,9 @@ type Result struct {
 // range is fully replicated with equal checksums.
 func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	options := chooseOptions(rand.New(rand.NewPCG(seed, 0)))
-	options.Store.DisableLoopReads = seed%2 == 0
+	if seed%2 == 0 {
+		options.Store.OpenEngine = OpenUncachedEngine
+	}
 	if seed%5 == 0 { // The few simulated clients would seldom reach the longest interval.
 		options.CacheIntake = batching.Stage{MaxInterval: batching.CacheIntake.MaxInterval, FullRate: 1}
 	}
