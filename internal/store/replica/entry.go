@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -63,13 +64,17 @@ func newAnnouncement(rangeID uint64, position routing.Position, command *wire.Co
 	if !raisesFloor && len(command.GetWrites()) == 0 {
 		return nil
 	}
-	announcement := &wire.Announcement{
-		RangeId: rangeID, WitnessEpoch: command.WitnessEpoch, Position: uint64(position),
-		KeyHashes: make([]uint64, len(command.Writes)), RaisesFloor: raisesFloor,
-		IsSplit: len(command.GetChange().GetChildren()) > 0,
-	}
-	for index, write := range command.Writes {
-		announcement.KeyHashes[index] = keys.Hash(apply.GetWrittenKey(write))
+	// With many ranges most entries have few writes, whose hashes then need no allocation of their own.
+	memory := &struct {
+		announcement wire.Announcement
+		keyHashes    [2]uint64
+	}{}
+	announcement := &memory.announcement
+	announcement.RangeId, announcement.WitnessEpoch, announcement.Position = rangeID, command.WitnessEpoch, uint64(position)
+	announcement.RaisesFloor, announcement.IsSplit = raisesFloor, len(command.GetChange().GetChildren()) > 0
+	announcement.KeyHashes = slices.Grow(memory.keyHashes[:0], len(command.Writes))
+	for _, write := range command.Writes {
+		announcement.KeyHashes = append(announcement.KeyHashes, keys.Hash(apply.GetWrittenKey(write)))
 	}
 	return announcement
 }
