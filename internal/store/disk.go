@@ -20,11 +20,11 @@ import (
 // disk is what a store recovers at boot.
 type disk struct {
 	apply.Summary
-	engine   storage.Engine
-	machine  *apply.StateMachine
-	log      *raftlog.Log
-	bootMark *wire.Mark
-	groups   map[raftlog.GroupID]*raftlog.Recovered
+	engine       storage.Engine
+	machine      *apply.StateMachine
+	log          *raftlog.Log
+	bootPosition *wire.DurableLogPosition
+	groups       map[raftlog.GroupID]*raftlog.Recovered
 }
 
 // openDisk opens the data of the current incarnation. If that is damaged, it quarantines it and
@@ -102,7 +102,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 
 // beginEpoch also stamps a state that is new, or was written by a release without stamps.
 func (d *disk) beginEpoch(wallTime time.Time) (err error) {
-	if d.bootMark, err = d.log.BeginEpoch(wallTime); err != nil || d.Generation > 0 {
+	if d.bootPosition, err = d.log.BeginEpoch(wallTime); err != nil || d.Generation > 0 {
 		return err
 	}
 	if err := d.machine.SetCheckpoint(d.log.ListCheckpointIDs()[0]); err != nil {

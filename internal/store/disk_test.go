@@ -48,7 +48,7 @@ func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
 				d, err := openDisk(config, time.UnixMilli(1))
 				require.NoError(t, err)
 				require.False(t, isFull.Load(), "no operation failed")
-				require.True(t, d.log.HasReached(d.bootMark))
+				require.True(t, d.log.HasReached(d.bootPosition))
 				require.NoError(t, errors.Join(d.engine.Close(), d.log.Close()))
 			}
 			require.Equal(t, incarnation, identity.Get().Incarnation)

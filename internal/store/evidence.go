@@ -14,17 +14,17 @@ import (
 func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
 		SkipTicks: countTicks(s.config.DeadTimeout), GetIdentity: s.config.Identity.Get,
-		GetMark: s.getMark, CountSilentTicks: s.peers.CountSilentTicks, CheckMark: s.checkMark,
+		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 	})
 }
 
-func (s *Store) getMark() *wire.Mark { return s.log.mark }
+func (s *Store) getDurablePosition() *wire.DurableLogPosition { return s.log.durablePosition }
 
-// checkMark retires the store unless its disk has reached a mark that it once advertised.
-func (s *Store) checkMark(mark *wire.Mark, holderAddress string) (isReached bool) {
-	if isReached = s.log.file.HasReached(mark); !isReached {
+// checkDurablePosition retires the store unless its disk has reached a durable position that it once advertised.
+func (s *Store) checkDurablePosition(durablePosition *wire.DurableLogPosition, holderAddress string) (isReached bool) {
+	if isReached = s.log.file.HasReached(durablePosition); !isReached {
 		s.retire(fmt.Sprintf("the disk is an old or damaged one: %s has seen it at boot epoch %d, sequence %d",
-			holderAddress, mark.BootEpoch, mark.Sequence))
+			holderAddress, durablePosition.BootEpoch, durablePosition.Sequence))
 	}
 	return isReached
 }
@@ -44,7 +44,8 @@ func (s *Store) tickRecovery() {
 
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	response := &wire.EvidenceResponse{
-		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.mark.BootEpoch, Mark: s.peers.GetMark(request.From.GetId()),
+		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
+		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()),
 	}
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)

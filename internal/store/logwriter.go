@@ -13,7 +13,7 @@ import (
 const (
 	// logStallTicks is how long one fsync may take before the store reports itself unhealthy.
 	logStallTicks = 20
-	// lazyWriteTicks bounds how long commit indexes and peers' marks stay unwritten.
+	// lazyWriteTicks bounds how long commit indexes and peers' durable positions stay unwritten.
 	lazyWriteTicks = 5
 )
 
@@ -35,9 +35,9 @@ type logWriter struct {
 	syncedNumber uint64
 	writeTicks   int
 
-	// mark is what the store advertises. It moves only with entries and votes: otherwise two
-	// stores would keep syncing each other's marks for ever.
-	mark *wire.Mark
+	// durable position is what the store advertises. It moves only with entries and votes: otherwise two
+	// stores would keep syncing each other's durable positions for ever.
+	durablePosition *wire.DurableLogPosition
 	// stateGeneration is the newest generation of the state that a batch has recorded.
 	stateGeneration uint64
 	// bytesSinceCheckpoint counts what was written after the last checkpoint header.
@@ -47,9 +47,9 @@ type logWriter struct {
 
 type logBatch struct {
 	raftlog.Batch
-	number        uint64
-	advancesMark  bool
-	startsSegment bool
+	number                  uint64
+	advancesDurablePosition bool
+	startsSegment           bool
 	// messages and callbacks wait for the batch to be durable.
 	messages  []waitingMessage
 	callbacks []func()
@@ -62,8 +62,11 @@ type waitingMessage struct {
 
 func (b *logBatch) isAwaited() bool { return len(b.messages) > 0 || len(b.callbacks) > 0 }
 
-func newLogWriter(shared *resources, peers *liveness.Tracker, rounds *batching.Rounds, file *raftlog.Log, bootMark *wire.Mark) *logWriter {
-	w := &logWriter{resources: shared, peers: peers, rounds: rounds, file: file, mark: bootMark, open: &logBatch{number: 1}, other: &logBatch{}}
+func newLogWriter(
+	shared *resources, peers *liveness.Tracker, rounds *batching.Rounds, file *raftlog.Log, bootPosition *wire.DurableLogPosition,
+) *logWriter {
+	w := &logWriter{resources: shared, peers: peers, rounds: rounds, file: file, durablePosition: bootPosition}
+	w.open, w.other = &logBatch{number: 1}, &logBatch{}
 	w.trigger = event.NewTrigger(w.loop, w.write)
 	return w
 }
@@ -114,7 +117,7 @@ func (w *logWriter) saveStateGeneration() {
 }
 
 func (w *logWriter) markWritten(r *localReplica) {
-	r.lastWrite, w.open.advancesMark = w.open.number, true
+	r.lastWrite, w.open.advancesDurablePosition = w.open.number, true
 }
 
 func (w *logWriter) isSynced(number uint64) bool { return number <= w.syncedNumber }
@@ -145,7 +148,7 @@ func (w *logWriter) deliverAfterSync(r *localReplica, message *raft.Message) {
 func (w *logWriter) tick() {
 	if w.isWriting {
 		w.writeTicks++
-	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedMarks()) {
+	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedDurablePositions()) {
 		w.scheduleWrite()
 	}
 }
@@ -161,7 +164,7 @@ func (w *logWriter) write() {
 		return
 	}
 	batch := w.open
-	w.peers.SaveMarks(batch.SetPeerMark)
+	w.peers.SaveDurablePositions(batch.SetPeerDurablePosition)
 	w.saveStateGeneration()
 	w.open, w.other, w.isWriting = w.other, batch, true
 	w.open.number = batch.number + 1
@@ -175,20 +178,20 @@ func (w *logWriter) write() {
 // the store acknowledges nothing and soon takes no part in Raft, which bounds the open batch.
 func (w *logWriter) writeBatch(batch *logBatch) {
 	startedAt := w.loop.Now()
-	var mark *wire.Mark
+	var durablePosition *wire.DurableLogPosition
 	w.workers.MustRun("write the Raft log", func() (err error) {
-		mark, err = w.file.Write(&batch.Batch, batch.startsSegment)
+		durablePosition, err = w.file.Write(&batch.Batch, batch.startsSegment)
 		return err
 	}, func() {
 		w.metrics.logSyncSeconds.Observe((w.loop.Now() - startedAt).Seconds())
-		w.finishWrite(batch, mark)
+		w.finishWrite(batch, durablePosition)
 	})
 }
 
-func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
+func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLogPosition) {
 	w.syncedNumber, w.isWriting, w.writeTicks = batch.number, false, 0
-	if batch.advancesMark {
-		w.mark = mark
+	if batch.advancesDurablePosition {
+		w.durablePosition = durablePosition
 		w.bytesSinceCheckpoint += batch.Len()
 	}
 	if batch.startsSegment {
@@ -206,7 +209,7 @@ func (w *logWriter) finishWrite(batch *logBatch, mark *wire.Mark) {
 	clear(batch.messages)
 	clear(batch.callbacks)
 	batch.messages = batch.messages[:0]
-	batch.callbacks, batch.advancesMark, batch.startsSegment = batch.callbacks[:0], false, false
+	batch.callbacks, batch.advancesDurablePosition, batch.startsSegment = batch.callbacks[:0], false, false
 	if w.open.isAwaited() {
 		w.scheduleWrite()
 	}

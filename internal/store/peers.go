@@ -9,15 +9,15 @@ import (
 
 // This file connects the store and its replicas to package liveness.
 
-func (s *Store) newPeerTracker(marks map[uint32]*wire.Mark) *liveness.Tracker {
+func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosition) *liveness.Tracker {
 	return liveness.NewTracker(s.loop, liveness.Config{
-		Cell: s.config.Node.Cell, AbsenceTicks: countTicks(s.config.AbsenceDelay), Marks: marks, Logger: s.logger,
+		Cell: s.config.Node.Cell, AbsenceTicks: countTicks(s.config.AbsenceDelay), DurablePositions: durablePositions, Logger: s.logger,
 		GetSelf:                func() *wire.Member { return s.self },
-		GetMark:                s.getMark,
+		GetDurablePosition:     s.getDurablePosition,
 		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
 		IsHealthy:              s.isHealthy,
 		IsCorrupt:              s.isCorrupt,
-		CheckMark:              s.checkMark,
+		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
 		OnLongDown:             s.handleLongDown,
 		OnRosterChange:         func() { s.announcer.RecheckRevocations() },

@@ -22,7 +22,7 @@ func newRangeIDAllocator(log *logWriter, lastEpoch uint32) *rangeIDAllocator {
 func (a *rangeIDAllocator) startEpoch() {
 	a.epoch, a.counter, a.isDurable = a.epoch+1, 0, false
 	a.log.open.SetRangeIDEpoch(a.epoch)
-	a.log.open.advancesMark = true // so that a disk from before this epoch is recognized as old
+	a.log.open.advancesDurablePosition = true // so that a disk from before this epoch is recognized as old
 	a.log.runAfterSync(func() { a.isDurable = a.epoch < 1<<rangeIDEpochBits })
 }
 

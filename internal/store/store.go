@@ -94,7 +94,7 @@ func Open(loop event.Loop, config Config) (*Store, error) {
 func (s *Store) createComponents(disk *disk) {
 	// Connections to other nodes.
 	s.calls = rpc.NewPool(s.loop)
-	s.peers = s.newPeerTracker(disk.log.GetPeerMarks())
+	s.peers = s.newPeerTracker(disk.log.GetPeerDurablePositions())
 	s.announcer = witness.NewAnnouncer(s.loop, witness.AnnouncerConfig{
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
@@ -112,7 +112,7 @@ func (s *Store) createComponents(disk *disk) {
 	s.disk = newDiskMonitor(s.resources)
 	s.load = newLoadMonitor(s.resources, s.reporter)
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
-	s.log = newLogWriter(s.resources, s.peers, rounds, disk.log, disk.bootMark)
+	s.log = newLogWriter(s.resources, s.peers, rounds, disk.log, disk.bootPosition)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
 	})

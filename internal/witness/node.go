@@ -46,10 +46,10 @@ type Config struct {
 // run on its loop.
 type Node struct {
 	*server
-	identity *member.IdentityFile
-	link     *member.Link
-	logger   *slog.Logger
-	marks    *markKeeper
+	identity         *member.IdentityFile
+	link             *member.Link
+	logger           *slog.Logger
+	durablePositions *durablePositionRegistry
 	// releasedID is the last ID that this process has given up, or 0.
 	releasedID uint32
 }
@@ -63,7 +63,7 @@ func New(loop event.Loop, config Config) *Node {
 		identity: config.Identity,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
-	n.marks = newMarkKeeper(loop, n.identity, n.logger)
+	n.durablePositions = newDurablePositionRegistry(loop, n.identity, n.logger)
 	n.setID(n.identity.Get().NodeId)
 	n.link = member.NewLink(loop, member.LinkConfig{
 		Node:          config.Node,

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// detectedRollbackAge is an age at which marks on other nodes' disks must reveal a restored disk.
+	// detectedRollbackAge is an age at which durable positions on other nodes' disks must reveal a restored disk.
 	detectedRollbackAge = 1500 * time.Millisecond
-	// markExchangeTimeout is how long a store that need not give up its ID is watched for doing so.
-	markExchangeTimeout = 5 * time.Second
+	// durablePositionTimeout is how long a store that need not give up its ID is watched for doing so.
+	durablePositionTimeout = 5 * time.Second
 )
 
 var maxRollbackAges = []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second, 4 * time.Second}
@@ -39,7 +39,7 @@ func (i *injector) rollBackStore() error {
 		return err
 	}
 	time.Sleep(detectedRollbackAge)
-	// After a restart of all nodes, only the marks on the peers' disks reveal the rollback.
+	// After a restart of all nodes, only the durable positions on the peers' disks reveal the rollback.
 	restartsAll := i.random.IntN(2) == 0
 	i.logAction("roll back %s, restarting all nodes %t", name, restartsAll)
 	return i.replaceDisk(name, func(string) error {
@@ -59,8 +59,8 @@ func (i *injector) rollBackStoreWithPeersAway() error {
 	if age >= detectedRollbackAge {
 		return i.waitForNewID(name, oldID, progressTimeout)
 	}
-	// A store may keep its ID if no other node has a later mark.
-	if i.waitForNewID(name, oldID, markExchangeTimeout) != nil {
+	// A store may keep its ID if no other node has a later durable position.
+	if i.waitForNewID(name, oldID, durablePositionTimeout) != nil {
 		i.report.addCount(groupProbes, "ID kept after a rollback", 1)
 	}
 	return nil
@@ -68,7 +68,7 @@ func (i *injector) rollBackStoreWithPeersAway() error {
 
 func (i *injector) damageFileWithPeersAway() error {
 	name, oldID, _, err := i.alterDiskWithPeersAway(i.damageFile)
-	if err != nil || i.waitForNewID(name, oldID, markExchangeTimeout) == nil {
+	if err != nil || i.waitForNewID(name, oldID, durablePositionTimeout) == nil {
 		return err
 	}
 	// The damage may be in a block that nobody has read yet, and must not last into the next fault.
@@ -92,8 +92,8 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 	reconnect, err := i.isolateNode(lagging)
 	holdTime := i.maxHoldTime/2 + pickDuration(i.random, i.maxHoldTime)
 	if i.random.IntN(3) > 0 {
-		// No mark reveals this rollback, so the guarantees for system ranges end at --dead-timeout.
-		err, holdTime = errors.Join(err, i.hideMarks(name, current)), min(holdTime, deadTimeout/2)
+		// No durable position reveals this rollback, so the guarantees for system ranges end at --dead-timeout.
+		err, holdTime = errors.Join(err, i.hideDurablePositions(name, current)), min(holdTime, deadTimeout/2)
 	}
 	time.Sleep(time.Second + pickDuration(i.random, i.maxHoldTime/4)) // for elections without the lagging voter
 	age = pickDuration(i.random, pickElement(i.random, maxRollbackAges))
@@ -111,8 +111,9 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 	return name, oldID, age, errors.Join(err, undo())
 }
 
-// hideMarks lets the marks of the named store reach no node but peerName, until the store is healed.
-func (i *injector) hideMarks(name, peerName string) (err error) {
+// hideDurablePositions lets the durable positions of the named store reach no node but peerName, until the store is
+// healed.
+func (i *injector) hideDurablePositions(name, peerName string) (err error) {
 	i.logAction("partition %s from all witnesses and stores but %s", name, peerName)
 	for _, node := range i.cluster.Nodes() {
 		if node.Role != localcluster.RoleCache && node.Name != name && node.Name != peerName {

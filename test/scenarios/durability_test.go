@@ -115,7 +115,7 @@ func TestStateOlderThanLogIsRebuilt(t *testing.T) {
 	s.putValue(rightKey)
 	s.RunFor(settleDelay)
 
-	// The log is current, so the peers' marks cannot reveal the gap.
+	// The log is current, so the peers' durable positions cannot reveal the gap.
 	image := follower.SaveDisk()
 	directory := s.getDirectory(image, "state")
 	require.NoError(t, image.RemoveAll(directory))

@@ -19,14 +19,14 @@ import (
 // maxRecoveryDuration is how long a restart may keep a range with a live majority from taking writes.
 const maxRecoveryDuration = 2 * time.Second
 
-// dropMarks makes all later marks get lost, so that no rollback to a later image is detected.
-func (s *scenario) dropMarks() {
+// dropDurablePositions makes all later durable positions get lost, so that no rollback to a later image is detected.
+func (s *scenario) dropDurablePositions() {
 	s.observeMessages(func(p *simloop.Packet) bool {
 		if batch := p.Message.GetStoreBatch(); batch != nil {
-			batch.Mark = nil
+			batch.DurablePosition = nil
 		}
 		if request := p.Message.GetEvidenceRequest(); request != nil {
-			request.Mark = nil
+			request.DurablePosition = nil
 		}
 		return false
 	})
@@ -68,7 +68,7 @@ func (s *scenario) getWait(store, awaited *node) *wire.RecoveryWait {
 func TestUndetectedOldDiskWaitsForItsPeer(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	current, restored, lagging := s.getReplicas(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	lagging.Kill()
 	image := restored.SaveDisk()
 	latest := s.putValue(leftKey)
@@ -89,7 +89,7 @@ func TestUndetectedOldDiskWaitsForItsPeer(t *testing.T) {
 func TestLeaderThatLostItsLastWriteVotesOnlyForALogThatHasIt(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader, current, lagging := s.getReplicas(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	lagging.Kill()
 	image := leader.SaveDisk()
 	latest := s.putValue(leftKey)
@@ -107,7 +107,7 @@ func TestLeaderThatLostItsLastWriteVotesOnlyForALogThatHasIt(t *testing.T) {
 func TestOldDiskGrantsNoVoteBelowItsFloor(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader, current, lagging := s.getReplicas(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	s.holdAppends(leftKey, lagging)
 	image := leader.SaveDisk()
 	s.putValue(leftKey)
@@ -129,7 +129,7 @@ func TestOldDiskGrantsNoSecondVoteInATerm(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	first, second, voter := s.getReplicas(leftKey)
 	route := s.getRoute(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	isOfType := func(m raftMessage, messageType raft.MessageType) bool {
 		return m.RangeId == route.Range.RangeId && m.hasType(messageType)
 	}
@@ -174,7 +174,7 @@ func TestOldDiskFollowsNoDeposedLeader(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	deposed, successor, restored := s.getReplicas(leftKey)
 	rangeID := s.getRangeID(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	image := restored.SaveDisk()
 	deposed.Process.Pause()
 	s.holdRaftMessages(func(m raftMessage) bool {
@@ -203,7 +203,7 @@ func TestForgottenChildOfASplitNeedsItsOwnEvidence(t *testing.T) {
 			s := newScenario(t, options)
 			_, restored, _ := s.getReplicas(leftKey)
 			parentID := s.getRangeID(leftKey)
-			s.dropMarks()
+			s.dropDurablePositions()
 			image := restored.SaveDisk()
 			s.splitRange(splitKey)
 			s.putValue(rightKey)
@@ -282,7 +282,7 @@ func TestWitnessesRevealARollbackOfAllStores(t *testing.T) {
 func TestLateAcknowledgementFromBeforeABootIsIgnored(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader, restored, other := s.getReplicas(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	image := restored.SaveDisk()
 	s.holdAppends(leftKey, other)
 	late := s.holdMessages(func(p *simloop.Packet) bool {
@@ -310,7 +310,7 @@ func TestStoreThatForgotAConfirmedFreezeIsRebuilt(t *testing.T) {
 	_, restored, _ := s.getReplicas(leftKey)
 	s.splitRange(splitKey)
 	latest := s.putValue(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
 	s.holdRaftMessages(func(m raftMessage) bool { // The leader keeps the merge in its log.
 		return m.RangeId == d.RangeId && m.isTo(restored) && m.hasType(raft.MsgAppend) && s.getRoute(rightKey).Range.FrozenFor != nil
@@ -396,7 +396,7 @@ func TestReturningStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	current, restored, lagging := s.getReplicas(leftKey)
 	d := s.getRoute(leftKey).Range
-	s.dropMarks()
+	s.dropDurablePositions()
 	lagging.Kill()
 	image := restored.SaveDisk()
 	s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
@@ -434,7 +434,7 @@ func TestSilenceCountsForReplicasThatAppearLater(t *testing.T) {
 func TestLeaderThatHasAForgottenAcknowledgementRevealsTheRollback(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, restored, _ := s.getReplicas(leftKey)
-	s.dropMarks()
+	s.dropDurablePositions()
 	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
 	latest := s.putValue(leftKey)
 	s.RunFor(settleDelay)

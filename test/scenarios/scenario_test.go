@@ -31,7 +31,7 @@ const (
 	scriptAddress = "script"
 	// waitTimeout, like every duration in this package, is virtual time.
 	waitTimeout = 30 * time.Second
-	// settleDelay lets ranges quiesce and stores persist their commit indexes and their peers' marks.
+	// settleDelay lets ranges quiesce and stores persist their commit indexes and their peers' durable positions.
 	settleDelay = 1500 * time.Millisecond
 )
 

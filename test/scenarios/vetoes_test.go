@@ -10,7 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// The leader's disk loses its last write before any witness has a mark of it, and the only other
+// The leader's disk loses its last write before any witness has a durable position of it, and the only other
 // copy is away for longer than the dead timeout. That leaves the positions in the announcements.
 func TestWitnessesVetoTheSkipOfTheLastCopy(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -61,9 +61,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 		return result, err
 	}
 	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0); err == nil && seed%clockErrorSeedInterval == 0 {
-	if seed%importSeedInterval == 0 {
-		c.NewImporter(minRandomUploadBytes)
-	}
+		if seed%importSeedInterval == 0 {
+			c.NewImporter(minRandomUploadBytes)
+		}
 		err = runClockError(c)
 	}
 	return result, errors.Join(c.History.Check(), err)

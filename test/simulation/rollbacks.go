@@ -43,7 +43,7 @@ func (i *injector) rollBackStore() {
 	setLagging := func(isActive bool) {
 		for _, peer := range append(peers[1:len(peers):len(peers)], node) {
 			i.setTwoWayPartition(lagging.Address, peer.Address, isActive)
-			i.ResetConnections(lagging.Address, peer.Address) // or it would get the delayed entries and marks
+			i.ResetConnections(lagging.Address, peer.Address) // or it would get the delayed entries and durable positions
 		}
 	}
 	if isLagging {
@@ -79,14 +79,14 @@ func (i *injector) canRollBackStore(isRevealedByWitnesses bool) bool {
 	return (isRevealedByWitnesses || i.options.Store.DeadTimeout == longDeadTimeout) && i.losses.canLoseStore()
 }
 
-// canLoseWitnessDisk reports whether no rollback depends on the witnesses' marks.
+// canLoseWitnessDisk reports whether no rollback depends on the witnesses' durable positions.
 func (i *injector) canLoseWitnessDisk() bool {
 	return i.options.Store.DeadTimeout == longDeadTimeout ||
 		!slices.ContainsFunc(i.losses.rolledBackIDs, func(id uint32) bool { return i.FindNode(id) != nil })
 }
 
 // isRevealedByWitnesses reports whether the image names witnesses, and all those of its cell have
-// saved a mark that it has not reached.
+// saved a durable position that it has not reached.
 func (d diskImage) isRevealedByWitnesses() bool {
 	directory := path.Join(dataDirectory, fmt.Sprintf("%s%016x", member.DataDirectoryPrefix, d.identity.Incarnation), "log")
 	log, _, err := raftlog.Open(copyDisk(d.files, false), directory, raftlog.Retention{})
@@ -94,11 +94,11 @@ func (d diskImage) isRevealedByWitnesses() bool {
 		return false
 	}
 	defer log.Close()
-	isLater := func(saved *wire.StoreMark) bool {
-		return saved.StoreId == d.identity.NodeId && !log.HasReached(saved.Mark)
+	isLater := func(saved *wire.StoreDurablePosition) bool {
+		return saved.StoreId == d.identity.NodeId && !log.HasReached(saved.DurablePosition)
 	}
 	return len(d.identity.WitnessAddresses) > 0 && !slices.ContainsFunc(d.node.cluster.GetNodes(d.node.Cell, RoleWitness), func(witness *Node) bool {
-		return witness.isDiskAltered || !slices.ContainsFunc(witness.identity.Get().StoreMarks, isLater)
+		return witness.isDiskAltered || !slices.ContainsFunc(witness.identity.Get().StoreDurablePositions, isLater)
 	})
 }
 

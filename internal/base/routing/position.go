@@ -45,7 +45,7 @@ type Tag struct {
 	WitnessEpoch uint32
 }
 
-// IsMarkAfter reports whether a store advertised mark later than other. Either may be nil.
-func IsMarkAfter(mark, other *wire.Mark) bool {
-	return cmp.Or(cmp.Compare(mark.GetBootEpoch(), other.GetBootEpoch()), cmp.Compare(mark.GetSequence(), other.GetSequence())) > 0
+// IsDurablePositionAfter reports whether a store advertised durable position later than other. Either may be nil.
+func IsDurablePositionAfter(position, other *wire.DurableLogPosition) bool {
+	return cmp.Or(cmp.Compare(position.GetBootEpoch(), other.GetBootEpoch()), cmp.Compare(position.GetSequence(), other.GetSequence())) > 0
 }

@@ -222,7 +222,7 @@ func (f *IdentityFile) Reset() error {
 		return &wire.Identity{
 			FormatVersion: diskFormatVersion, Role: f.node.Role, Cell: f.node.Cell, Address: f.node.Address,
 			Incarnation: max(1, f.random.Uint64()+old.GetIncarnation()), ClusterId: old.GetClusterId(), ControllerAddresses: addresses,
-			StoreMarks: old.GetStoreMarks(),
+			StoreDurablePositions: old.GetStoreDurablePositions(),
 		}
 	})
 }

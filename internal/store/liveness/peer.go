@@ -36,8 +36,8 @@ type peer struct {
 	downTicks int
 	// bootEpoch is the newest one of the peer. Batches of earlier ones are ignored.
 	bootEpoch uint64
-	// hasConfirmed means that the peer has seen no mark of this store that the disk lacks, and will
-	// accept none from before this boot. Until then it gets neither Raft messages nor a new mark,
+	// hasConfirmed means that the peer has seen no durable position of this store that the disk lacks, and will
+	// accept none from before this boot. Until then it gets neither Raft messages nor a new durable position,
 	// which would replace the proof of a rollback.
 	hasConfirmed bool
 

@@ -32,8 +32,8 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 	if isNeeded {
 		p.unneededTicks = 0
 	}
-	if batch.Mark != nil {
-		t.recordMark(p.member.Id, batch.Mark)
+	if batch.DurablePosition != nil {
+		t.recordDurablePosition(p.member.Id, batch.DurablePosition)
 	}
 	if batch.Heartbeat != nil {
 		t.handleHeartbeat(p, batch.Heartbeat)
@@ -45,11 +45,11 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 }
 
 func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
-	if !t.config.CheckMark(heartbeat.ReceiverMark, p.member.Address) ||
-		!t.config.CheckMark(&wire.Mark{BootEpoch: heartbeat.ReceiverBootEpoch}, p.member.Address) {
+	if !t.config.CheckDurablePosition(heartbeat.ReceiverDurablePosition, p.member.Address) ||
+		!t.config.CheckDurablePosition(&wire.DurableLogPosition{BootEpoch: heartbeat.ReceiverBootEpoch}, p.member.Address) {
 		return
 	}
-	hasSeenBoot := heartbeat.ReceiverBootEpoch == t.config.GetMark().BootEpoch
+	hasSeenBoot := heartbeat.ReceiverBootEpoch == t.config.GetDurablePosition().BootEpoch
 	if p.heartbeat == nil {
 		t.sendHeartbeat(p)
 	}

@@ -67,17 +67,17 @@ func (t *Tracker) flush() {
 }
 
 func (t *Tracker) newBatchHeader(p *peer, isBulk bool) *wire.StoreBatch {
-	mark := t.config.GetMark()
-	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: mark.BootEpoch, IsBulk: isBulk}
+	durablePosition := t.config.GetDurablePosition()
+	header := &wire.StoreBatch{From: t.config.GetSelf(), ToStoreId: p.member.Id, BootEpoch: durablePosition.BootEpoch, IsBulk: isBulk}
 	if p.hasConfirmed {
-		header.Mark = mark
+		header.DurablePosition = durablePosition
 	}
 	return header
 }
 
 func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 	return &wire.StoreHeartbeat{
-		ReceiverBootEpoch: p.bootEpoch, ReceiverMark: t.GetMark(p.member.Id),
+		ReceiverBootEpoch: p.bootEpoch, ReceiverDurablePosition: t.GetDurablePosition(p.member.Id),
 		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping, IsDegraded: t.degradation.isDegraded(),
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,

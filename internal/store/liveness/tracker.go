@@ -1,7 +1,7 @@
 // Package liveness connects a store to the stores with which it shares a range.
 //
 // It carries their Raft messages, and detects their failures with one heartbeat per pair of stores,
-// so that an idle range needs none. Heartbeats also carry the marks that reveal an old disk, the
+// so that an idle range needs none. Heartbeats also carry the durable positions that reveal an old disk, the
 // rosters that revoke witnesses, and the clocks by which a store notices that it is degraded.
 package liveness
 
@@ -31,24 +31,24 @@ type Config struct {
 	Cell uint32
 	// AbsenceTicks is how long a peer must be down for OnLongDown.
 	AbsenceTicks int
-	// Marks has the peers' marks that the store had saved before its boot.
-	Marks  map[uint32]*wire.Mark
-	Logger *slog.Logger
+	// DurablePositions has the peers' durable positions that the store had saved before its boot.
+	DurablePositions map[uint32]*wire.DurableLogPosition
+	Logger           *slog.Logger
 
 	// GetSelf returns the store, with ID 0 until it has joined a cluster.
 	GetSelf func() *wire.Member
-	// GetMark returns how far the store has synced its log.
-	GetMark                func() *wire.Mark
+	// GetDurablePosition returns how far the store has synced its log.
+	GetDurablePosition     func() *wire.DurableLogPosition
 	GetReachableWitnessIDs func() []uint32
 	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
 	IsHealthy, IsCorrupt func() bool
 
-	// CheckMark receives a mark of the store that the peer at holderAddress has seen. It retires the
-	// store and returns false if the disk has not reached mark.
-	CheckMark        func(mark *wire.Mark, holderAddress string) bool
-	OnLivenessChange func(storeID uint32, isLive bool)
-	OnLongDown       func(storeID uint32)
-	OnRosterChange   func()
+	// CheckDurablePosition receives a durable position of the store that the peer at holderAddress has seen. It retires the
+	// store and returns false if the disk has not reached durable position.
+	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
+	OnLivenessChange     func(storeID uint32, isLive bool)
+	OnLongDown           func(storeID uint32)
+	OnRosterChange       func()
 	// HandOffLeaderships starts transfers to stores that are not degraded, and returns their number.
 	HandOffLeaderships func(abandonsRepairs bool) (rangeCount int)
 }
@@ -66,14 +66,15 @@ type Tracker struct {
 	ordered []*peer
 	flusher *event.Trigger
 
-	markTable
+	durablePositionTable
 	rosterTable
 	degradation degradationMonitor
 }
 
 // NewTracker returns a tracker without peers.
 func NewTracker(loop event.Loop, config Config) *Tracker {
-	t := &Tracker{loop: loop, config: config, markTable: newMarkTable(config.Marks), rosterTable: newRosterTable(config.OnRosterChange)}
+	t := &Tracker{loop: loop, config: config, rosterTable: newRosterTable(config.OnRosterChange)}
+	t.durablePositionTable = newDurablePositionTable(config.DurablePositions)
 	t.flusher = event.NewTrigger(loop, t.flush)
 	return t
 }

@@ -16,7 +16,7 @@ const (
 	recordAppend
 	recordReset
 	recordRebase
-	recordPeerMark
+	recordPeerPosition
 	recordRangeIDEpoch
 	recordBootEpoch
 	recordStateGeneration
@@ -87,9 +87,9 @@ func (b *Batch) Rebase(id GroupID, base routing.Position) {
 	b.addGroupRecord(recordRebase, id, uint64(base))
 }
 
-// SetPeerMark records the newest mark that the given store has advertised.
-func (b *Batch) SetPeerMark(storeID uint32, mark *wire.Mark) {
-	b.storeRecords = appendRecord(b.storeRecords, recordPeerMark, uint64(storeID), mark.GetBootEpoch(), mark.GetSequence())
+// SetPeerDurablePosition records the newest durable position that the given store has advertised.
+func (b *Batch) SetPeerDurablePosition(storeID uint32, durablePosition *wire.DurableLogPosition) {
+	b.storeRecords = appendRecord(b.storeRecords, recordPeerPosition, uint64(storeID), durablePosition.GetBootEpoch(), durablePosition.GetSequence())
 }
 
 // SetRangeIDEpoch sets the counter that Log.GetRangeIDEpoch returns.

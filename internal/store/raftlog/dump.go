@@ -14,7 +14,7 @@ var recordLayouts = map[recordType]string{
 	recordAppend:          "append range replica first_index count",
 	recordReset:           "reset range replica position",
 	recordRebase:          "rebase range replica position",
-	recordPeerMark:        "peer_mark store boot_epoch sequence",
+	recordPeerPosition:    "peer_position store boot_epoch sequence",
 	recordRangeIDEpoch:    "range_id_epoch counter",
 	recordBootEpoch:       "boot_epoch epoch first_sequence",
 	recordStateGeneration: "state_generation generation",

@@ -47,12 +47,12 @@ type Log struct {
 	segments []segmentID
 }
 
-// Write makes batch durable, atomically and with one fdatasync, and returns the mark that covers
+// Write makes batch durable, atomically and with one fdatasync, and returns the durable position that covers
 // it. If startsSegment is set, batch must be a checkpoint: it holds the hard state, a Rebase and
 // the entries after the base for every group. A group that it omits disappears with the older
 // segments. An error without ErrFailed is a lack of disk space or file descriptors, after which the
 // next Write must repeat the same arguments.
-func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
+func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.DurableLogPosition, error) {
 	if l.writeError != nil {
 		return nil, l.writeError
 	}
@@ -79,7 +79,7 @@ func (l *Log) Write(batch *Batch, startsSegment bool) (*wire.Mark, error) {
 	if err := replayRecords(batch.storeRecords, &l.state, nil); err != nil {
 		return nil, err
 	}
-	return l.state.getMark(), nil
+	return l.state.getDurablePosition(), nil
 }
 
 // markMissingFile adds ErrCorrupt to err if a segment or the directory of an open log is gone.
@@ -153,29 +153,29 @@ func (l *Log) ReleaseOldSegments() error {
 // BeginEpoch durably starts the boot epoch of this process. The number rises by a step that is
 // taken from the nanoseconds of wallTime, so that a store on a restored disk does not repeat a number
 // that it lost. wallTime serves only as a random number, and need not be right.
-func (l *Log) BeginEpoch(wallTime time.Time) (*wire.Mark, error) {
-	mark := l.state.getMark()
+func (l *Log) BeginEpoch(wallTime time.Time) (*wire.DurableLogPosition, error) {
+	durablePosition := l.state.getDurablePosition()
 	var batch Batch
 	batch.addBootEpoch(bootEpoch{
-		number:        mark.BootEpoch + 1 + uint64(uint32(wallTime.UnixNano())),
-		firstSequence: mark.Sequence + 1,
+		number:        durablePosition.BootEpoch + 1 + uint64(uint32(wallTime.UnixNano())),
+		firstSequence: durablePosition.Sequence + 1,
 	})
 	return l.Write(&batch, false)
 }
 
-// HasReached reports whether this log contains everything up to mark, which may be nil. If the
-// store once advertised mark, false means that its disk is old or damaged.
-func (l *Log) HasReached(mark *wire.Mark) bool {
+// HasReached reports whether this log contains everything up to durable position, which may be nil. If the
+// store once advertised durable position, false means that its disk is old or damaged.
+func (l *Log) HasReached(durablePosition *wire.DurableLogPosition) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.state.hasReached(mark)
+	return l.state.hasReached(durablePosition)
 }
 
-// GetPeerMarks returns a new map with the durable mark of each peer, by store ID.
-func (l *Log) GetPeerMarks() map[uint32]*wire.Mark {
+// GetPeerDurablePositions returns a new map with the durable position of each peer, by store ID.
+func (l *Log) GetPeerDurablePositions() map[uint32]*wire.DurableLogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return maps.Clone(l.state.peerMarks)
+	return maps.Clone(l.state.peerPositions)
 }
 
 // GetRangeIDEpoch returns the last durable value of Batch.SetRangeIDEpoch, or 0.

@@ -32,13 +32,13 @@ func openLog(t testing.TB, fs vfs.FS) (*Log, map[GroupID]*Recovered) {
 	return log, groups
 }
 
-func writeBatch(t testing.TB, log *Log, startsSegment bool, fill func(*Batch)) *wire.Mark {
+func writeBatch(t testing.TB, log *Log, startsSegment bool, fill func(*Batch)) *wire.DurableLogPosition {
 	t.Helper()
 	var batch Batch
 	fill(&batch)
-	mark, err := log.Write(&batch, startsSegment)
+	durablePosition, err := log.Write(&batch, startsSegment)
 	require.NoError(t, err)
-	return mark
+	return durablePosition
 }
 
 // newEntries returns entries whose data is determined by term and index.
@@ -87,7 +87,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 		b.Reset(omittedGroup, routing.InitialPosition)
 		b.Reset(testGroup, routing.InitialPosition)
 		b.Append(testGroup, newEntries(2, 2, 6))
-		b.SetPeerMark(5, &wire.Mark{BootEpoch: 3, Sequence: 4})
+		b.SetPeerDurablePosition(5, &wire.DurableLogPosition{BootEpoch: 3, Sequence: 4})
 		b.SetRangeIDEpoch(9)
 		b.SetStateGeneration(6)
 	})
@@ -104,7 +104,7 @@ func TestRebaseKeepsEntriesUntilRelease(t *testing.T) {
 	require.NoError(t, log.ReleaseOldSegments())
 	log, groups = openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	require.Equal(t, map[GroupID]*Recovered{testGroup: {raft.HardState{Term: 2, Vote: 1, Commit: 5}, routing.NewPosition(2, 5), newEntries(2, 6, 3)}}, groups)
-	require.Equal(t, map[uint32]*wire.Mark{5: {BootEpoch: 3, Sequence: 4}}, log.GetPeerMarks())
+	require.Equal(t, map[uint32]*wire.DurableLogPosition{5: {BootEpoch: 3, Sequence: 4}}, log.GetPeerDurablePositions())
 	require.EqualValues(t, 9, log.GetRangeIDEpoch())
 	require.EqualValues(t, 6, log.GetStateGeneration())
 }
@@ -128,20 +128,20 @@ func TestHasReachedDetectsOldDisk(t *testing.T) {
 	fs, wallTime := vfs.NewCrashableMem(), time.UnixMilli(1000)
 	log, _ := openLog(t, fs)
 	require.True(t, log.HasReached(nil))
-	oldMark, err := log.BeginEpoch(wallTime)
+	oldPosition, err := log.BeginEpoch(wallTime)
 	require.NoError(t, err)
 	oldDisk := fs.CrashClone(vfs.CrashCloneCfg{})
-	lostMark := writeBatch(t, log, false, func(*Batch) {})
+	lostPosition := writeBatch(t, log, false, func(*Batch) {})
 
 	log, _ = openLog(t, fs)
-	lostEpochMark, err := log.BeginEpoch(wallTime.Add(-time.Hour))
+	lostEpochPosition, err := log.BeginEpoch(wallTime.Add(-time.Hour))
 	require.NoError(t, err)
-	require.Greater(t, lostEpochMark.BootEpoch, oldMark.BootEpoch)
+	require.Greater(t, lostEpochPosition.BootEpoch, oldPosition.BootEpoch)
 	writeBatch(t, log, true, func(*Batch) {})
 	require.NoError(t, log.ReleaseOldSegments())
 	log, _ = openLog(t, fs)
-	require.True(t, log.HasReached(lostMark))
-	require.True(t, log.HasReached(lostEpochMark))
+	require.True(t, log.HasReached(lostPosition))
+	require.True(t, log.HasReached(lostEpochPosition))
 
 	restored, _ := openLog(t, oldDisk)
 	// Both later boots have a clock that is behind that of the first one.
@@ -150,9 +150,9 @@ func TestHasReachedDetectsOldDisk(t *testing.T) {
 	for range 5 {
 		writeBatch(t, restored, false, func(*Batch) {})
 	}
-	require.True(t, restored.HasReached(oldMark))
-	require.False(t, restored.HasReached(lostMark))
-	require.False(t, restored.HasReached(lostEpochMark))
+	require.True(t, restored.HasReached(oldPosition))
+	require.False(t, restored.HasReached(lostPosition))
+	require.False(t, restored.HasReached(lostEpochPosition))
 }
 
 // TestCrashAtEveryOperation clones the file system before each of its operations, with a random
@@ -314,7 +314,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 func TestWriteErrorIsPermanent(t *testing.T) {
 	injector := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	log, _ := openLog(t, errorfs.Wrap(vfs.NewMem(), injector))
-	mark, err := log.BeginEpoch(time.UnixMilli(1))
+	durablePosition, err := log.BeginEpoch(time.UnixMilli(1))
 	require.NoError(t, err)
 	injector.On()
 	_, err = log.Write(&Batch{}, false)
@@ -322,7 +322,7 @@ func TestWriteErrorIsPermanent(t *testing.T) {
 	injector.Off()
 	_, err = log.Write(&Batch{}, false)
 	require.ErrorIs(t, err, errorfs.ErrInjected)
-	require.False(t, log.HasReached(&wire.Mark{BootEpoch: mark.BootEpoch, Sequence: mark.Sequence + 1}))
+	require.False(t, log.HasReached(&wire.DurableLogPosition{BootEpoch: durablePosition.BootEpoch, Sequence: durablePosition.Sequence + 1}))
 }
 
 func TestWriteIsRepeatableWhileDiskIsFull(t *testing.T) {
@@ -427,11 +427,11 @@ func FuzzReplay(f *testing.F) {
 	var batch Batch
 	batch.Reset(testGroup, routing.InitialPosition)
 	batch.Append(testGroup, []raft.Entry{{Position: routing.NewPosition(1, 2), Data: []byte("data")}})
-	batch.SetPeerMark(1, &wire.Mark{BootEpoch: 1})
+	batch.SetPeerDurablePosition(1, &wire.DurableLogPosition{BootEpoch: 1})
 	f.Add(slices.Concat(batch.storeRecords, batch.groupRecords))
 	f.Fuzz(func(t *testing.T, records []byte) {
 		groups := map[GroupID]*Recovered{}
-		if replayRecords(records, &storeState{peerMarks: map[uint32]*wire.Mark{}}, &recoveredGroups{byID: groups}) != nil {
+		if replayRecords(records, &storeState{peerPositions: map[uint32]*wire.DurableLogPosition{}}, &recoveredGroups{byID: groups}) != nil {
 			return
 		}
 		for _, group := range groups {

@@ -15,7 +15,7 @@ var ErrCorrupt = errors.New("corrupt Raft log")
 
 // Open creates or recovers the log in directory, and returns the state of its groups.
 func Open(fs vfs.FS, directory string, retention Retention) (*Log, map[GroupID]*Recovered, error) {
-	log := &Log{state: storeState{peerMarks: map[uint32]*wire.Mark{}}}
+	log := &Log{state: storeState{peerPositions: map[uint32]*wire.DurableLogPosition{}}}
 	groups := &recoveredGroups{byID: map[GroupID]*Recovered{}, trimmer: trimmer{Retention: retention, trimmedIndexes: map[GroupID]uint64{}}}
 	if err := log.recoverSegments(fs, directory, groups); err != nil {
 		return nil, nil, fmt.Errorf("open Raft log in %s: %w", directory, err)

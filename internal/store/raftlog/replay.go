@@ -105,9 +105,9 @@ func replayRecords(records []byte, store *storeState, groups *recoveredGroups) e
 	d := &decoder{remaining: records}
 	for len(d.remaining) > 0 {
 		switch recordType := recordType(d.readField()); recordType {
-		case recordPeerMark:
+		case recordPeerPosition:
 			storeID := uint32(d.readField())
-			store.peerMarks[storeID] = &wire.Mark{BootEpoch: d.readField(), Sequence: d.readField()}
+			store.peerPositions[storeID] = &wire.DurableLogPosition{BootEpoch: d.readField(), Sequence: d.readField()}
 		case recordRangeIDEpoch:
 			store.rangeIDEpoch = uint32(d.readField())
 		case recordStateGeneration:

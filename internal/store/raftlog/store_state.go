@@ -18,36 +18,36 @@ type storeState struct {
 	// sequence is the number of the newest fsynced frame. Frames are numbered from 1.
 	sequence uint64
 	// epochs is in ascending order.
-	epochs       []bootEpoch
-	peerMarks    map[uint32]*wire.Mark
-	rangeIDEpoch uint32
+	epochs        []bootEpoch
+	peerPositions map[uint32]*wire.DurableLogPosition
+	rangeIDEpoch  uint32
 	// stateGeneration is the lowest generation of the state machine that the log can continue.
 	stateGeneration uint64
 }
 
-func (s *storeState) getMark() *wire.Mark {
-	mark := &wire.Mark{Sequence: s.sequence}
+func (s *storeState) getDurablePosition() *wire.DurableLogPosition {
+	durablePosition := &wire.DurableLogPosition{Sequence: s.sequence}
 	if len(s.epochs) > 0 {
-		mark.BootEpoch = s.epochs[len(s.epochs)-1].number
+		durablePosition.BootEpoch = s.epochs[len(s.epochs)-1].number
 	}
-	return mark
+	return durablePosition
 }
 
 // addEpoch ignores an epoch that is already known from an older segment.
 func (s *storeState) addEpoch(epoch bootEpoch) {
-	if epoch.number > s.getMark().BootEpoch {
+	if epoch.number > s.getDurablePosition().BootEpoch {
 		s.epochs = append(s.epochs, epoch)
 	}
 }
 
-func (s *storeState) hasReached(mark *wire.Mark) bool {
-	if mark.GetBootEpoch() == 0 {
+func (s *storeState) hasReached(durablePosition *wire.DurableLogPosition) bool {
+	if durablePosition.GetBootEpoch() == 0 {
 		return true
 	}
 	lastSequence := s.sequence
 	for _, epoch := range slices.Backward(s.epochs) {
-		if epoch.number == mark.BootEpoch {
-			return mark.Sequence <= lastSequence
+		if epoch.number == durablePosition.BootEpoch {
+			return durablePosition.Sequence <= lastSequence
 		}
 		lastSequence = epoch.firstSequence - 1
 	}
@@ -59,8 +59,8 @@ func (s *storeState) encodeRecords() []byte {
 	var batch Batch
 	batch.SetRangeIDEpoch(s.rangeIDEpoch)
 	batch.SetStateGeneration(s.stateGeneration)
-	for _, storeID := range slices.Sorted(maps.Keys(s.peerMarks)) {
-		batch.SetPeerMark(storeID, s.peerMarks[storeID])
+	for _, storeID := range slices.Sorted(maps.Keys(s.peerPositions)) {
+		batch.SetPeerDurablePosition(storeID, s.peerPositions[storeID])
 	}
 	for _, epoch := range s.epochs {
 		batch.addBootEpoch(epoch)

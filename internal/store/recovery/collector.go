@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// pollTicks separates two rounds of questions, and two marks to a witness.
+	// pollTicks separates two rounds of questions, and two durable positions to a witness.
 	pollTicks = 5
-	// markRepeatTicks separates two copies of an unchanged mark, for a witness that has lost it.
-	markRepeatTicks  = 10 * pollTicks
-	maxRangesPerCall = 256
-	callTimeout      = 2 * time.Second
+	// positionRepeatTicks separates two copies of an unchanged durable position, for a witness that has lost it.
+	positionRepeatTicks = 10 * pollTicks
+	maxRangesPerCall    = 256
+	callTimeout         = 2 * time.Second
 )
 
 // Config connects a [Collector] to its store.
@@ -25,13 +25,13 @@ type Config struct {
 	// SkipTicks calls of Tick without an answer let a voter be skipped.
 	SkipTicks   int
 	GetIdentity func() *wire.Identity
-	// GetMark returns how far the store has synced its log.
-	GetMark func() *wire.Mark
+	// GetDurablePosition returns how far the store has synced its log.
+	GetDurablePosition func() *wire.DurableLogPosition
 	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
 	CountSilentTicks func(storeID uint32) int
-	// CheckMark receives a mark of the store that the node at holderAddress has seen. It ends the
+	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
-	CheckMark func(mark *wire.Mark, holderAddress string) bool
+	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
 }
 
 // Collector gathers evidence for the replicas of one store. It belongs to one loop.
@@ -53,8 +53,8 @@ type Collector struct {
 	// entry which it had not synced itself, and which the others received only after their answers.
 	round int
 
-	sentMark *wire.Mark
-	// hasAskedWitnesses is set once the reachable witnesses have had the chance to show a mark.
+	sentPosition *wire.DurableLogPosition
+	// hasAskedWitnesses is set once the reachable witnesses have had the chance to show a durable position.
 	hasAskedWitnesses bool
 }
 
@@ -62,7 +62,7 @@ type Collector struct {
 func NewCollector(loop event.Loop, config Config) *Collector {
 	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}}
 	c.sender = event.NewTrigger(loop, c.sendCalls)
-	c.offerMark()
+	c.offerDurablePosition()
 	return c
 }
 
@@ -88,7 +88,7 @@ func (c *Collector) Tick() {
 		}
 	}
 	if isPoll {
-		c.offerMark()
+		c.offerDurablePosition()
 	}
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool {
 		isUnused := c.tickCount-s.neededAt > 2*pollTicks
@@ -147,13 +147,13 @@ func (c *Collector) useSource(node *wire.Member) *source {
 	return s
 }
 
-func (c *Collector) offerMark() {
-	mark := c.config.GetMark()
+func (c *Collector) offerDurablePosition() {
+	durablePosition := c.config.GetDurablePosition()
 	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		s := c.useSource(&wire.Member{Address: address})
-		s.isDue = s.isDue || mark != c.sentMark || c.tickCount%markRepeatTicks == 0
+		s.isDue = s.isDue || durablePosition != c.sentPosition || c.tickCount%positionRepeatTicks == 0
 	}
-	c.sentMark = mark
+	c.sentPosition = durablePosition
 	c.updateWitnessRound()
 }
 
@@ -196,7 +196,7 @@ func (c *Collector) sendCall(s *source) {
 		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
 	}
 	if s.storeID == 0 && s.hasAnswered && !s.isFailing {
-		request.Mark = c.config.GetMark() // Sent any earlier, it would replace the proof of a rollback.
+		request.DurablePosition = c.config.GetDurablePosition() // Sent any earlier, it would replace the proof of a rollback.
 	}
 	s.isCalling, s.isDue = true, false
 	round := c.round
@@ -226,10 +226,10 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		c.updateWitnessRound()
 		return
 	}
-	if !c.config.CheckMark(response.Mark, s.peer.Address()) {
+	if !c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address()) {
 		return
 	}
-	s.isDue = s.isDue || s.storeID == 0 && request.Mark == nil
+	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil
 	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
 	if !s.isLost && response.BootEpoch != s.bootEpoch {
 		s.bootEpoch = response.BootEpoch

@@ -3,10 +3,11 @@
 //
 // # The problem
 //
-// A store cannot tell from its disk whether that disk is current: it may have been restored from
-// an image, or have lost writes that it reported as synced. Raft's proof assumes that it has not.
-// Marks expose most rollbacks, but only to a node that holds a late enough mark and is reachable.
-// Asking a majority is not enough either, because the one voter that knows better may be paused.
+// A store cannot tell from its disk whether that disk is current: it may have been restored from an
+// image, or have lost writes that it reported as synced. Raft's proof assumes that it has not. Durable
+// positions expose most rollbacks, but only to a node that holds a late enough durable position and is
+// reachable. Asking a majority is not enough either, because the one voter that knows better may be
+// paused.
 //
 // # The rule
 //
@@ -24,5 +25,5 @@
 //     reachable logs hold. Only this case rests on an assumption: see docs/guarantees.md.
 //
 // evaluate is the rule as a pure function. A [Collector] gathers the answers for all replicas of a
-// store, and exchanges the store's marks with the witnesses.
+// store, and exchanges the store's durable positions with the witnesses.
 package recovery

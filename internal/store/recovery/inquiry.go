@@ -163,7 +163,8 @@ func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repe
 		rangeAddresses = append(rangeAddresses, witness.Address)
 	}
 	reachable := max(ownPosition, v.fence.Floor)
-	// The cell's witnesses hold the store's marks, and the range's its positions. They differ during a move.
+	// The cell's witnesses hold the store's durable positions, and the range's its positions. They differ
+	// during a move.
 	for _, addresses := range [][]string{i.collector.config.GetIdentity().WitnessAddresses, rangeAddresses} {
 		answerCount := 0
 		for _, address := range addresses {

@@ -17,7 +17,7 @@ type source struct {
 	// neededAt is the last tick at which somebody depended on the source.
 	neededAt int
 
-	// hasAnswered means that the store's disk has reached the mark that the source holds.
+	// hasAnswered means that the store's disk has reached the durable position that the source holds.
 	hasAnswered bool
 	// isLost means that the last answer came from another ID than storeID.
 	isLost bool

@@ -177,7 +177,7 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 	}
 }
 
-// hasForgottenAcknowledgement catches a rollback that no mark has revealed, at which Raft would
+// hasForgottenAcknowledgement catches a rollback that no durable position has revealed, at which Raft would
 // panic. A heartbeat commits only entries that its receiver has acknowledged.
 func (r *Replica) hasForgottenAcknowledgement(message *raft.Message) bool {
 	return message.Type == raft.MsgHeartbeat && message.Commit > r.log.GetLastIndex()

@@ -713,14 +713,14 @@ type Identity struct {
 	ControllerAddresses []string `protobuf:"bytes,8,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	// Set on the founding stores of a cell.
 	Bootstrap *Bootstrap `protobuf:"bytes,9,opt,name=bootstrap,proto3" json:"bootstrap,omitempty"`
-	// On a store: the last known witnesses of the cell, which keep its marks.
+	// On a store: the last known witnesses of the cell, which keep its durable positions.
 	WitnessAddresses []string `protobuf:"bytes,10,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	// On a store: the stores that an operator has declared lost.
 	LostStoreIds []uint32 `protobuf:"varint,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
-	// On a witness: the newest mark of each store, by ascending ID.
-	StoreMarks    []*StoreMark `protobuf:"bytes,12,rep,name=store_marks,json=storeMarks,proto3" json:"store_marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a witness: the newest durable position of each store, by ascending ID.
+	StoreDurablePositions []*StoreDurablePosition `protobuf:"bytes,12,rep,name=store_durable_positions,json=storeDurablePositions,proto3" json:"store_durable_positions,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -830,35 +830,35 @@ func (x *Identity) GetLostStoreIds() []uint32 {
 	return nil
 }
 
-func (x *Identity) GetStoreMarks() []*StoreMark {
+func (x *Identity) GetStoreDurablePositions() []*StoreDurablePosition {
 	if x != nil {
-		return x.StoreMarks
+		return x.StoreDurablePositions
 	}
 	return nil
 }
 
-type StoreMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Mark          *Mark                  `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+type StoreDurablePosition struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoreId         uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	DurablePosition *DurableLogPosition    `protobuf:"bytes,2,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
-func (x *StoreMark) Reset() {
-	*x = StoreMark{}
+func (x *StoreDurablePosition) Reset() {
+	*x = StoreDurablePosition{}
 	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoreMark) String() string {
+func (x *StoreDurablePosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoreMark) ProtoMessage() {}
+func (*StoreDurablePosition) ProtoMessage() {}
 
-func (x *StoreMark) ProtoReflect() protoreflect.Message {
+func (x *StoreDurablePosition) ProtoReflect() protoreflect.Message {
 	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -870,21 +870,21 @@ func (x *StoreMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
-func (*StoreMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreDurablePosition.ProtoReflect.Descriptor instead.
+func (*StoreDurablePosition) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *StoreMark) GetStoreId() uint32 {
+func (x *StoreDurablePosition) GetStoreId() uint32 {
 	if x != nil {
 		return x.StoreId
 	}
 	return 0
 }
 
-func (x *StoreMark) GetMark() *Mark {
+func (x *StoreDurablePosition) GetDurablePosition() *DurableLogPosition {
 	if x != nil {
-		return x.Mark
+		return x.DurablePosition
 	}
 	return nil
 }
@@ -2704,7 +2704,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\xe2\x03\n" +
+	"\amachine\x18\a \x01(\tR\amachine\"\x84\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -2718,12 +2718,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\tbootstrap\x18\t \x01(\v2\x19.zephyr.wire.v1.BootstrapR\tbootstrap\x12+\n" +
 	"\x11witness_addresses\x18\n" +
 	" \x03(\tR\x10witnessAddresses\x12$\n" +
-	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12:\n" +
-	"\vstore_marks\x18\f \x03(\v2\x19.zephyr.wire.v1.StoreMarkR\n" +
-	"storeMarks\"P\n" +
-	"\tStoreMark\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
-	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\x94\x03\n" +
+	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12\\\n" +
+	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\"\x80\x01\n" +
+	"\x14StoreDurablePosition\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
+	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\x94\x03\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2907,7 +2906,7 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*ControlResponse)(nil),      // 2: zephyr.wire.v1.ControlResponse
 	(*Node)(nil),                 // 3: zephyr.wire.v1.Node
 	(*Identity)(nil),             // 4: zephyr.wire.v1.Identity
-	(*StoreMark)(nil),            // 5: zephyr.wire.v1.StoreMark
+	(*StoreDurablePosition)(nil), // 5: zephyr.wire.v1.StoreDurablePosition
 	(*Heartbeat)(nil),            // 6: zephyr.wire.v1.Heartbeat
 	(*RosterChange)(nil),         // 7: zephyr.wire.v1.RosterChange
 	(*HeartbeatResponse)(nil),    // 8: zephyr.wire.v1.HeartbeatResponse
@@ -2945,7 +2944,7 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Route)(nil),                // 40: zephyr.wire.v1.Route
 	(*RoutingUpdate)(nil),        // 41: zephyr.wire.v1.RoutingUpdate
 	(*Bootstrap)(nil),            // 42: zephyr.wire.v1.Bootstrap
-	(*Mark)(nil),                 // 43: zephyr.wire.v1.Mark
+	(*DurableLogPosition)(nil),   // 43: zephyr.wire.v1.DurableLogPosition
 	(*Roster)(nil),               // 44: zephyr.wire.v1.Roster
 	(*v1.NamedLoad)(nil),         // 45: zephyr.v1.NamedLoad
 	(*Cell)(nil),                 // 46: zephyr.wire.v1.Cell
@@ -2984,8 +2983,8 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	0,  // 26: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
 	0,  // 27: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
 	42, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	5,  // 29: zephyr.wire.v1.Identity.store_marks:type_name -> zephyr.wire.v1.StoreMark
-	43, // 30: zephyr.wire.v1.StoreMark.mark:type_name -> zephyr.wire.v1.Mark
+	5,  // 29: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	43, // 30: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	3,  // 31: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
 	10, // 32: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	12, // 33: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport

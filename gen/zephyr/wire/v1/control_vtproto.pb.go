@@ -407,12 +407,12 @@ func (m *Identity) CloneVT() *Identity {
 		copy(tmpContainer, rhs)
 		r.LostStoreIds = tmpContainer
 	}
-	if rhs := m.StoreMarks; rhs != nil {
-		tmpContainer := make([]*StoreMark, len(rhs))
+	if rhs := m.StoreDurablePositions; rhs != nil {
+		tmpContainer := make([]*StoreDurablePosition, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.StoreMarks = tmpContainer
+		r.StoreDurablePositions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -425,13 +425,13 @@ func (m *Identity) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *StoreMark) CloneVT() *StoreMark {
+func (m *StoreDurablePosition) CloneVT() *StoreDurablePosition {
 	if m == nil {
-		return (*StoreMark)(nil)
+		return (*StoreDurablePosition)(nil)
 	}
-	r := new(StoreMark)
+	r := new(StoreDurablePosition)
 	r.StoreId = m.StoreId
-	r.Mark = m.Mark.CloneVT()
+	r.DurablePosition = m.DurablePosition.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -439,7 +439,7 @@ func (m *StoreMark) CloneVT() *StoreMark {
 	return r
 }
 
-func (m *StoreMark) CloneMessageVT() proto.Message {
+func (m *StoreDurablePosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1912,17 +1912,17 @@ func (this *Identity) EqualVT(that *Identity) bool {
 			return false
 		}
 	}
-	if len(this.StoreMarks) != len(that.StoreMarks) {
+	if len(this.StoreDurablePositions) != len(that.StoreDurablePositions) {
 		return false
 	}
-	for i, vx := range this.StoreMarks {
-		vy := that.StoreMarks[i]
+	for i, vx := range this.StoreDurablePositions {
+		vy := that.StoreDurablePositions[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &StoreMark{}
+				p = &StoreDurablePosition{}
 			}
 			if q == nil {
-				q = &StoreMark{}
+				q = &StoreDurablePosition{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1939,7 +1939,7 @@ func (this *Identity) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *StoreMark) EqualVT(that *StoreMark) bool {
+func (this *StoreDurablePosition) EqualVT(that *StoreDurablePosition) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1948,14 +1948,14 @@ func (this *StoreMark) EqualVT(that *StoreMark) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
-	if !this.Mark.EqualVT(that.Mark) {
+	if !this.DurablePosition.EqualVT(that.DurablePosition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *StoreMark) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*StoreMark)
+func (this *StoreDurablePosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*StoreDurablePosition)
 	if !ok {
 		return false
 	}
@@ -3692,9 +3692,9 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.StoreMarks) > 0 {
-		for iNdEx := len(m.StoreMarks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.StoreMarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.StoreDurablePositions) > 0 {
+		for iNdEx := len(m.StoreDurablePositions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StoreDurablePositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -3794,7 +3794,7 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StoreMark) MarshalVT() (dAtA []byte, err error) {
+func (m *StoreDurablePosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -3807,12 +3807,12 @@ func (m *StoreMark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StoreMark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StoreDurablePosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StoreMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StoreDurablePosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -3824,8 +3824,8 @@ func (m *StoreMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DurablePosition != nil {
+		size, err := m.DurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -6022,8 +6022,8 @@ func (m *Identity) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.StoreMarks) > 0 {
-		for _, e := range m.StoreMarks {
+	if len(m.StoreDurablePositions) > 0 {
+		for _, e := range m.StoreDurablePositions {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6032,7 +6032,7 @@ func (m *Identity) SizeVT() (n int) {
 	return n
 }
 
-func (m *StoreMark) SizeVT() (n int) {
+func (m *StoreDurablePosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6041,8 +6041,8 @@ func (m *StoreMark) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
 	}
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.DurablePosition != nil {
+		l = m.DurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8638,7 +8638,7 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreMarks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreDurablePositions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8665,8 +8665,8 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StoreMarks = append(m.StoreMarks, &StoreMark{})
-			if err := m.StoreMarks[len(m.StoreMarks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.StoreDurablePositions = append(m.StoreDurablePositions, &StoreDurablePosition{})
+			if err := m.StoreDurablePositions[len(m.StoreDurablePositions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8692,7 +8692,7 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
+func (m *StoreDurablePosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -8715,10 +8715,10 @@ func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoreMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreDurablePosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoreMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreDurablePosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8742,7 +8742,7 @@ func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8769,10 +8769,10 @@ func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14685,7 +14685,7 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreMarks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreDurablePositions", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14712,8 +14712,8 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StoreMarks = append(m.StoreMarks, &StoreMark{})
-			if err := m.StoreMarks[len(m.StoreMarks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.StoreDurablePositions = append(m.StoreDurablePositions, &StoreDurablePosition{})
+			if err := m.StoreDurablePositions[len(m.StoreDurablePositions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -14739,7 +14739,7 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *StoreDurablePosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -14762,10 +14762,10 @@ func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoreMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreDurablePosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoreMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreDurablePosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -14789,7 +14789,7 @@ func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14816,10 +14816,10 @@ func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

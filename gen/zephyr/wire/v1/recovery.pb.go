@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Mark is a point that a store's log has fsynced.
-type Mark struct {
+// DurableLogPosition is a point that a store's log has fsynced.
+type DurableLogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BootEpoch     uint64                 `protobuf:"varint,1,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -30,20 +30,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *DurableLogPosition) Reset() {
+	*x = DurableLogPosition{}
 	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *DurableLogPosition) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*DurableLogPosition) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *DurableLogPosition) ProtoReflect() protoreflect.Message {
 	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -55,19 +55,19 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use DurableLogPosition.ProtoReflect.Descriptor instead.
+func (*DurableLogPosition) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Mark) GetBootEpoch() uint64 {
+func (x *DurableLogPosition) GetBootEpoch() uint64 {
 	if x != nil {
 		return x.BootEpoch
 	}
 	return 0
 }
 
-func (x *Mark) GetSequence() uint64 {
+func (x *DurableLogPosition) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
 	}
@@ -79,10 +79,10 @@ type EvidenceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	From     *Member                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	RangeIds []uint64               `protobuf:"fixed64,2,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
-	// For a witness to keep. Absent until the sender has seen the mark that the witness holds.
-	Mark          *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a witness to keep. Absent until the sender has seen the durable position that the witness holds.
+	DurablePosition *DurableLogPosition `protobuf:"bytes,3,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceRequest) Reset() {
@@ -129,9 +129,9 @@ func (x *EvidenceRequest) GetRangeIds() []uint64 {
 	return nil
 }
 
-func (x *EvidenceRequest) GetMark() *Mark {
+func (x *EvidenceRequest) GetDurablePosition() *DurableLogPosition {
 	if x != nil {
-		return x.Mark
+		return x.DurablePosition
 	}
 	return nil
 }
@@ -140,8 +140,8 @@ type EvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 from a witness, and from a store whose directory is empty or quarantined.
 	StoreId uint32 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The newest mark of the asking store that the receiver had seen.
-	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The newest durable position of the asking store that the receiver had seen.
+	DurablePosition *DurableLogPosition `protobuf:"bytes,2,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	// One per requested range, except those about which the receiver cannot tell yet.
 	Replicas []*ReplicaEvidence `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Of a store.
@@ -187,9 +187,9 @@ func (x *EvidenceResponse) GetStoreId() uint32 {
 	return 0
 }
 
-func (x *EvidenceResponse) GetMark() *Mark {
+func (x *EvidenceResponse) GetDurablePosition() *DurableLogPosition {
 	if x != nil {
-		return x.Mark
+		return x.DurablePosition
 	}
 	return nil
 }
@@ -500,18 +500,18 @@ var File_zephyr_wire_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"A\n" +
-	"\x04Mark\x12\x1d\n" +
+	"\x1dzephyr/wire/v1/recovery.proto\x12\x0ezephyr.wire.v1\x1a\x1fzephyr/wire/v1/descriptor.proto\"O\n" +
+	"\x12DurableLogPosition\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa9\x01\n" +
 	"\x0fEvidenceRequest\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
-	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12(\n" +
-	"\x04mark\x18\x03 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\"\xb3\x01\n" +
+	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12M\n" +
+	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\xd8\x01\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12(\n" +
-	"\x04mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\x12;\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
+	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1f.zephyr.wire.v1.ReplicaEvidenceR\breplicas\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xfb\x01\n" +
@@ -548,21 +548,21 @@ func file_zephyr_wire_v1_recovery_proto_rawDescGZIP() []byte {
 
 var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_zephyr_wire_v1_recovery_proto_goTypes = []any{
-	(*Mark)(nil),              // 0: zephyr.wire.v1.Mark
-	(*EvidenceRequest)(nil),   // 1: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),  // 2: zephyr.wire.v1.EvidenceResponse
-	(*ReplicaEvidence)(nil),   // 3: zephyr.wire.v1.ReplicaEvidence
-	(*DeclareLost)(nil),       // 4: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil), // 5: zephyr.wire.v1.GetRecoveryStatus
-	(*RecoveryStatus)(nil),    // 6: zephyr.wire.v1.RecoveryStatus
-	(*RecoveryWait)(nil),      // 7: zephyr.wire.v1.RecoveryWait
-	(*Member)(nil),            // 8: zephyr.wire.v1.Member
-	(*Descriptor)(nil),        // 9: zephyr.wire.v1.Descriptor
+	(*DurableLogPosition)(nil), // 0: zephyr.wire.v1.DurableLogPosition
+	(*EvidenceRequest)(nil),    // 1: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),   // 2: zephyr.wire.v1.EvidenceResponse
+	(*ReplicaEvidence)(nil),    // 3: zephyr.wire.v1.ReplicaEvidence
+	(*DeclareLost)(nil),        // 4: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),  // 5: zephyr.wire.v1.GetRecoveryStatus
+	(*RecoveryStatus)(nil),     // 6: zephyr.wire.v1.RecoveryStatus
+	(*RecoveryWait)(nil),       // 7: zephyr.wire.v1.RecoveryWait
+	(*Member)(nil),             // 8: zephyr.wire.v1.Member
+	(*Descriptor)(nil),         // 9: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
 	8, // 0: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
-	0, // 1: zephyr.wire.v1.EvidenceRequest.mark:type_name -> zephyr.wire.v1.Mark
-	0, // 2: zephyr.wire.v1.EvidenceResponse.mark:type_name -> zephyr.wire.v1.Mark
+	0, // 1: zephyr.wire.v1.EvidenceRequest.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	0, // 2: zephyr.wire.v1.EvidenceResponse.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	3, // 3: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
 	9, // 4: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
 	9, // 5: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor

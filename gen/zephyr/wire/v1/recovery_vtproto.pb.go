@@ -21,11 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Mark) CloneVT() *Mark {
+func (m *DurableLogPosition) CloneVT() *DurableLogPosition {
 	if m == nil {
-		return (*Mark)(nil)
+		return (*DurableLogPosition)(nil)
 	}
-	r := new(Mark)
+	r := new(DurableLogPosition)
 	r.BootEpoch = m.BootEpoch
 	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
@@ -35,7 +35,7 @@ func (m *Mark) CloneVT() *Mark {
 	return r
 }
 
-func (m *Mark) CloneMessageVT() proto.Message {
+func (m *DurableLogPosition) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -45,7 +45,7 @@ func (m *EvidenceRequest) CloneVT() *EvidenceRequest {
 	}
 	r := new(EvidenceRequest)
 	r.From = m.From.CloneVT()
-	r.Mark = m.Mark.CloneVT()
+	r.DurablePosition = m.DurablePosition.CloneVT()
 	if rhs := m.RangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -68,7 +68,7 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 	}
 	r := new(EvidenceResponse)
 	r.StoreId = m.StoreId
-	r.Mark = m.Mark.CloneVT()
+	r.DurablePosition = m.DurablePosition.CloneVT()
 	r.BootEpoch = m.BootEpoch
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaEvidence, len(rhs))
@@ -192,7 +192,7 @@ func (m *RecoveryWait) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *Mark) EqualVT(that *Mark) bool {
+func (this *DurableLogPosition) EqualVT(that *DurableLogPosition) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -207,8 +207,8 @@ func (this *Mark) EqualVT(that *Mark) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Mark) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Mark)
+func (this *DurableLogPosition) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DurableLogPosition)
 	if !ok {
 		return false
 	}
@@ -232,7 +232,7 @@ func (this *EvidenceRequest) EqualVT(that *EvidenceRequest) bool {
 			return false
 		}
 	}
-	if !this.Mark.EqualVT(that.Mark) {
+	if !this.DurablePosition.EqualVT(that.DurablePosition) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -254,7 +254,7 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 	if this.StoreId != that.StoreId {
 		return false
 	}
-	if !this.Mark.EqualVT(that.Mark) {
+	if !this.DurablePosition.EqualVT(that.DurablePosition) {
 		return false
 	}
 	if len(this.Replicas) != len(that.Replicas) {
@@ -431,7 +431,7 @@ func (this *RecoveryWait) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *Mark) MarshalVT() (dAtA []byte, err error) {
+func (m *DurableLogPosition) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -444,12 +444,12 @@ func (m *Mark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Mark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *DurableLogPosition) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *DurableLogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -504,8 +504,8 @@ func (m *EvidenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DurablePosition != nil {
+		size, err := m.DurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -583,8 +583,8 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DurablePosition != nil {
+		size, err := m.DurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -853,7 +853,7 @@ func (m *RecoveryWait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Mark) SizeVT() (n int) {
+func (m *DurableLogPosition) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -882,8 +882,8 @@ func (m *EvidenceRequest) SizeVT() (n int) {
 	if len(m.RangeIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RangeIds)*8)) + len(m.RangeIds)*8
 	}
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.DurablePosition != nil {
+		l = m.DurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -899,8 +899,8 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
 	}
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.DurablePosition != nil {
+		l = m.DurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Replicas) > 0 {
@@ -1011,7 +1011,7 @@ func (m *RecoveryWait) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mark) UnmarshalVT(dAtA []byte) error {
+func (m *DurableLogPosition) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1034,10 +1034,10 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
+			return fmt.Errorf("proto: DurableLogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DurableLogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1219,7 +1219,7 @@ func (m *EvidenceRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1246,10 +1246,10 @@ func (m *EvidenceRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1325,7 +1325,7 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1352,10 +1352,10 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1985,7 +1985,7 @@ func (m *RecoveryWait) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *DurableLogPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2008,10 +2008,10 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
+			return fmt.Errorf("proto: DurableLogPosition: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: DurableLogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2193,7 +2193,7 @@ func (m *EvidenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2220,10 +2220,10 @@ func (m *EvidenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2299,7 +2299,7 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2326,10 +2326,10 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -27,11 +27,11 @@ type StoreBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	From      *Member                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	ToStoreId uint32                 `protobuf:"varint,2,opt,name=to_store_id,json=toStoreId,proto3" json:"to_store_id,omitempty"`
-	// The sender's newest fsynced mark. Absent until the receiver has confirmed the sender's disk.
-	Mark      *Mark           `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	Heartbeat *StoreHeartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Messages  []*RaftMessage  `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
-	BootEpoch uint64          `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	// The sender's newest durable position. Absent until the receiver has confirmed the sender's disk.
+	DurablePosition *DurableLogPosition `protobuf:"bytes,3,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	Heartbeat       *StoreHeartbeat     `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	Messages        []*RaftMessage      `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	BootEpoch       uint64              `protobuf:"varint,7,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	// The batch is on the connection for appends, which says nothing about the one for heartbeats.
 	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -82,9 +82,9 @@ func (x *StoreBatch) GetToStoreId() uint32 {
 	return 0
 }
 
-func (x *StoreBatch) GetMark() *Mark {
+func (x *StoreBatch) GetDurablePosition() *DurableLogPosition {
 	if x != nil {
-		return x.Mark
+		return x.DurablePosition
 	}
 	return nil
 }
@@ -121,8 +121,8 @@ type StoreHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest boot epoch of the receiver that the sender has seen. It ignores the earlier ones.
 	ReceiverBootEpoch uint64 `protobuf:"varint,1,opt,name=receiver_boot_epoch,json=receiverBootEpoch,proto3" json:"receiver_boot_epoch,omitempty"`
-	// The newest mark of the receiver that the sender has seen.
-	ReceiverMark *Mark `protobuf:"bytes,2,opt,name=receiver_mark,json=receiverMark,proto3" json:"receiver_mark,omitempty"`
+	// The newest durable position of the receiver that the sender has seen.
+	ReceiverDurablePosition *DurableLogPosition `protobuf:"bytes,2,opt,name=receiver_durable_position,json=receiverDurablePosition,proto3" json:"receiver_durable_position,omitempty"`
 	// The sender's disk is not stalled.
 	IsHealthy bool `protobuf:"varint,3,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	// The sender has recently heard from the receiver.
@@ -185,9 +185,9 @@ func (x *StoreHeartbeat) GetReceiverBootEpoch() uint64 {
 	return 0
 }
 
-func (x *StoreHeartbeat) GetReceiverMark() *Mark {
+func (x *StoreHeartbeat) GetReceiverDurablePosition() *DurableLogPosition {
 	if x != nil {
-		return x.ReceiverMark
+		return x.ReceiverDurablePosition
 	}
 	return nil
 }
@@ -1681,20 +1681,20 @@ var File_zephyr_wire_v1_store_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xb1\x02\n" +
+	"\x1azephyr/wire/v1/store.proto\x12\x0ezephyr.wire.v1\x1a\x16zephyr/v1/backup.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\"\xd6\x02\n" +
 	"\n" +
 	"StoreBatch\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1e\n" +
-	"\vto_store_id\x18\x02 \x01(\rR\ttoStoreId\x12(\n" +
-	"\x04mark\x18\x03 \x01(\v2\x14.zephyr.wire.v1.MarkR\x04mark\x12<\n" +
+	"\vto_store_id\x18\x02 \x01(\rR\ttoStoreId\x12M\n" +
+	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12<\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x1e.zephyr.wire.v1.StoreHeartbeatR\theartbeat\x127\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x96\x04\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xbb\x04\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
-	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x129\n" +
-	"\rreceiver_mark\x18\x02 \x01(\v2\x14.zephyr.wire.v1.MarkR\freceiverMark\x12\x1d\n" +
+	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
+	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
 	"\n" +
 	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x12%\n" +
 	"\x0ehears_receiver\x18\x04 \x01(\bR\rhearsReceiver\x122\n" +
@@ -1850,7 +1850,7 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 	(*ProbeResponse)(nil),        // 17: zephyr.wire.v1.ProbeResponse
 	(*Bootstrap)(nil),            // 18: zephyr.wire.v1.Bootstrap
 	(*Member)(nil),               // 19: zephyr.wire.v1.Member
-	(*Mark)(nil),                 // 20: zephyr.wire.v1.Mark
+	(*DurableLogPosition)(nil),   // 20: zephyr.wire.v1.DurableLogPosition
 	(*Roster)(nil),               // 21: zephyr.wire.v1.Roster
 	(*Descriptor)(nil),           // 22: zephyr.wire.v1.Descriptor
 	(*v1.ExportPartRequest)(nil), // 23: zephyr.v1.ExportPartRequest
@@ -1865,10 +1865,10 @@ var file_zephyr_wire_v1_store_proto_goTypes = []any{
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
 	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
-	20, // 1: zephyr.wire.v1.StoreBatch.mark:type_name -> zephyr.wire.v1.Mark
+	20, // 1: zephyr.wire.v1.StoreBatch.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	1,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
 	2,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
-	20, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_mark:type_name -> zephyr.wire.v1.Mark
+	20, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	21, // 5: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
 	3,  // 6: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
 	22, // 7: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor

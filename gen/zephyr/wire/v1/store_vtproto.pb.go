@@ -30,7 +30,7 @@ func (m *StoreBatch) CloneVT() *StoreBatch {
 	r := StoreBatchFromVTPool()
 	r.From = m.From.CloneVT()
 	r.ToStoreId = m.ToStoreId
-	r.Mark = m.Mark.CloneVT()
+	r.DurablePosition = m.DurablePosition.CloneVT()
 	r.Heartbeat = m.Heartbeat.CloneVT()
 	r.BootEpoch = m.BootEpoch
 	r.IsBulk = m.IsBulk
@@ -58,7 +58,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	}
 	r := new(StoreHeartbeat)
 	r.ReceiverBootEpoch = m.ReceiverBootEpoch
-	r.ReceiverMark = m.ReceiverMark.CloneVT()
+	r.ReceiverDurablePosition = m.ReceiverDurablePosition.CloneVT()
 	r.IsHealthy = m.IsHealthy
 	r.HearsReceiver = m.HearsReceiver
 	r.Roster = m.Roster.CloneVT()
@@ -675,7 +675,7 @@ func (this *StoreBatch) EqualVT(that *StoreBatch) bool {
 	if this.ToStoreId != that.ToStoreId {
 		return false
 	}
-	if !this.Mark.EqualVT(that.Mark) {
+	if !this.DurablePosition.EqualVT(that.DurablePosition) {
 		return false
 	}
 	if !this.Heartbeat.EqualVT(that.Heartbeat) {
@@ -723,7 +723,7 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	if this.ReceiverBootEpoch != that.ReceiverBootEpoch {
 		return false
 	}
-	if !this.ReceiverMark.EqualVT(that.ReceiverMark) {
+	if !this.ReceiverDurablePosition.EqualVT(that.ReceiverDurablePosition) {
 		return false
 	}
 	if this.IsHealthy != that.IsHealthy {
@@ -1909,8 +1909,8 @@ func (m *StoreBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DurablePosition != nil {
+		size, err := m.DurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2067,8 +2067,8 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.ReceiverMark != nil {
-		size, err := m.ReceiverMark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReceiverDurablePosition != nil {
+		size, err := m.ReceiverDurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3561,8 +3561,8 @@ func (m *StoreBatch) SizeVT() (n int) {
 	if m.ToStoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToStoreId))
 	}
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.DurablePosition != nil {
+		l = m.DurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Heartbeat != nil {
@@ -3594,8 +3594,8 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.ReceiverBootEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiverBootEpoch))
 	}
-	if m.ReceiverMark != nil {
-		l = m.ReceiverMark.SizeVT()
+	if m.ReceiverDurablePosition != nil {
+		l = m.ReceiverDurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsHealthy {
@@ -4340,7 +4340,7 @@ func (m *StoreBatch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4367,10 +4367,10 @@ func (m *StoreBatch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4562,7 +4562,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverDurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4589,10 +4589,10 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ReceiverMark == nil {
-				m.ReceiverMark = &Mark{}
+			if m.ReceiverDurablePosition == nil {
+				m.ReceiverDurablePosition = &DurableLogPosition{}
 			}
-			if err := m.ReceiverMark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReceiverDurablePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7926,7 +7926,7 @@ func (m *StoreBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7953,10 +7953,10 @@ func (m *StoreBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.DurablePosition == nil {
+				m.DurablePosition = &DurableLogPosition{}
 			}
-			if err := m.Mark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DurablePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8148,7 +8148,7 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverDurablePosition", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8175,10 +8175,10 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ReceiverMark == nil {
-				m.ReceiverMark = &Mark{}
+			if m.ReceiverDurablePosition == nil {
+				m.ReceiverDurablePosition = &DurableLogPosition{}
 			}
-			if err := m.ReceiverMark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReceiverDurablePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

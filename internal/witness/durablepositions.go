@@ -1,0 +1,89 @@
+package witness
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// markSaveDelay lets the durable positions of all stores share one write.
+const markSaveDelay = 250 * time.Millisecond
+
+// durablePositionRegistry remembers how far each store has synced its log, so that a store learns of an old disk
+// even while its peers are away or are rolled back with it. The durable positions outlast the witness's ID.
+type durablePositionRegistry struct {
+	loop      event.Loop
+	identity  *member.IdentityFile
+	logger    *slog.Logger
+	positions map[uint32]*wire.DurableLogPosition
+	saver     *event.Trigger
+	isSaving  bool
+}
+
+func newDurablePositionRegistry(loop event.Loop, identity *member.IdentityFile, logger *slog.Logger) *durablePositionRegistry {
+	k := &durablePositionRegistry{loop: loop, identity: identity, logger: logger, positions: map[uint32]*wire.DurableLogPosition{}}
+	for _, saved := range identity.Get().StoreDurablePositions {
+		k.positions[saved.StoreId] = saved.DurablePosition
+	}
+	k.saver = event.NewTrigger(loop, k.save)
+	return k
+}
+
+// exchange records durable position, which may be nil, and returns the newest one before it.
+func (k *durablePositionRegistry) exchange(storeID uint32, position *wire.DurableLogPosition) *wire.DurableLogPosition {
+	previous := k.positions[storeID]
+	if routing.IsDurablePositionAfter(position, previous) {
+		k.positions[storeID] = position
+		k.saver.ScheduleAfter(markSaveDelay)
+	}
+	return previous
+}
+
+func (k *durablePositionRegistry) save() {
+	if k.isSaving {
+		k.saver.ScheduleAfter(markSaveDelay)
+		return
+	}
+	var positions []*wire.StoreDurablePosition
+	for _, storeID := range slices.Sorted(maps.Keys(k.positions)) {
+		positions = append(positions, &wire.StoreDurablePosition{StoreId: storeID, DurablePosition: k.positions[storeID]})
+	}
+	var err error
+	k.isSaving = true
+	k.loop.Go(func() {
+		err = k.identity.Update(func(identity *wire.Identity) *wire.Identity {
+			identity.StoreDurablePositions = positions
+			return identity
+		})
+	}, func() {
+		if k.isSaving = false; err != nil {
+			k.logger.Warn("cannot save the stores' durable positions", "error", err)
+		}
+	})
+}
+
+// HandleMessage implements [event.Handler].
+func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
+	request := message.GetEvidenceRequest()
+	switch {
+	case request == nil:
+		n.server.HandleMessage(conn, message)
+	case n.isClosed || n.loop.GetIdentity().ClusterID == 0:
+		// The durable positions of a store of another cluster would later condemn the store with that ID.
+		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the witness belongs to no cluster"))
+	default:
+		response := &wire.EvidenceResponse{DurablePosition: n.durablePositions.exchange(request.From.GetId(), request.DurablePosition)}
+		for _, rangeID := range request.RangeIds {
+			evidence := &wire.ReplicaEvidence{RangeId: rangeID, LastPosition: uint64(n.tags.getMaxPosition(rangeID))}
+			response.Replicas = append(response.Replicas, evidence)
+		}
+		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+	}
+}
