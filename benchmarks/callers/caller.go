@@ -22,7 +22,9 @@ const (
 	// metadataVariantCount distinct values keep pages from compressing.
 	metadataVariantCount = 1 << 16
 	requestTimeout       = 30 * time.Second
-	shedRetryDelay       = 20 * time.Millisecond
+	retryDelay           = 20 * time.Millisecond
+	// maxRetryCount is for one caller and phase.
+	maxRetryCount = 10000
 )
 
 // dataset defines the object of each key number.
@@ -81,7 +83,7 @@ type phase struct {
 	results chan error
 }
 
-type counts struct{ okCount, shedCount int }
+type counts struct{ okCount, retryCount int }
 
 // caller has one request in flight. During a phase it belongs to its loop.
 type caller struct {
@@ -127,14 +129,14 @@ func (c *caller) deleteKey() {
 	c.client.Delete(request, requestTimeout, func(_ *wire.WriteReply, failure *wire.Error) { c.handleReply(failure, -1, nil) })
 }
 
-// handleReply repeats a request that was shed. After a success it runs checkReply, which may be nil,
+// handleReply repeats a request that failed under overload. After a success it runs checkReply, which may be nil,
 // and sends the next request.
 func (c *caller) handleReply(failure *wire.Error, keyCountChange int, checkReply func() error) {
 	var err error
-	switch {
-	case failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED:
-		c.shedCount++
-		c.loop.After(shedRetryDelay, func() { c.send(c) })
+	switch code := failure.GetCode(); {
+	case (code == wire.Code_CODE_RESOURCE_EXHAUSTED || code == wire.Code_CODE_UNAVAILABLE) && c.retryCount < maxRetryCount:
+		c.retryCount++
+		c.loop.After(retryDelay, func() { c.send(c) })
 		return
 	case failure != nil:
 		err = fmt.Errorf("%v: %s", failure.Code, failure.Message)

@@ -97,7 +97,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	if err := warmup.measureOperations(ctx, io.Discard); err != nil {
 		return fmt.Errorf("warm up the heaps: %w", err)
 	}
-	fmt.Fprintln(output, "interface  bytes  operation  per second  server µs  caller µs  shed %")
+	fmt.Fprintln(output, "interface  bytes  operation  per second  server µs  caller µs  retried %")
 	for _, size := range o.metadataSizes {
 		for _, name := range o.interfaces {
 			s := &series{options: o, cluster: cluster, interfaceName: name, metadataBytes: size}

@@ -55,10 +55,10 @@ func (s *series) measureOperations(ctx context.Context, output io.Writer) error 
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
 		serverCPU, callerCPU = s.cluster.GetCPUTime()-serverCPU, getOwnCPUTime()-callerCPU
-		okCount, shedCount := float64(counts.okCount), float64(counts.shedCount)
-		fmt.Fprintf(output, "%-9s  %5d  %-9s  %10.0f  %9.1f  %9.1f  %6.1f\n", s.interfaceName, s.metadataBytes, phase.name,
+		okCount, retryCount := float64(counts.okCount), float64(counts.retryCount)
+		fmt.Fprintf(output, "%-9s  %5d  %-9s  %10.0f  %9.1f  %9.1f  %9.1f\n", s.interfaceName, s.metadataBytes, phase.name,
 			okCount/time.Since(startedAt).Seconds(), 1e6*serverCPU.Seconds()/okCount, 1e6*callerCPU.Seconds()/okCount,
-			100*shedCount/(okCount+shedCount))
+			100*retryCount/(okCount+retryCount))
 	}
 	return nil
 }
@@ -116,7 +116,7 @@ func (s *series) runPhase(ctx context.Context, send func(*caller), shouldContinu
 	}
 	for _, c := range s.callers {
 		total.okCount += c.okCount
-		total.shedCount += c.shedCount
+		total.retryCount += c.retryCount
 	}
 	return total, err
 }
