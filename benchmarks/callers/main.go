@@ -26,6 +26,7 @@ type options struct {
 	interfaces               []string
 	metadataSizes            []int
 	callerCount, clientCount int
+	listCallerCount          int
 	duration                 time.Duration
 	isGetOnly                bool
 }
@@ -36,6 +37,7 @@ func main() {
 	pflag.StringSliceVar(&o.interfaces, "interface", []string{"client", "grpc", "json"}, "any of native, client, grpc and json, as for zephyr bench")
 	pflag.IntSliceVar(&o.metadataSizes, "metadata-bytes", []int{64, keys.MaxUserMetadataBytes}, "sizes of each object's user metadata")
 	pflag.IntVar(&o.callerCount, "callers", 1024, "requests in flight")
+	pflag.IntVar(&o.listCallerCount, "list-callers", 64, "requests in flight for List, whose pages have up to 100 objects or 256 KiB")
 	pflag.IntVar(&o.clientCount, "clients", 32, "clients that the callers share; no two clients share a connection")
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, and the callers to the rest")
 	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "measured interval of each operation")
@@ -61,8 +63,8 @@ func (o options) validate() error {
 			return fmt.Errorf("--metadata-bytes has %d, expected %d to %d", size, len(metadataName), keys.MaxUserMetadataBytes)
 		}
 	}
-	if o.clientCount < 1 || o.callerCount < o.clientCount || o.duration <= 0 {
-		return errors.New("--clients and --duration must be positive, and --callers at least --clients")
+	if o.clientCount < 1 || o.listCallerCount < 1 || o.callerCount < o.clientCount || o.duration <= 0 {
+		return errors.New("--clients, --list-callers and --duration must be positive, and --callers at least --clients")
 	}
 	return nil
 }

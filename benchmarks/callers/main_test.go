@@ -17,7 +17,7 @@ import (
 func newOptions() options {
 	return options{
 		interfaces: []string{"native", "client", "grpc", "json"}, metadataSizes: []int{64, 8192},
-		callerCount: 4, clientCount: 2, duration: 30 * time.Millisecond,
+		callerCount: 4, listCallerCount: 2, clientCount: 2, duration: 30 * time.Millisecond,
 	}
 }
 

@@ -31,10 +31,10 @@ func (s *series) measureOperations(ctx context.Context, output io.Writer) error 
 	if err := s.createCallers(ctx); err != nil {
 		return err
 	}
-	if _, err := s.runPhase(ctx, (*caller).putKey, func(c *caller) bool { return c.keyCount < preloadedKeyCount }); err != nil {
+	if _, err := runPhase(ctx, s.callers, (*caller).putKey, func(c *caller) bool { return c.keyCount < preloadedKeyCount }); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
-	if _, err := s.runPhase(ctx, (*caller).getKey, limitDuration(s.duration/3)); err != nil {
+	if _, err := runPhase(ctx, s.callers, (*caller).getKey, limitDuration(s.duration/3)); err != nil {
 		return fmt.Errorf("warm up: %w", err)
 	}
 	phases := []struct {
@@ -45,12 +45,15 @@ func (s *series) measureOperations(ctx context.Context, output io.Writer) error 
 		phases = phases[:1]
 	}
 	for _, phase := range phases {
-		shouldContinue := limitDuration(s.duration)
-		if phase.name == "delete" {
+		callers, shouldContinue := s.callers, limitDuration(s.duration)
+		switch phase.name {
+		case "list":
+			callers = callers[:min(len(callers), s.listCallerCount)]
+		case "delete":
 			shouldContinue = func(c *caller) bool { return c.keyCount > 0 }
 		}
 		startedAt, serverCPU, callerCPU := time.Now(), s.cluster.GetCPUTime(), getOwnCPUTime()
-		counts, err := s.runPhase(ctx, phase.send, shouldContinue)
+		counts, err := runPhase(ctx, callers, phase.send, shouldContinue)
 		if err != nil {
 			return fmt.Errorf("%s: %w", phase.name, err)
 		}
@@ -100,13 +103,13 @@ func (s *series) closeClients() {
 }
 
 // runPhase makes every caller repeat send while shouldContinue holds, and at least once.
-func (s *series) runPhase(ctx context.Context, send func(*caller), shouldContinue func(*caller) bool) (total counts, err error) {
-	current := &phase{send: send, shouldContinue: shouldContinue, results: make(chan error, len(s.callers))}
-	for _, c := range s.callers {
+func runPhase(ctx context.Context, callers []*caller, send func(*caller), shouldContinue func(*caller) bool) (total counts, err error) {
+	current := &phase{send: send, shouldContinue: shouldContinue, results: make(chan error, len(callers))}
+	for _, c := range callers {
 		c.phase, c.counts = current, counts{}
 		c.loop.Post(func() { send(c) })
 	}
-	for range s.callers {
+	for range callers {
 		select {
 		case result := <-current.results:
 			err = cmp.Or(err, result)
@@ -114,7 +117,7 @@ func (s *series) runPhase(ctx context.Context, send func(*caller), shouldContinu
 			return total, ctx.Err()
 		}
 	}
-	for _, c := range s.callers {
+	for _, c := range callers {
 		total.okCount += c.okCount
 		total.retryCount += c.retryCount
 	}

@@ -75,7 +75,9 @@ func (w *responseWriter) sendData(data []byte) (int, error) {
 		if w.failure != nil {
 			return len(data) - len(rest), w.failure
 		}
-		if length := min(len(rest), maxFrameBytes, w.sendWindow, c.sendWindow); length > 0 {
+		// Bytes beyond the room would take a TLS record and a system call of their own.
+		roomBytes := max(1, c.output.getRoom()-frameHeaderBytes)
+		if length := min(len(rest), roomBytes, w.sendWindow, c.sendWindow); length > 0 {
 			_ = c.output.framer.WriteData(w.id, false, rest[:length])
 			rest, w.sendWindow, c.sendWindow = rest[length:], w.sendWindow-length, c.sendWindow-length
 		} else {

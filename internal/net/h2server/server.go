@@ -26,7 +26,8 @@ import (
 
 const (
 	// maxFrameBytes is the smallest limit that HTTP/2 allows, and applies in both directions.
-	maxFrameBytes = 16 << 10
+	maxFrameBytes    = 16 << 10
+	frameHeaderBytes = 9
 	// receiveWindowBytes bounds the request bodies of one connection that no handler has read.
 	receiveWindowBytes = 256 << 10
 	// maxStreamCount streams may be open. Twice as many handlers may run, because one outlives the reset of its stream.

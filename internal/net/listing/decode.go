@@ -55,9 +55,7 @@ func (d *decoder) appendObjects(buffer, encodedPage []byte) ([]byte, error) {
 			return buffer, errNotAnObject
 		}
 		d.value = d.reader.AppendValue(d.value[:0])
-		buffer = protowire.AppendTag(buffer, objectsField, protowire.BytesType)
-		buffer = protowire.AppendVarint(buffer, uint64(protowire.SizeTag(keyField)+protowire.SizeBytes(len(key))+len(d.value)))
-		buffer = append(appendBytesField(buffer, keyField, key), d.value...)
+		buffer = appendObjectField(buffer, key, d.value)
 	}
 	return buffer, d.reader.Err()
 }

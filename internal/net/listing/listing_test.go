@@ -22,6 +22,20 @@ func encodePage(key, value []byte, isDelete bool) []byte {
 	return builder.Finish(nil)
 }
 
+func TestLargeObjectIsNotPutInAPage(t *testing.T) {
+	object := &zephyrv1.Object{Location: make([]byte, minPlainValueBytes)}
+	value, err := object.MarshalVT()
+	require.NoError(t, err)
+	var writer Writer
+	writer.Reset(nil, nil)
+	writer.AddObject(keys.Encode("bucket", "key"), value)
+
+	object.Key = "key"
+	expected, err := (&zephyrv1.ListResponse{Objects: []*zephyrv1.Object{object}}).MarshalVT()
+	require.NoError(t, err)
+	require.Equal(t, expected, writer.Finish())
+}
+
 func TestConcatenatedItemsDecodeToTheirObjectsAndPrefixes(t *testing.T) {
 	var writer Writer
 	rapid.Check(t, func(t *rapid.T) {

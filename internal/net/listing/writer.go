@@ -6,6 +6,7 @@
 package listing
 
 import (
+	"bytes"
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -28,6 +29,10 @@ const (
 // its builder in the CPU's cache. With a limit on the encoded size, the builder would measure after each object.
 const targetPageBytes = 32 << 10
 
+// A value of minPlainValueBytes is not put in a page. Few such values share one, so it saves little,
+// and encoding them costs more CPU than sending them. journal/http-interfaces.md has the measurements.
+const minPlainValueBytes = 2 << 10
+
 // Writer encodes items. Call Reset before each use. A Writer keeps its buffers, so reuse it.
 type Writer struct {
 	items []byte
@@ -46,6 +51,12 @@ func (w *Writer) Reset(buffer []byte, cache *PageCache) {
 
 // AddObject adds a stored record, whose key is above those of all earlier objects.
 func (w *Writer) AddObject(storageKey, value []byte) {
+	if len(value) >= minPlainValueBytes {
+		w.flushRecords()
+		_, key, _ := bytes.Cut(storageKey, []byte{0})
+		w.items = appendObjectField(w.items, key, value)
+		return
+	}
 	w.records = protowire.AppendBytes(protowire.AppendBytes(w.records, storageKey), value)
 	if w.recordCount++; len(w.records) >= targetPageBytes || w.recordCount == page.MaxRecords {
 		w.flushRecords()
@@ -89,6 +100,12 @@ func (w *Writer) encodeRecords() []byte {
 	}
 	w.encodedPage = w.builder.Finish(w.encodedPage[:0])
 	return w.encodedPage
+}
+
+func appendObjectField(buffer, key, value []byte) []byte {
+	buffer = protowire.AppendTag(buffer, objectsField, protowire.BytesType)
+	buffer = protowire.AppendVarint(buffer, uint64(protowire.SizeTag(keyField)+protowire.SizeBytes(len(key))+len(value)))
+	return append(appendBytesField(buffer, keyField, key), value...)
 }
 
 func appendBytesField(buffer []byte, number protowire.Number, data []byte) []byte {

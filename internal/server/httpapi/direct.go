@@ -94,19 +94,25 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 		result, err = method(context.WithValue(ctx, reservationKey{}, &c.reservation), service{h.Backend}, format, c.input.Bytes())
 	}
 	format.encodeResponse(&c.response, result, err)
-	c.reservation.growTo(requestBytes + len(c.response.Body))
+	// While the client reads, the other copies of the request and of the reply are garbage.
+	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + cap(c.response.Body))
 	defer conn.endWait(conn.beginWait())
 	writer.WriteResponse(&c.response)
 	return true
 }
 
-// readBody reserves the memory of request, and reads its body into c.input.
-func (c *directCall) readBody(conn *connection, request *unary.Request) error {
+// estimateHeadBytes returns the memory of request before its body is read.
+func estimateHeadBytes(request *unary.Request) int {
 	byteCount := requestBytes
 	for _, header := range request.Headers {
 		byteCount += headerEntryBytes + len(header.Name) + len(header.Value)
 	}
-	if !c.reservation.tryGrow(byteCount) {
+	return byteCount
+}
+
+// readBody reserves the memory of request, and reads its body into c.input.
+func (c *directCall) readBody(conn *connection, request *unary.Request) error {
+	if !c.reservation.tryGrow(estimateHeadBytes(request)) {
 		return newMemoryError()
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
@@ -121,7 +127,7 @@ func (c *directCall) readBody(conn *connection, request *unary.Request) error {
 }
 
 func (c *directCall) finish(conn *connection) {
-	c.reservation.release()
+	c.reservation.resize(0)
 	_, _ = conn.recordActivity()
 	if c.input.Cap()+cap(c.response.Body) <= maxPooledBufferBytes {
 		c.input.Reset()

@@ -38,7 +38,7 @@ func limitRequests(next http.Handler) http.Handler {
 		reserved := &reservation{lease: lease}
 		limited := &limitedWriter{ResponseWriter: writer, conn: conn, reservation: reserved}
 		defer func() {
-			reserved.release()
+			reserved.resize(0)
 			_, _ = conn.recordActivity()
 		}()
 
@@ -109,16 +109,9 @@ func (r *reservation) grow(byteCount int) {
 	}
 }
 
-// growTo does nothing if byteCount bytes are already reserved.
-func (r *reservation) growTo(byteCount int) {
-	if missingBytes := byteCount - int(r.byteCount.Load()); missingBytes > 0 {
-		r.grow(missingBytes)
-	}
-}
-
 func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
 
-func (r *reservation) release() { r.shrink(int(r.byteCount.Load())) }
+func (r *reservation) resize(byteCount int) { r.grow(byteCount - int(r.byteCount.Load())) }
 
 // limitedBody reserves memory for what it reads.
 type limitedBody struct {
@@ -147,7 +140,9 @@ type limitedWriter struct {
 
 func (w *limitedWriter) Write(data []byte) (int, error) {
 	// JSON escapes can make a response larger than all that was reserved for it.
-	w.reservation.growTo(len(data))
+	if len(data) > int(w.reservation.byteCount.Load()) {
+		w.reservation.resize(len(data))
+	}
 	defer w.conn.endWait(w.conn.beginWait())
 	w.isFlushed = false
 	return w.ResponseWriter.Write(data)

@@ -70,7 +70,8 @@ func (s service) List(
 		return nil, err
 	}
 	items := reply.GetListReply().GetItems()
-	decoded, err := listing.AppendResponse(make([]byte, 0, typicalExpansion*len(items)), items)
+	expectedBytes := min(typicalExpansion*len(items), max(len(items), keys.MaxPageBytes+keys.MaxObjectBytes))
+	decoded, err := listing.AppendResponse(make([]byte, 0, expectedBytes), items)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
