@@ -40,15 +40,15 @@ func (d *disk) checkConsistency(storeID uint32) error {
 	case d.Generation < d.log.GetStateGeneration():
 		return fmt.Errorf("the state has generation %d, expected at least %d", d.Generation, d.log.GetStateGeneration())
 	case d.Generation == 0:
-		return d.checkUnstampedState(storeID)
+		return d.checkAppliedPositions(storeID)
 	case !slices.Contains(checkpointIDs, d.CheckpointID):
 		return fmt.Errorf("the state continues at checkpoint %016x, but the log has %016x", d.CheckpointID, checkpointIDs)
 	}
 	return nil
 }
 
-// checkUnstampedState compares the positions, which is all that a release without stamps recorded.
-func (d *disk) checkUnstampedState(storeID uint32) error {
+// checkAppliedPositions serves a state from a release without recovery points.
+func (d *disk) checkAppliedPositions(storeID uint32) error {
 	for _, rangeState := range d.Ranges {
 		applied := routing.Position(rangeState.AppliedPosition)
 		if group := d.groups[getGroupID(rangeState.Range, storeID)]; group != nil && applied.Index() < group.Base.Index() {

@@ -100,7 +100,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *disk, err error) {
 	return d, nil
 }
 
-// beginEpoch also stamps a state that is new, or was written by a release without stamps.
+// beginEpoch also gives a recovery point to a state that is new, or from a release without them.
 func (d *disk) beginEpoch(wallTime time.Time) (err error) {
 	if d.bootPosition, err = d.log.BeginEpoch(wallTime); err != nil || d.Generation > 0 {
 		return err

@@ -22,7 +22,7 @@ type table struct {
 	pages       []uint32
 	bucketCount uint32
 	wayCount    int
-	codec       stampCodec
+	codec       positionCodec
 }
 
 // getBound returns the bound of a key, or maxPosition for the hash 0.
@@ -31,7 +31,7 @@ func (t *table) getBound(keyHash uint64) routing.Position {
 		return t.maxPosition
 	}
 	fingerprint := uint32(keyHash)
-	return max(t.floor, t.codec.decode(t.findBucket(fingerprint).getStamp(fingerprint)))
+	return max(t.floor, t.codec.decode(t.findBucket(fingerprint).getBound(fingerprint)))
 }
 
 // prefetchPageIndex prefetches what prefetchBucket reads.
@@ -62,7 +62,7 @@ func (t *table) recordWrite(keyHash uint64, position routing.Position) (hasEvict
 	}
 	t.maxPosition = max(t.maxPosition, position)
 	fingerprint := uint32(keyHash)
-	return t.findBucket(fingerprint).raiseStamp(fingerprint, t.codec.encode(position), t.wayCount)
+	return t.findBucket(fingerprint).raiseBound(fingerprint, t.codec.encode(position), t.wayCount)
 }
 
 // addPage takes a page from the arena and uses it, up to a total of maxBucketCount buckets.
@@ -97,7 +97,7 @@ func (t *table) releasePages() {
 	for _, index := range t.pages {
 		t.arena.freePage(index)
 	}
-	t.floor, t.pages, t.bucketCount, t.codec = t.maxPosition, nil, 0, stampCodec{}
+	t.floor, t.pages, t.bucketCount, t.codec = t.maxPosition, nil, 0, positionCodec{}
 }
 
 func (t *table) findBucket(fingerprint uint32) *bucket {

@@ -81,7 +81,7 @@ func TestBoundsAreExactAcrossTerms(t *testing.T) {
 	require.Zero(t, state.getBound(101))
 }
 
-func TestExhaustedStampsFoldIntoFloor(t *testing.T) {
+func TestExhaustedCodecFoldsIntoFloor(t *testing.T) {
 	tags := newTestTagSet(1<<20, 0)
 	state := tags.findOrCreate(routing.Tag{RangeID: 1})
 	for key, index := range []uint64{1, math.MaxUint32, math.MaxUint32 + 5, math.MaxUint32 + 9} {

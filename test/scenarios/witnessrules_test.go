@@ -78,7 +78,7 @@ func (s *scenario) getSpareWitnesses(key string) []*wire.Member {
 	})
 }
 
-func TestNewLeaderAnnouncesEachEntryToTheSetInItsStamp(t *testing.T) {
+func TestNewLeaderAnnouncesEachEntryToTheWitnessesOfItsEpoch(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	old, previous, replacements := s.getRoute(leftKey), s.getLeader(leftKey), s.getSpareWitnesses(leftKey)
 

@@ -102,7 +102,7 @@ var mutants = []mutant{
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/replica/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
 		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("store/apply/apply.go", " d.FrozenFor != nil ||", ""))},
-	{"announcement-ignores-stamp", scenariosPackage, replace("store/replica/leader.go", "r.log.findWitnesses(r.GetDescriptor(), epoch)", "r.GetDescriptor().Witnesses")},
+	{"announcement-ignores-epoch", scenariosPackage, replace("store/replica/leader.go", "r.log.findWitnesses(r.GetDescriptor(), epoch)", "r.GetDescriptor().Witnesses")},
 	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/replica/leader.go", "witnessedIndex: r.log.Commit", "witnessedIndex: r.log.GetLastIndex() - 1")},
 	{"blocked-leader-stays", scenariosPackage, replace("store/replica/leader.go", "\tl.transferIfGateIsBlocked()\n", "")},
 	{"system-range-takes-witnesses", scenariosPackage, replace("store/replica/reconfigure.go", "!routing.IsSystem(d) && len(witnesses)", "len(witnesses)")},
@@ -134,7 +134,7 @@ var mutants = []mutant{
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
 	{"floor-can-fall", "internal/witness", replace("witness/table.go", "= max(t.floor, position), ", "= position, ")},
 	{"max-position-can-fall", "internal/witness", replace("witness/table.go", "\tt.maxPosition = max(t.maxPosition, position)", "t.maxPosition = position")},
-	{"bound-of-key-can-fall", "internal/witness", replace("witness/bucket.go", "b.stamps[i] = max(b.stamps[i], value)", "b.stamps[i] = value")},
+	{"bound-of-key-can-fall", "internal/witness", replace("witness/bucket.go", "b.positions[i] = max(b.positions[i], value)", "b.positions[i] = value")},
 	{"nonce-repeats-after-restart", "internal/witness", replace("witness/tagset.go", "nonce: s.random.Uint64()", "nonce: 1")},
 	{"announcement-needs-lease", "internal/witness", replace("witness/server.go", "\ts.initializer.addStore(conn)\n",
 		"if !s.hasLease() {\nreturn s.checkAddressee(0)\n}\ns.initializer.addStore(conn)\n")},
@@ -169,7 +169,7 @@ var mutants = []mutant{
 	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
 	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if s.reporter.changedRanges.Len() == 0 {", "{")},
 	{"other-cell-revokes", "internal/base/routing", replace("base/routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
-	{"apply-ignores-stamp", "internal/store/apply", replace("store/apply/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
+	{"apply-ignores-epoch", "internal/store/apply", replace("store/apply/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},
 	{"read-joins-sent-check", "internal/cache", slices.Concat(
 		replace("cache/checker.go", "type witnessClient struct {", "type witnessClient struct {\nsent *checkBatch"),

@@ -43,11 +43,11 @@ func New(engine storage.Engine) (*StateMachine, error) {
 		return nil, err
 	}
 	m.loadUploads()
-	stamp, err := reader.readStamp()
+	point, err := reader.readRecoveryPoint()
 	if err != nil {
 		return nil, err
 	}
-	m.generation.durable.Store(stamp.Generation)
+	m.generation.durable.Store(point.Generation)
 	if m.requests, err = loadRequestStore(engine, reader); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,7 @@ import (
 
 // Summary describes the durable state.
 type Summary struct {
-	Stamp
+	RecoveryPoint
 	// Ranges and Tombstones are the results of StateMachine.Load.
 	Ranges     []*wire.RangeState
 	Tombstones map[uint64]uint32
@@ -40,7 +40,7 @@ func ReadSummary(openEngine storage.OpenFunc, options storage.Options) (summary 
 	if _, err := reader.checkFormat(); err != nil {
 		return summary, err
 	}
-	if summary.Stamp, err = reader.readStamp(); err != nil {
+	if summary.RecoveryPoint, err = reader.readRecoveryPoint(); err != nil {
 		return summary, err
 	}
 	summary.Ranges, summary.Tombstones, err = reader.readRanges()

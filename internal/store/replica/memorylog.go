@@ -71,7 +71,7 @@ func (l *memoryLog) listDescriptors(applied *wire.Descriptor) iter.Seq2[*wire.De
 	}
 }
 
-// findWitnesses returns the witnesses of a stamp. If no descriptor from applied on has its epoch, it
+// findWitnesses returns the witnesses of witnessEpoch. If no descriptor from applied on has that epoch, it
 // returns none, because the entry will be rejected.
 func (l *memoryLog) findWitnesses(applied *wire.Descriptor, witnessEpoch uint32) []*wire.Member {
 	for d := range l.listDescriptors(applied) {

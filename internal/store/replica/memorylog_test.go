@@ -50,7 +50,7 @@ func TestNewMemoryLogKeepsOnlyEntriesThatContinueTheState(t *testing.T) {
 	}
 }
 
-func TestStampNamesTheWitnessesOfADescriptorInTheLog(t *testing.T) {
+func TestEpochNamesTheWitnessesOfADescriptorInTheLog(t *testing.T) {
 	applied := &wire.Descriptor{Generation: 1, WitnessEpoch: 1, Witnesses: []*wire.Member{{Id: 1}}}
 	next := &wire.Descriptor{Generation: 2, WitnessEpoch: 2, Witnesses: []*wire.Member{{Id: 2}}}
 	var log memoryLog

@@ -24,7 +24,7 @@ const (
 // Command is the payload of a log entry: writes, a descriptor change, a checksum request or an import.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stamp: the epoch of the proposer's applied descriptor, which identifies its witnesses.
+	// The epoch of the proposer's applied descriptor, which identifies its witnesses.
 	WitnessEpoch    uint32   `protobuf:"varint,1,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
 	UnixNanoseconds int64    `protobuf:"varint,3,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	Writes          []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`

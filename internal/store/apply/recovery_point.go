@@ -8,9 +8,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// Stamp ties the durable state to its Raft log. It is stored like any other record, so a state
-// that is older, for whatever reason, has an older stamp.
-type Stamp struct {
+// RecoveryPoint ties the durable state to its Raft log. It is stored like any other record, so a state
+// that is older, for whatever reason, has an older recovery point.
+type RecoveryPoint struct {
 	// CheckpointID is the last flushed argument of SetCheckpoint, or 0.
 	CheckpointID uint64
 	// Generation counts the durable changes that a replay of the log would not repeat: installed
@@ -18,7 +18,7 @@ type Stamp struct {
 	Generation uint64
 }
 
-// generationCounter is Stamp.Generation. Each generation is a key of its own, so that the file of
+// generationCounter is RecoveryPoint.Generation. Each generation is a key of its own, so that the file of
 // an installed snapshot does not overlap that of the previous one.
 type generationCounter struct {
 	// mutex makes the generations durable in ascending order.
@@ -37,12 +37,12 @@ func (c *generationCounter) advance(persist func(key []byte) error) error {
 	return err
 }
 
-// SetCheckpoint commits a batch that sets Stamp.CheckpointID.
+// SetCheckpoint commits a batch that sets RecoveryPoint.CheckpointID.
 func (m *StateMachine) SetCheckpoint(id uint64) error {
 	return m.commitRecord(encodeLocalKey(kindCheckpoint), binary.BigEndian.AppendUint64(nil, id))
 }
 
-// FlushGeneration flushes the engine, and increments Stamp.Generation.
+// FlushGeneration flushes the engine, and increments RecoveryPoint.Generation.
 func (m *StateMachine) FlushGeneration() error {
 	return m.generation.advance(func(key []byte) error {
 		if err := m.commitRecord(key, nil); err != nil {
@@ -52,18 +52,18 @@ func (m *StateMachine) FlushGeneration() error {
 	})
 }
 
-// GetGeneration returns the durable Stamp.Generation. It does not block.
+// GetGeneration returns the durable RecoveryPoint.Generation. It does not block.
 func (m *StateMachine) GetGeneration() uint64 { return m.generation.durable.Load() }
 
-func (r *Reader) readStamp() (stamp Stamp, err error) {
+func (r *Reader) readRecoveryPoint() (point RecoveryPoint, err error) {
 	checkpointID, err := r.Get(encodeLocalKey(kindCheckpoint))
 	if err != nil {
-		return stamp, err
+		return point, err
 	}
 	if checkpointID != nil {
-		stamp.CheckpointID = binary.BigEndian.Uint64(checkpointID)
+		point.CheckpointID = binary.BigEndian.Uint64(checkpointID)
 	}
 	start, end := getLocalSpan(kindGeneration)
-	err = r.ScanRaw(start, end, func(key, _ []byte) { stamp.Generation = getKeyComponent(key, 0) })
-	return stamp, err
+	err = r.ScanRaw(start, end, func(key, _ []byte) { point.Generation = getKeyComponent(key, 0) })
+	return point, err
 }
