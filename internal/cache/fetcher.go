@@ -20,10 +20,10 @@ const (
 	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
 	fallbackLimit = maxStoreLimit
 
-	// Each fetch earns its cost in hedge credit, and a hedge spends hedgePrice times its cost. So
+	// Each fetch earns its cost in hedge credit, and a hedge spends hedgeCost times its cost. So
 	// hedges add at most 5% to the load on stores that are slow because they are busy.
-	hedgePrice     = 20
-	maxHedgeCredit = 256 * hedgePrice
+	hedgeCost      = 20
+	maxHedgeCredit = 256 * hedgeCost
 
 	inlineKeyBytes = 128
 )
@@ -171,7 +171,7 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 		return
 	}
 	if pending.store.health.IsHealthy(now) {
-		price = hedgePrice * pending.cost
+		price = hedgeCost * pending.cost
 		if price > f.hedgeCredit || pending.minPosition != 0 && age < hedgePolicy.MaxDelay {
 			return
 		}
@@ -191,7 +191,7 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 func (f *fetcher) recordWinningHedge(pending *fetch, winner *storeClient) {
 	if now := f.worker.loop.Now(); now-pending.hedgedAt < winner.getHedgeDelay() {
 		pending.store.health.Penalize(pending.sentAt, now)
-		f.hedgeCredit = min(f.hedgeCredit+hedgePrice*pending.cost, maxHedgeCredit)
+		f.hedgeCredit = min(f.hedgeCredit+hedgeCost*pending.cost, maxHedgeCredit)
 	}
 }
 

@@ -98,7 +98,7 @@ func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 			w.router.applyUpdate(update)
 			if !wasComplete && update.IsComplete && int(m.routedWorkerCount.Add(1)) == len(m.workers) {
 				m.logger.Info("cache has its routing tables", "range_count", w.router.routes.Len())
-				m.loop.Post(m.link.Expedite)
+				m.loop.Post(m.link.ScheduleHeartbeat)
 			}
 		})
 	}
@@ -106,7 +106,7 @@ func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 
 func (m *membership) drain(done func()) {
 	m.isStopping.Store(true)
-	m.link.Expedite()
+	m.link.ScheduleHeartbeat()
 	deadline := m.loop.Now() + unlistTimeout
 	event.Every(m.loop, drainPollInterval, func() bool {
 		addresses := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()

@@ -144,7 +144,7 @@ func (o *operation) retryLater(cause string) {
 	o.retryCount++
 	o.lastFailure, o.isForwarded, o.isRetryDue = cause, false, true
 	o.worker.stats.retries.Add(1)
-	o.worker.poller.expedite(o)
+	o.worker.poller.schedulePoll(o)
 }
 
 // retryNow is like retryLater, but skips the backoff the first few times.

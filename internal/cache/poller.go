@@ -54,8 +54,8 @@ func (p *poller) add(o *operation) {
 	p.scheduleTick()
 }
 
-// expedite makes sure that the next poll of o is no later than its backoff.
-func (p *poller) expedite(o *operation) {
+// schedulePoll makes sure that the next poll of o is no later than its backoff.
+func (p *poller) schedulePoll(o *operation) {
 	entry := &p.entries[o.pollIndex]
 	entry.dueAt = min(entry.dueAt, getNextPollAt(o, p.loop.Now()))
 }

@@ -72,7 +72,7 @@ func (r *registration) confirmRoster(version uint64) {
 	}
 	if version > r.confirmedRosterVersion {
 		r.confirmedRosterVersion = version
-		r.link.Expedite()
+		r.link.ScheduleHeartbeat()
 	}
 }
 
@@ -81,7 +81,7 @@ func (r *registration) release(done func()) {
 	r.isEnding, r.onRelease = true, done
 	r.distributeGrant(grant{}, func() {
 		r.isReleased = true
-		r.link.Expedite()
+		r.link.ScheduleHeartbeat()
 		r.loop.After(releaseTimeout, r.finishRelease)
 	})
 }

@@ -14,8 +14,8 @@ const (
 	// maxLookupsPerCell bounds the calls that one loop has in flight at one cell's controller.
 	maxLookupsPerCell = 4
 	lookupTimeout     = time.Second
-	// A lookup that brings no new route counts against that bound for fruitlessLookupDelay longer.
-	fruitlessLookupDelay = 100 * time.Millisecond
+	// A lookup that brings no new route counts against that bound for emptyLookupBackoff longer.
+	emptyLookupBackoff = 100 * time.Millisecond
 )
 
 // routeFinder asks other cells' controllers for routes. A cache receives only its own cell's, and
@@ -36,7 +36,7 @@ func (f *routeFinder) lookUpRoute(cell uint32, key []byte) {
 	f.lookupCounts[cell]++
 	control := &wire.Control{Cell: cell, Body: &wire.Control_LookupRange{LookupRange: &wire.LookupRange{Key: bytes.Clone(key)}}}
 	f.caller.Call(control, lookupTimeout, func(reply *wire.Message) {
-		delay := fruitlessLookupDelay
+		delay := emptyLookupBackoff
 		if f.routes.Update(reply.GetControlResponse().GetLookupRange()) {
 			delay = 0
 		}

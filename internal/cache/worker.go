@@ -15,7 +15,7 @@ const (
 	// A loop's request limit stays between Config.MaxInFlightCost and that over minRequestLimitDivisor.
 	minRequestLimitDivisor = 4
 	// A punctual tick counts as this much served work, which restores the default limit within a second.
-	punctualTickCost = 1024
+	onTimeTickCost = 1024
 )
 
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
@@ -68,7 +68,7 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 }
 
 func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
-	w.requestLimit.RecordSuccess(tickScheduledAt, now, punctualTickCost)
+	w.requestLimit.RecordSuccess(tickScheduledAt, now, onTimeTickCost)
 	w.requestLimiter.SetCapacity(w.requestLimit.Get())
 	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
 }

@@ -37,7 +37,7 @@ func (s *Store) tickRecovery() {
 	// A range that has lost its quorum must not keep the store from serving the others.
 	if !s.hasRecovered && (s.recovery.CountInquiries() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {
 		s.hasRecovered = true
-		s.link.Expedite()
+		s.link.ScheduleHeartbeat()
 	}
 	s.metrics.recoveringReplicas.Set(float64(s.recovery.CountInquiries()))
 }

@@ -104,7 +104,7 @@ func (s *Store) awaitInstall(offered *wire.RangeState, done func(err error)) {
 
 // installSnapshot requires that checkInstall passes.
 func (s *Store) installSnapshot(writer *apply.SnapshotWriter, done func()) {
-	d := writer.State().Range
+	d := writer.GetState().Range
 	fence, replaced := s.getFenceOfNewReplica(d), s.replicas.findOverlapping(d)
 	s.replicas.reserve(d)
 	var descriptors []*wire.Descriptor
@@ -127,9 +127,9 @@ func (s *Store) installSnapshot(writer *apply.SnapshotWriter, done func()) {
 			s.forgetReplica(r, tombstone)
 		}
 		if previous != nil {
-			s.continueReplica(previous, writer.State()).ResetLeaderTimeout()
+			s.continueReplica(previous, writer.GetState()).ResetLeaderTimeout()
 		} else {
-			s.addReplica(writer.State(), nil, fence).ResetLeaderTimeout()
+			s.addReplica(writer.GetState(), nil, fence).ResetLeaderTimeout()
 		}
 		s.metrics.snapshots.Inc()
 		done()

@@ -49,7 +49,7 @@ func (s *Store) endLeadership(l *leadership) {
 
 func (s *Store) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
 	if r := s.replicas.getAndPrefetch(rangeID); r != nil && r.leader != nil && r.leader.gate == gate {
-		r.execute(r.leader.HandleWitnessed(gate.Witnessed()))
+		r.execute(r.leader.HandleWitnessed(gate.GetWitnessedIndex()))
 	}
 }
 

@@ -28,7 +28,7 @@ type reporter struct {
 // markChanged reports a replica that is new, gone, or has another descriptor or leader.
 func (r *reporter) markChanged(rangeID uint64) {
 	r.changedRanges.Push(rangeID)
-	r.link.Expedite()
+	r.link.ScheduleHeartbeat()
 }
 
 func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.Push(rangeID) }
@@ -38,7 +38,7 @@ func (r *reporter) markBlocking(witnessIDs []uint32) {
 	for _, id := range witnessIDs {
 		if !slices.Contains(r.blockingWitnessIDs, id) {
 			r.blockingWitnessIDs = append(r.blockingWitnessIDs, id)
-			r.link.Expedite()
+			r.link.ScheduleHeartbeat()
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 		}
 	}
 	if report.IsComplete = r.changedRanges.Len() == 0; !report.IsComplete {
-		r.link.Expedite()
+		r.link.ScheduleHeartbeat()
 	}
 	return report
 }

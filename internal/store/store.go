@@ -205,7 +205,7 @@ func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isSta
 func (s *Store) Drain(done func()) {
 	s.isStopping, s.onDrained = true, done
 	s.peers.AnnounceStop()
-	s.link.Expedite()
+	s.link.ScheduleHeartbeat()
 }
 
 func (s *Store) continueDrain() {

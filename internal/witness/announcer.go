@@ -16,7 +16,7 @@ const keepaliveInterval = 200 * time.Millisecond
 
 // AnnouncerConfig holds the callbacks of an [Announcer]. All are required.
 type AnnouncerConfig struct {
-	// OnAdvance reports that gate.Witnessed() has risen. It is never called from within a method
+	// OnAdvance reports that gate.GetWitnessedIndex() has risen. It is never called from within a method
 	// of the announcer.
 	OnAdvance func(rangeID uint64, gate *Gate)
 	// OnInit passes on a witness's request to initialize a tag. A store that leads the range notes
@@ -46,7 +46,7 @@ func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
 
 // Announce appends an entry to gate, and sends announcement to witnesses until a quorum has
 // acknowledged it or the gate is closed. The caller must not modify its arguments afterwards.
-// gate.Witnessed() rises at once, without OnAdvance, if the entry needs no acknowledgement.
+// gate.GetWitnessedIndex() rises at once, without OnAdvance, if the entry needs no acknowledgement.
 func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
 	a.histories.record(rangeID, gate, index, announcement)
 	entry := gate.appendEntry(index, announcement, witnesses)

@@ -35,7 +35,7 @@ func TestGateStopsAtFirstEntryThatNeedsWitnesses(t *testing.T) {
 	gate.Append(12, &wire.Announcement{}, nil)
 	gate.Append(13, &wire.Announcement{}, []*wire.Member{{}})
 	gate.Append(14, nil, nil)
-	require.EqualValues(t, 12, gate.Witnessed())
+	require.EqualValues(t, 12, gate.GetWitnessedIndex())
 	require.Panics(t, func() { gate.Append(16, nil, nil) })
 }
 
@@ -44,17 +44,17 @@ func TestGateNeedsTwoWitnessesAndRetransmits(t *testing.T) {
 	gate := NewGate(10)
 	f.processes[0].Crash(true)
 	f.announce(gate, 11, 100)
-	require.EqualValues(t, 11, gate.Witnessed())
+	require.EqualValues(t, 11, gate.GetWitnessedIndex())
 
 	f.processes[1].Crash(true)
 	f.announce(gate, 12, 100)
 	f.RunFor(time.Minute)
-	require.EqualValues(t, 11, gate.Witnessed())
+	require.EqualValues(t, 11, gate.GetWitnessedIndex())
 	require.True(t, gate.IsBlocked())
 	require.Equal(t, []uint32{3}, f.announcer.GetReachableIDs())
 
 	f.restartWitness(1)
-	require.EqualValues(t, 12, gate.Witnessed())
+	require.EqualValues(t, 12, gate.GetWitnessedIndex())
 	require.False(t, gate.IsBlocked())
 	require.Equal(t, 2, f.advanceCount)
 	require.Empty(t, f.announcer.streams[0].queue, "entries with a quorum are not kept for a dead witness")
@@ -67,9 +67,9 @@ func TestAcknowledgementIsNotCumulative(t *testing.T) {
 	f.announce(gate, 11, 100)
 	f.SetFilter(nil)
 	f.announce(gate, 12, 200)
-	require.EqualValues(t, 10, gate.Witnessed())
+	require.EqualValues(t, 10, gate.GetWitnessedIndex())
 	f.deliverPackets(*held)
-	require.EqualValues(t, 12, gate.Witnessed())
+	require.EqualValues(t, 12, gate.GetWitnessedIndex())
 }
 
 func TestAcknowledgementDoesNotCountInLaterTerm(t *testing.T) {
@@ -81,11 +81,11 @@ func TestAcknowledgementDoesNotCountInLaterTerm(t *testing.T) {
 	oldGate.Close()
 	f.announce(newGate, 11, 200)
 	f.deliverPackets(oldAcknowledgements)
-	require.EqualValues(t, 10, oldGate.Witnessed())
-	require.EqualValues(t, 10, newGate.Witnessed())
+	require.EqualValues(t, 10, oldGate.GetWitnessedIndex())
+	require.EqualValues(t, 10, newGate.GetWitnessedIndex())
 	require.Zero(t, f.advanceCount)
 	f.deliverPackets(*held)
-	require.EqualValues(t, 11, newGate.Witnessed())
+	require.EqualValues(t, 11, newGate.GetWitnessedIndex())
 }
 
 func TestRefusalIsNoAcknowledgement(t *testing.T) {
@@ -94,7 +94,7 @@ func TestRefusalIsNoAcknowledgement(t *testing.T) {
 	gate := NewGate(10)
 	f.announce(gate, 11, 100)
 	f.RunFor(time.Second)
-	require.EqualValues(t, 10, gate.Witnessed())
+	require.EqualValues(t, 10, gate.GetWitnessedIndex())
 }
 
 func TestEntryWaitsForEveryRemainingWitnessAfterARevocation(t *testing.T) {
@@ -103,18 +103,18 @@ func TestEntryWaitsForEveryRemainingWitnessAfterARevocation(t *testing.T) {
 	f.processes[0].Crash(false)
 	f.processes[1].Crash(false)
 	f.announce(gate, 11, 100)
-	require.EqualValues(t, 10, gate.Witnessed())
+	require.EqualValues(t, 10, gate.GetWitnessedIndex())
 	f.isRevoked[1] = true
 	f.announcer.RecheckRevocations()
 	f.RunFor(100 * time.Millisecond)
-	require.EqualValues(t, 10, gate.Witnessed(), "a revocation is no acknowledgement")
+	require.EqualValues(t, 10, gate.GetWitnessedIndex(), "a revocation is no acknowledgement")
 	require.Equal(t, []uint32{2}, gate.GetBlockingWitnessIDs())
 	f.isRevoked[2] = true
 	f.announcer.RecheckRevocations()
 	f.RunFor(100 * time.Millisecond)
-	require.EqualValues(t, 11, gate.Witnessed())
+	require.EqualValues(t, 11, gate.GetWitnessedIndex())
 	f.announce(gate, 12, 100)
-	require.EqualValues(t, 12, gate.Witnessed())
+	require.EqualValues(t, 12, gate.GetWitnessedIndex())
 }
 
 func TestLargeBacklogIsSplitIntoBatches(t *testing.T) {
@@ -125,7 +125,7 @@ func TestLargeBacklogIsSplitIntoBatches(t *testing.T) {
 		f.announcer.Announce(testRangeID, gate, index+1, announcement, f.members)
 	}
 	f.RunFor(time.Second)
-	require.EqualValues(t, 10, gate.Witnessed())
+	require.EqualValues(t, 10, gate.GetWitnessedIndex())
 	require.Equal(t, 5, f.advanceCount)
 }
 

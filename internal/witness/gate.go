@@ -49,7 +49,7 @@ func (g *Gate) Append(index uint64, announcement *wire.Announcement, witnesses [
 }
 
 // Witnessed returns the highest index that may commit.
-func (g *Gate) Witnessed() uint64 { return g.witnessed }
+func (g *Gate) GetWitnessedIndex() uint64 { return g.witnessed }
 
 // Close ends the term. Later acknowledgements are ignored.
 func (g *Gate) Close() { g.isClosed, g.entries = true, nil }

@@ -13,8 +13,8 @@ type GateMonitor struct {
 // Tick returns the blocking witnesses after every blockedTickCount ticks in which gate was blocked
 // at one entry, and otherwise nil.
 func (m *GateMonitor) Tick(gate *Gate) (witnessIDs []uint32) {
-	if !gate.IsBlocked() || gate.Witnessed() != m.witnessed {
-		m.witnessed, m.tickCount = gate.Witnessed(), 0
+	if !gate.IsBlocked() || gate.GetWitnessedIndex() != m.witnessed {
+		m.witnessed, m.tickCount = gate.GetWitnessedIndex(), 0
 		return nil
 	}
 	if m.tickCount++; m.tickCount%blockedTickCount != 0 {

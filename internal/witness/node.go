@@ -110,5 +110,5 @@ func (n *Node) rejoin() {
 		return
 	}
 	n.releasedID = revokedID
-	n.link.Expedite()
+	n.link.ScheduleHeartbeat()
 }

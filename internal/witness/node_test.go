@@ -104,7 +104,7 @@ func TestLeaseExpiresOnEitherClock(t *testing.T) {
 			f.processes[1].Crash(true)
 			gate := NewGate(10)
 			f.announce(gate, 11, 100)
-			require.EqualValues(t, 11, gate.Witnessed(), "announcements need no lease")
+			require.EqualValues(t, 11, gate.GetWitnessedIndex(), "announcements need no lease")
 		})
 	}
 }

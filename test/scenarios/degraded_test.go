@@ -18,8 +18,8 @@ import (
 
 // This file has the faults in which a node keeps answering, so that no failure detector fires.
 
-// rehabilitationDelay is ample time for a store or cache that has recovered to be used again.
-const rehabilitationDelay = 10 * time.Second
+// recoveryDelay is ample time for a store or cache that has recovered to be used again.
+const recoveryDelay = 10 * time.Second
 
 func (s *scenario) countLeaderships(store *node) int {
 	return len(slices.DeleteFunc(s.ListRoutes(), func(route *wire.Route) bool { return route.LeaderStoreId != store.GetID() }))
@@ -44,13 +44,13 @@ func (s *scenario) requireHandOff(degraded *node, repair func()) {
 
 	transfers := s.observeRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgTimeoutNow) })
 	s.requireSuccess(s.startReconfiguration(s.getRoute(leftKey), &wire.Reconfigure{LeaderStoreId: degraded.GetID()}, callTimeout))
-	s.RunFor(rehabilitationDelay)
+	s.RunFor(recoveryDelay)
 	require.False(s.t, transfers.hasMatched())
 
 	repair()
-	s.RunFor(rehabilitationDelay)
+	s.RunFor(recoveryDelay)
 	s.transferLeadership(s.getRoute(leftKey), degraded)
-	s.RunFor(rehabilitationDelay)
+	s.RunFor(recoveryDelay)
 	require.Same(s.t, degraded, s.getLeader(leftKey))
 	require.Nil(s.t, s.attemptWrite(s.writer, s.newWrite(leftKey)))
 }
@@ -97,7 +97,7 @@ func TestLeadersStayWithoutBetterStore(t *testing.T) {
 	for name, inject := range map[string]func(s *scenario){
 		"slow follower": func(s *scenario) {
 			s.setNodeDelay(s.selectStores(func(store *node) bool { return store != s.getLeader(leftKey) })[0], delay)
-			s.RunFor(rehabilitationDelay)
+			s.RunFor(recoveryDelay)
 		},
 		"short delay": func(s *scenario) {
 			s.setNodeDelay(s.getLeader(leftKey), delay)
@@ -107,7 +107,7 @@ func TestLeadersStayWithoutBetterStore(t *testing.T) {
 			for _, store := range s.GetNodes(1, simulation.RoleStore) {
 				s.setNodeDelay(store, delay)
 			}
-			s.RunFor(rehabilitationDelay)
+			s.RunFor(recoveryDelay)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -117,7 +117,7 @@ func TestLeadersStayWithoutBetterStore(t *testing.T) {
 			for _, store := range s.GetNodes(1, simulation.RoleStore) {
 				s.setNodeDelay(store, 0)
 			}
-			s.RunFor(rehabilitationDelay)
+			s.RunFor(recoveryDelay)
 			require.Equal(t, before.Term, s.getRoute(leftKey).Term)
 		})
 	}
@@ -133,17 +133,17 @@ func TestLeaderAmongStoresWithoutHeartbeatClockStays(t *testing.T) {
 		}
 		return false
 	})
-	s.RunFor(rehabilitationDelay)
+	s.RunFor(recoveryDelay)
 	require.Equal(t, before.Term, s.getRoute(leftKey).Term)
 }
 
 func TestClientLeavesCacheThatIsCutOffAndReturns(t *testing.T) {
 	const keyCount = 20
 	s := newScenario(t, simulation.Options{})
-	client, cutOff := s.NewClient(), s.readerCache
+	client, isolated := s.NewClient(), s.readerCache
 	client.Timeout = 5 * time.Second
-	writeKeys := func() (cutOffCount int) {
-		requests := s.observeMessages(func(p *simloop.Packet) bool { return p.To == cutOff.Address && p.Message.GetPut() != nil })
+	writeKeys := func() (isolatedCount int) {
+		requests := s.observeMessages(func(p *simloop.Packet) bool { return p.To == isolated.Address && p.Message.GetPut() != nil })
 		for index := range keyCount {
 			require.Nil(t, s.attemptWrite(client, s.newWrite(fmt.Sprint("key", index))))
 		}
@@ -159,13 +159,13 @@ func TestClientLeavesCacheThatIsCutOffAndReturns(t *testing.T) {
 	})
 	leader, follower, _ := s.getReplicas(leftKey)
 	for _, store := range []*node{leader, follower} {
-		s.SetPartition(store.Address, cutOff.Address, true)
-		s.SetPartition(cutOff.Address, store.Address, true)
+		s.SetPartition(store.Address, isolated.Address, true)
+		s.SetPartition(isolated.Address, store.Address, true)
 	}
 	require.Equal(t, 1, writeKeys())
 
 	s.Heal()
-	s.RunFor(rehabilitationDelay)
+	s.RunFor(recoveryDelay)
 	require.Equal(t, usualCount, writeKeys())
 	updates.stop()
 }

@@ -109,7 +109,7 @@ func TestFailureOfOneNodeDelaysRequestsBriefly(t *testing.T) {
 
 // One follower campaigns first. Each case makes one of the two unable to win at that moment.
 func TestElectionAfterAKillWaitsForNoTimeout(t *testing.T) {
-	for name, hinder := range map[string]func(s *scenario, leader, follower *node){
+	for name, injectFault := range map[string]func(s *scenario, leader, follower *node){
 		"shorter log": func(s *scenario, _, follower *node) {
 			appends := s.holdAppends(leftKey, follower)
 			s.putValue(leftKey)
@@ -123,7 +123,7 @@ func TestElectionAfterAKillWaitsForNoTimeout(t *testing.T) {
 			t.Run(fmt.Sprint(name, " of follower ", index), func(t *testing.T) {
 				s := newScenario(t, simulation.Options{})
 				leader, first, second := s.getReplicas(leftKey)
-				hinder(s, leader, []*node{first, second}[index])
+				injectFault(s, leader, []*node{first, second}[index])
 				killedAt := s.Now()
 				leader.Kill()
 				s.putValue(leftKey)

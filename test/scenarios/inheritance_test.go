@@ -36,8 +36,8 @@ func (s *scenario) splitAndInformCaches(key string) {
 	s.RunFor(settleDelay)
 }
 
-// holdInvitations leaves the initialization of a new tag to its first check.
-func (s *scenario) holdInvitations() {
+// holdHistoryOffers leaves the initialization of a new tag to its first check.
+func (s *scenario) holdHistoryOffers() {
 	s.holdMessages(func(p *simloop.Packet) bool {
 		return slices.ContainsFunc(p.Message.GetInitResponse().GetTags(), func(tag *wire.TagInit) bool { return tag.Position == 0 })
 	})
@@ -86,7 +86,7 @@ func TestEntriesSurviveSplitsUnlessTheirKeysWereWritten(t *testing.T) {
 func TestInheritanceNeedsAWitnessQuorum(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.warmKeys(rightKey)
-	s.holdInvitations()
+	s.holdHistoryOffers()
 	witnesses := s.GetNodes(1, simulation.RoleWitness)
 	for _, store := range s.GetNodes(1, simulation.RoleStore) {
 		s.holdMessages(func(p *simloop.Packet) bool {
@@ -120,7 +120,7 @@ func TestWitnessChangeEndsInheritance(t *testing.T) {
 func TestHistoryEndsWithItsTerm(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.warmKeys(rightKey)
-	s.holdInvitations()
+	s.holdHistoryOffers()
 	s.splitAndInformCaches(splitKey)
 	first, second, _ := s.getReplicas(rightKey)
 	s.transferLeadership(s.getRoute(rightKey), second)
@@ -133,7 +133,7 @@ func TestHistoryEndsWithItsTerm(t *testing.T) {
 func TestHistoryEndsWithItsTag(t *testing.T) {
 	s := newScenario(t, simulation.Options{WitnessCount: 6})
 	s.warmKeys(rightKey)
-	s.holdInvitations()
+	s.holdHistoryOffers()
 	s.splitAndInformCaches(splitKey)
 	s.holdRoutingUpdates(s.readerCache)
 	s.finishChange(s.startReconfiguration(s.getRoute(rightKey), &wire.Reconfigure{Witnesses: s.getSpareWitnesses(rightKey)}, callTimeout))

@@ -30,7 +30,7 @@ func (s *scenario) putLargeObjects(count int, interval time.Duration) {
 func (s *scenario) observeSuspicions(store, leader *node) *interceptor {
 	return s.observeMessages(func(p *simloop.Packet) bool {
 		batch := p.Message.GetStoreBatch()
-		isSuspicious := batch.GetHeartbeat() != nil && !batch.Heartbeat.HearsReceiver
+		isSuspicious := batch.GetHeartbeat() != nil && !batch.Heartbeat.HasReceivedHeartbeat
 		for _, message := range batch.GetMessages() {
 			isSuspicious = isSuspicious || raft.MessageType(message.Type) == raft.MsgPreVote
 		}

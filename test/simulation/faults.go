@@ -61,7 +61,7 @@ var allFaults = []fault{
 	{"disturb messages", (*injector).disturbMessages},
 	{"delay witness messages", func(i *injector) { i.delayMessages(pick(i.Rand(), witnessMessageKinds...)) }},
 	{"delay other messages", func(i *injector) { i.delayMessages(pick(i.Rand(), otherMessageKinds...)) }},
-	{"cut witnesses off from stores", (*injector).cutOffWitnesses},
+	{"cut witnesses off from stores", (*injector).isolateWitnesses},
 	{"restart witnesses repeatedly", (*injector).restartWitnessesRepeatedly},
 }
 

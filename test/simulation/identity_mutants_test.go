@@ -16,7 +16,7 @@ var identityMutants = []mutant{
 	{"connection-to-any-node", scenariosPackage, replace(bindingFile, "expected.NodeID != actual.NodeID:", "false:")},
 	{"cache-without-cluster-admits-requests", scenariosPackage, replace("cache/worker.go", "case w.getClusterID() == 0:", "case false:")},
 	{"cell-ignores-join-addresses", scenariosPackage, replace("control/controller/uplink.go", " c.term.JoinAddresses,", "")},
-	{"first-answer-chooses-cluster", memberPackage, replace("net/rpc/tally.go", "addressCount := pendingCount", "addressCount := 0")},
+	{"first-answer-chooses-cluster", memberPackage, replace("net/rpc/clustervotes.go", "addressCount := pendingCount", "addressCount := 0")},
 	{"silent-address-stays-first", memberPackage, replace("control/member/caller.go", ", failedAt: c.failedAt}", "}")},
 	{"new-identity-keeps-connections", transportPackage, replace("net/transport/identity.go", "\t\t\tc.enforceBinding()\n", "")},
 	{"new-identity-misses-handshake", transportPackage, replace("net/transport/conn.go", "\tc.enforceBinding()\n", "")},

@@ -112,8 +112,8 @@ func (i *injector) delayMessages(kind messageKind) {
 	})
 }
 
-// cutOffWitnesses leaves witnesses answering caches while stores, and so the controller, lose them.
-func (i *injector) cutOffWitnesses() {
+// isolateWitnesses leaves witnesses answering caches while stores, and so the controller, lose them.
+func (i *injector) isolateWitnesses() {
 	witnesses := sample(i.Rand(), i.GetNodes(i.pickNode().Cell, RoleWitness), 1+i.Rand().IntN(3))
 	stores := i.GetNodes(0, RoleStore)
 	if isChosen(i.Rand(), 40) {

@@ -71,11 +71,11 @@ func (r *recorder) flushSecond() {
 // recordSuccess counts an operation that completed at now.
 func (r *recorder) recordSuccess(o operation, kind report.Kind, now time.Duration, isCacheHit bool) {
 	r.lastSuccessAt = now
-	r.updateTallies(o, now, func(tally *report.ClassTally) {
-		tally.Kinds[kind].OK++
-		tally.Kinds[kind].Latency.Record(now - o.scheduledAt)
+	r.updateCounts(o, now, func(counts *report.ClassCounts) {
+		counts.Kinds[kind].OK++
+		counts.Kinds[kind].Latency.Record(now - o.scheduledAt)
 		if isCacheHit {
-			tally.CacheHitCount++
+			counts.CacheHitCount++
 		}
 	})
 }
@@ -90,13 +90,13 @@ func (r *recorder) recordUncontendedGet(o operation, isUncontended func() bool) 
 
 // recordError counts an operation that failed at now.
 func (r *recorder) recordError(o operation, kind report.Kind, now time.Duration, cause string) {
-	r.updateTallies(o, now, func(tally *report.ClassTally) { tally.Kinds[kind].Errors++ })
+	r.updateCounts(o, now, func(counts *report.ClassCounts) { counts.Kinds[kind].Errors++ })
 	if r.isMeasured(o.scheduledAt) {
 		r.totals.ErrorCounts[cause]++
 	}
 }
 
-func (r *recorder) updateTallies(o operation, now time.Duration, update func(*report.ClassTally)) {
+func (r *recorder) updateCounts(o operation, now time.Duration, update func(*report.ClassCounts)) {
 	if now < r.duration {
 		r.advanceTo(now)
 		update(&r.row[o.class.index])

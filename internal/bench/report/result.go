@@ -172,21 +172,21 @@ func (m *Measurement) Summarize() *Result {
 	return result
 }
 
-func summarizeClass[T any](tally *ClassTally, summarize func(*Tally) T) ByKind[T] {
+func summarizeClass[T any](counts *ClassCounts, summarize func(*Counts) T) ByKind[T] {
 	return ByKind[T]{
-		Get: summarize(&tally.Kinds[KindGet]), List: summarize(&tally.Kinds[KindList]),
-		Write: summarize(&tally.Kinds[KindWrite]), CacheHitRate: round(tally.GetHitRate()),
+		Get: summarize(&counts.Kinds[KindGet]), List: summarize(&counts.Kinds[KindList]),
+		Write: summarize(&counts.Kinds[KindWrite]), CacheHitRate: round(counts.GetHitRate()),
 	}
 }
 
-func summarizeTotal(t *Tally) TotalResult {
+func summarizeTotal(t *Counts) TotalResult {
 	return TotalResult{
 		OK: t.OK, Errors: t.Errors, P50: t.Latency.GetMilliseconds(0.5), P99: t.Latency.GetMilliseconds(0.99),
 		P999: t.Latency.GetMilliseconds(0.999), Max: t.Latency.GetMilliseconds(1),
 	}
 }
 
-func summarizeInterval(t *Tally) IntervalResult {
+func summarizeInterval(t *Counts) IntervalResult {
 	return IntervalResult{OK: t.OK, Errors: t.Errors, P99: t.Latency.GetMilliseconds(0.99)}
 }
 
@@ -261,7 +261,7 @@ func (m *Measurement) summarizeFault(event FaultEvent, classNames []string) Faul
 			end = min(end, second)
 		}
 	}
-	result, sum := FaultResult{FaultEvent: event}, &ClassTally{}
+	result, sum := FaultResult{FaultEvent: event}, &ClassCounts{}
 	recoveredAt := first
 	for second := max(first, 0); second < end; second++ {
 		row := m.Traffic.Seconds[second]

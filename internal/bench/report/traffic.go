@@ -15,24 +15,24 @@ const (
 
 func (k Kind) String() string { return [KindCount]string{"get", "list", "write"}[k] }
 
-// Tally counts operations of one kind.
-type Tally struct {
+// Counts counts operations of one kind.
+type Counts struct {
 	OK     uint64 `json:"ok"`
 	Errors uint64 `json:"errors"`
 	// Latency covers the operations that succeeded.
 	Latency Histogram `json:"latency"`
 }
 
-// ClassTally counts the operations of one class.
-type ClassTally struct {
-	Kinds         [KindCount]Tally `json:"kinds"`
-	CacheHitCount uint64           `json:"cache_hits"`
+// ClassCounts counts the operations of one class.
+type ClassCounts struct {
+	Kinds         [KindCount]Counts `json:"kinds"`
+	CacheHitCount uint64            `json:"cache_hits"`
 	// LongestUncontendedGet is among the gets that overlapped no write of their key. Only seconds have it.
 	LongestUncontendedGet time.Duration `json:"longest_uncontended_get_ns,omitempty"`
 }
 
 // Add adds the counts of other.
-func (c *ClassTally) Add(other *ClassTally) {
+func (c *ClassCounts) Add(other *ClassCounts) {
 	c.CacheHitCount += other.CacheHitCount
 	c.LongestUncontendedGet = max(c.LongestUncontendedGet, other.LongestUncontendedGet)
 	for kind := range KindCount {
@@ -43,7 +43,7 @@ func (c *ClassTally) Add(other *ClassTally) {
 }
 
 // Reset zeroes the counts and keeps the memory.
-func (c *ClassTally) Reset() {
+func (c *ClassCounts) Reset() {
 	c.CacheHitCount, c.LongestUncontendedGet = 0, 0
 	for kind := range KindCount {
 		c.Kinds[kind].OK, c.Kinds[kind].Errors = 0, 0
@@ -52,7 +52,7 @@ func (c *ClassTally) Reset() {
 }
 
 // CountOperations returns the operations of all kinds that succeeded and that failed.
-func (c *ClassTally) CountOperations() (okCount, errorCount uint64) {
+func (c *ClassCounts) CountOperations() (okCount, errorCount uint64) {
 	for kind := range KindCount {
 		okCount += c.Kinds[kind].OK
 		errorCount += c.Kinds[kind].Errors
@@ -61,12 +61,12 @@ func (c *ClassTally) CountOperations() (okCount, errorCount uint64) {
 }
 
 // GetHitRate returns the share of point reads that were answered without asking a store.
-func (c *ClassTally) GetHitRate() float64 {
+func (c *ClassCounts) GetHitRate() float64 {
 	return divide(float64(c.CacheHitCount), float64(c.Kinds[KindGet].OK))
 }
 
-// Row has one tally for each class, in the workload's order.
-type Row []ClassTally
+// Row has the counts of each class, in the workload's order.
+type Row []ClassCounts
 
 // Add adds the counts of other, which has the same classes.
 func (r Row) Add(other Row) {
@@ -75,9 +75,9 @@ func (r Row) Add(other Row) {
 	}
 }
 
-// Sum returns the tally of all classes together.
-func (r Row) Sum() *ClassTally {
-	sum := &ClassTally{}
+// Sum returns the counts of all classes together.
+func (r Row) Sum() *ClassCounts {
+	sum := &ClassCounts{}
 	for class := range r {
 		sum.Add(&r[class])
 	}

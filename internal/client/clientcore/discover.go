@@ -64,21 +64,21 @@ func (e Endpoints) Discover(ctx, lifetime context.Context) (Config, error) {
 
 // findCaches returns the cluster and the sorted native addresses of its caches among the endpoints.
 func (e Endpoints) findCaches(ctx context.Context) (clusterID uint64, addresses []string, err error) {
-	tally, err := e.askAllEndpoints(ctx)
-	clusterID = cmp.Or(e.ClusterID, tally.FindMajority(0))
+	votes, err := e.askAllEndpoints(ctx)
+	clusterID = cmp.Or(e.ClusterID, votes.FindMajority(0))
 	switch {
-	case len(tally) == 0:
+	case len(votes) == 0:
 		return 0, nil, err
 	case clusterID == 0:
-		return 0, nil, fmt.Errorf("no cluster has most of the endpoints: %v", tally)
-	case len(tally[clusterID]) == 0:
-		return 0, nil, errors.Join(fmt.Errorf("no endpoint belongs to cluster %s; found %v", event.FormatClusterID(clusterID), tally), err)
+		return 0, nil, fmt.Errorf("no cluster has most of the endpoints: %v", votes)
+	case len(votes[clusterID]) == 0:
+		return 0, nil, errors.Join(fmt.Errorf("no endpoint belongs to cluster %s; found %v", event.FormatClusterID(clusterID), votes), err)
 	}
-	return clusterID, slices.Compact(slices.Sorted(slices.Values(tally[clusterID]))), nil
+	return clusterID, slices.Compact(slices.Sorted(slices.Values(votes[clusterID]))), nil
 }
 
 // askAllEndpoints returns the native addresses by cluster, and the failures of the other endpoints.
-func (e Endpoints) askAllEndpoints(ctx context.Context) (tally rpc.ClusterTally, failures error) {
+func (e Endpoints) askAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVotes, failures error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.DefaultTimeout)
 	defer cancel()
 	type result struct {
@@ -95,19 +95,19 @@ func (e Endpoints) askAllEndpoints(ctx context.Context) (tally rpc.ClusterTally,
 			results <- result{cache, err}
 		}()
 	}
-	tally = rpc.ClusterTally{}
+	votes = rpc.ClusterIDVotes{}
 	for range e.Addresses {
 		result := <-results
 		if result.err != nil {
 			failures = errors.Join(failures, result.err)
 			continue
 		}
-		if len(tally) == 0 {
+		if len(votes) == 0 {
 			time.AfterFunc(discoveryGracePeriod, cancel)
 		}
-		tally.Add(result.cache.clusterID, result.cache.address)
+		votes.Add(result.cache.clusterID, result.cache.address)
 	}
-	return tally, failures
+	return votes, failures
 }
 
 type discoveredCache struct {

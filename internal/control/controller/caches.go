@@ -103,5 +103,5 @@ func (s *cacheSet) publishCell() {
 	record.Version++
 	s.published = record
 	c.uplink.updateDirectory(&wire.RoutingUpdate{Cells: []*wire.Cell{s.published}})
-	c.uplink.expedite()
+	c.uplink.scheduleUrgentReport()
 }

@@ -27,7 +27,7 @@ func (c *cellController) mayHostRoot() bool {
 
 // finishDrain removes a draining cell once nothing depends on it.
 func (c *cellController) finishDrain() {
-	if c.members.record.CellState != wire.CellState_CELL_STATE_DRAINING || c.countRemainingRanges() > 0 || c.findDrainObstacle() != "" {
+	if c.members.record.CellState != wire.CellState_CELL_STATE_DRAINING || c.countRemainingRanges() > 0 || c.findDrainBlocker() != "" {
 		return
 	}
 	c.members.record.CellState = wire.CellState_CELL_STATE_REMOVED
@@ -44,8 +44,8 @@ func (c *cellController) countRemainingRanges() int {
 	return count
 }
 
-// findDrainObstacle returns what the drain waits for apart from the exports, or "".
-func (c *cellController) findDrainObstacle() string {
+// findDrainBlocker returns what the drain waits for apart from the exports, or "".
+func (c *cellController) findDrainBlocker() string {
 	if c.countRemainingRanges() > 0 {
 		if c.uplink.total.GetStoreCount() == 0 {
 			return "the root controller knows no other cell with enough live stores and witnesses, or does not answer"
@@ -104,7 +104,7 @@ func (t cellTarget) setDraining(isDraining bool) {
 func (t cellTarget) getProgress() *zephyrv1.DrainResponse {
 	response := &zephyrv1.DrainResponse{RemainingRangeCount: uint32(t.cell.countRemainingRanges())}
 	if t.isDraining() {
-		response.Obstacle = t.cell.findDrainObstacle()
+		response.Obstacle = t.cell.findDrainBlocker()
 	}
 	return response
 }

@@ -76,8 +76,8 @@ func (u *uplink) getSeeds(cell uint32) []string {
 	return seeds
 }
 
-// expedite sends the next report as soon as possible.
-func (u *uplink) expedite() {
+// scheduleUrgentReport sends the next report as soon as possible.
+func (u *uplink) scheduleUrgentReport() {
 	if !u.isExpedited && !u.isInFlight {
 		u.scheduleReport(0)
 	}
@@ -192,7 +192,7 @@ func (u *uplink) reportMove(d *wire.Descriptor) {
 	u.unconfirmedSpans = append(slices.DeleteFunc(u.unconfirmedSpans, func(old *wire.Span) bool {
 		return bytes.Equal(old.StartKey, span.StartKey) && bytes.Compare(old.EndKey, span.EndKey) <= 0 && old.Generation < span.Generation
 	}), span)
-	u.expedite()
+	u.scheduleUrgentReport()
 }
 
 // dropExportTarget stops offers to a cell until the root names it again.

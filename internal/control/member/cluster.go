@@ -22,7 +22,7 @@ func FindCluster(loop event.Loop, joinAddresses []string, done func(clusterID ui
 		loop.Post(func() { done(0, errors.New("no join address is configured")) })
 		return
 	}
-	s := &clusterSurvey{peers: rpc.NewPool(loop), done: done, pendingCount: len(addresses), tally: rpc.ClusterTally{}}
+	s := &clusterSurvey{peers: rpc.NewPool(loop), done: done, pendingCount: len(addresses), votes: rpc.ClusterIDVotes{}}
 	probe := &wire.StoreRequest{Operation: &wire.StoreRequest_Probe{Probe: &wire.Probe{}}}
 	request := &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: probe}}
 	for _, address := range addresses {
@@ -36,7 +36,7 @@ type clusterSurvey struct {
 	// done is nil once it has been called.
 	done         func(clusterID uint64, err error)
 	pendingCount int
-	tally        rpc.ClusterTally
+	votes        rpc.ClusterIDVotes
 	// failures describes the replies without a cluster.
 	failures []string
 }
@@ -48,18 +48,18 @@ func (s *clusterSurvey) handleReply(address string, reply *wire.Message) {
 	s.pendingCount--
 	switch clusterID := reply.GetProbeResponse().GetClusterId(); {
 	case clusterID != 0:
-		s.tally.Add(clusterID, address)
+		s.votes.Add(clusterID, address)
 	case reply.GetError() != nil:
 		s.failures = append(s.failures, reply.GetError().Message)
 	default:
 		s.failures = append(s.failures, address+" belongs to no cluster yet")
 	}
-	switch clusterID := s.tally.FindMajority(s.pendingCount); {
+	switch clusterID := s.votes.FindMajority(s.pendingCount); {
 	case clusterID != 0:
 		s.finish(clusterID, nil)
 	case s.pendingCount > 0:
-	case len(s.tally) > 0:
-		s.finish(0, fmt.Errorf("no cluster has most of the --join addresses: %v", s.tally))
+	case len(s.votes) > 0:
+		s.finish(0, fmt.Errorf("no cluster has most of the --join addresses: %v", s.votes))
 	default:
 		s.finish(0, fmt.Errorf("no --join address leads to a cluster: %s", strings.Join(s.failures, "; ")))
 	}

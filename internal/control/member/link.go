@@ -91,9 +91,9 @@ func NewLink(loop event.Loop, config LinkConfig) *Link {
 	return l
 }
 
-// Expedite sends the next heartbeat as soon as possible. It does not shorten the delays of a
+// ScheduleHeartbeat sends the next heartbeat as soon as possible. It does not shorten the delays of a
 // search for the controller.
-func (l *Link) Expedite() {
+func (l *Link) ScheduleHeartbeat() {
 	if !l.isExpedited && !l.isInFlight && l.search == nil {
 		l.scheduleHeartbeat(0)
 	}
@@ -296,13 +296,13 @@ func (l *Link) getPeer() *rpc.Peer {
 			l.config.OnRoutingUpdate(update)
 		}
 		if message.GetControlResponse().GetRosterChange() != nil {
-			l.Expedite()
+			l.ScheduleHeartbeat()
 		}
 	}
 	peer.OnDisconnect = func(error) {
 		if l.address == address {
 			l.reportedIncarnation = 0
-			l.Expedite()
+			l.ScheduleHeartbeat()
 		}
 	}
 	l.peers[address] = peer

@@ -91,8 +91,8 @@ func TestExpediteSendsOneHeartbeatAndCloseStopsThem(t *testing.T) {
 	f := newLinkFixture(t)
 	f.RunFor(HeartbeatInterval / 2)
 	responseCount := f.responseCount
-	f.link.Expedite()
-	f.link.Expedite()
+	f.link.ScheduleHeartbeat()
+	f.link.ScheduleHeartbeat()
 	f.RunFor(HeartbeatInterval / 2)
 	require.Equal(t, responseCount+1, f.responseCount)
 	f.link.Close()

@@ -58,7 +58,7 @@ func (p *planner) balanceStores() (isStable bool) {
 		return false
 	}
 	// A settled cell copies nothing until it has seen the result of its transfers.
-	if p.isQuiet() && p.planTransferPair() || p.IsSettled && !p.isQuiet() {
+	if p.isIdle() && p.planTransferPair() || p.IsSettled && !p.isIdle() {
 		return false
 	}
 	// The parts of a new hot range are the cheapest to move, and the ranges that its load has left
@@ -71,7 +71,7 @@ func (p *planner) balanceStores() (isStable bool) {
 		p.balanceReplicas(&criteria{
 			tolerance: moveTolerance, isEligible: isMovable, fraction: 1, minScore: minScore, copyBudget: copyBudget,
 		})
-	} else if p.isQuiet() {
+	} else if p.isIdle() {
 		p.splitCoarseRanges()
 	}
 	return minScore == 0

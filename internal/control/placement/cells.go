@@ -171,7 +171,7 @@ func (p *planner) planExports() {
 	}
 	f := newFleet(p.Total, p.policy)
 	source, tolerance := f.newBin(&p.usage), p.getSplitTolerance()
-	isStaying := func(r *Range) bool {
+	remainsInCell := func(r *Range) bool {
 		return !r.IsSystem && len(r.Stores) > 0 && (p.isMovable(r) || r.Target != nil && len(r.Target.Stores) > 0)
 	}
 	isSplittable := func(r *Range) bool {
@@ -180,7 +180,7 @@ func (p *planner) planExports() {
 	var targets []*exportTarget
 	for _, summary := range p.ExportTargets {
 		target := newExportTarget(f, summary)
-		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, isStaying); best.r != nil {
+		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, remainsInCell); best.r != nil {
 			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
 		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
 			p.addSplit(best)

@@ -167,8 +167,8 @@ func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement
 	return &p.actions[len(p.actions)-1]
 }
 
-// isQuiet reports whether no action, earlier or of this plan, is about to change the figures.
-func (p *planner) isQuiet() bool { return len(p.actions) == 0 && !p.hasPendingChanges }
+// isIdle reports whether no action, earlier or of this plan, is about to change the figures.
+func (p *planner) isIdle() bool { return len(p.actions) == 0 && !p.hasPendingChanges }
 
 func (p *planner) isAvailable(r *Range) bool { return !r.IsBusy && !p.reserved[r.ID] }
 

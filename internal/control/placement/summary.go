@@ -213,7 +213,7 @@ func Plan(summary *Summary) []Action {
 	p.planImports()
 	p.planExports()
 	p.planMerges()
-	if isStable := p.balanceStores(); isStable && p.isQuiet() {
+	if isStable := p.balanceStores(); isStable && p.isIdle() {
 		p.balanceWitnesses()
 	}
 	return p.actions

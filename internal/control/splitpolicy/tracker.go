@@ -103,7 +103,7 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wir
 		if t.remainingHalvingDuration > 0 {
 			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
 			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(units), isFinished
-		} else if units, isFinished = t.sampleHeat(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
+		} else if units, isFinished = t.sampleLoad(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
 			decision.SplitKeys = chooseSplitKeys(d, units)
 		}
 		decision.LoadShares = getLoadShares(units, decision.SplitKeys)
@@ -115,9 +115,9 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wir
 	return decision
 }
 
-// sampleHeat returns the load of a range that has been hot for long enough, and isFinished unless
+// sampleLoad returns the load of a range that has been hot for long enough, and isFinished unless
 // the next evaluation needs the samples.
-func (t *Tracker) sampleHeat(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (units []loadUnit, isFinished bool) {
+func (t *Tracker) sampleLoad(elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64) (units []loadUnit, isFinished bool) {
 	if readLoad+writeLoad < 1 || routing.IsSystem(d) || d.FrozenFor != nil {
 		return nil, true
 	}
@@ -133,7 +133,7 @@ func (t *Tracker) sampleHeat(elapsed time.Duration, d *wire.Descriptor, readLoad
 	return units, true
 }
 
-// sampleForHalving is like sampleHeat, but needs only enough samples, and scales their load to 1.
+// sampleForHalving is like sampleLoad, but needs only enough samples, and scales their load to 1.
 func (t *Tracker) sampleForHalving(
 	elapsed time.Duration, d *wire.Descriptor, readLoad, writeLoad float64,
 ) (units []loadUnit, isFinished bool) {

@@ -151,13 +151,13 @@ func (b *Budget) reclaimMemory() {
 		candidates, connectionBytes = append(candidates, c), connectionBytes+c.bufferBytes
 	}
 	slackBytes := b.config.CapacityBytes / 8
-	isOverdrawn := func() bool { return freeBytes < -slackBytes || connectionBytes > b.config.CapacityBytes-slackBytes }
-	if !isOverdrawn() {
+	isOverLimit := func() bool { return freeBytes < -slackBytes || connectionBytes > b.config.CapacityBytes-slackBytes }
+	if !isOverLimit() {
 		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.rank != stalledRank })
 	}
 	slices.SortFunc(candidates, func(x, y candidate) int { return cmp.Or(x.rank-y.rank, y.heldBytes-x.heldBytes) })
 	for _, c := range candidates {
-		if isOverdrawn() || c.rank == stalledRank && freeBytes < b.getLowBytes() {
+		if isOverLimit() || c.rank == stalledRank && freeBytes < b.getLowBytes() {
 			b.evict(c.lease)
 			freeBytes += c.lease.fixedBytes + c.heldBytes
 			connectionBytes -= c.lease.fixedBytes + c.bufferBytes

@@ -35,8 +35,8 @@ func (l *Lease) TryReserve(byteCount int) bool {
 	if l == nil {
 		return true
 	}
-	isPrepaid := int(l.requestBytes.Load())+byteCount < requestUnitBytes
-	if !isPrepaid && heldFactor*l.getHeldBytes()+requestFactor*byteCount > l.budget.getFreeBytes() {
+	isAlreadyReserved := int(l.requestBytes.Load())+byteCount < requestUnitBytes
+	if !isAlreadyReserved && heldFactor*l.getHeldBytes()+requestFactor*byteCount > l.budget.getFreeBytes() {
 		l.budget.refusalCount.Add(1)
 		return false
 	}

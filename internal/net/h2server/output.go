@@ -28,15 +28,15 @@ type output struct {
 	// pending is nil if it would be empty.
 	pending    *bytes.Buffer
 	hasPending sync.Cond
-	// hasRoom wakes one waiter, which wakes the next. A broadcast would wake hundreds for the room of two.
-	hasRoom sync.Cond
+	// hasSpace wakes one waiter, which wakes the next. A broadcast would wake hundreds for the room of two.
+	hasSpace sync.Cond
 	// isShared is set while several streams are open, so that more frames may soon follow.
 	isShared bool
 	isClosed bool
 }
 
 func (o *output) initialize(mutex *sync.Mutex) {
-	o.mutex, o.hasPending.L, o.hasRoom.L = mutex, mutex, mutex
+	o.mutex, o.hasPending.L, o.hasSpace.L = mutex, mutex, mutex
 	o.framer, o.encoder = http2.NewFramer(o, nil), hpack.NewEncoder(&o.headerBlock)
 }
 
@@ -52,22 +52,22 @@ func (o *output) Write(frame []byte) (int, error) {
 	return o.pending.Write(frame)
 }
 
-// getRoom returns the bytes that a response may still add, which may be negative.
-func (o *output) getRoom() int {
+// getFreeBytes returns the bytes that a response may still add, which may be negative.
+func (o *output) getFreeBytes() int {
 	if o.pending == nil || o.isClosed {
 		return outputBytes
 	}
 	return outputBytes - o.pending.Len()
 }
 
-// waitForRoom returns when there is room, or when *failure is set.
-func (o *output) waitForRoom(failure *error) {
+// waitForSpace returns when there is room, or when *failure is set.
+func (o *output) waitForSpace(failure *error) {
 	hasWaited := false
-	for ; o.getRoom() <= 0 && *failure == nil; hasWaited = true {
-		o.hasRoom.Wait()
+	for ; o.getFreeBytes() <= 0 && *failure == nil; hasWaited = true {
+		o.hasSpace.Wait()
 	}
 	if hasWaited {
-		o.hasRoom.Signal()
+		o.hasSpace.Signal()
 	}
 }
 
@@ -94,7 +94,7 @@ func (o *output) writeHeaders(streamID uint32, endsStream bool) {
 func (o *output) close() {
 	o.isClosed = true
 	o.hasPending.Signal()
-	o.hasRoom.Broadcast()
+	o.hasSpace.Broadcast()
 }
 
 // writeTo runs until the output is closed. After an error it closes socket, which ends the reader.
@@ -116,13 +116,13 @@ func (o *output) takePending() (buffer *bytes.Buffer) {
 	for o.pending == nil && !o.isClosed {
 		o.hasPending.Wait()
 	}
-	if o.isShared && o.getRoom() > outputBytes/2 {
+	if o.isShared && o.getFreeBytes() > outputBytes/2 {
 		// The handlers that are already runnable add their frames to this write.
 		o.mutex.Unlock()
 		runtime.Gosched()
 		o.mutex.Lock()
 	}
 	buffer, o.pending = o.pending, nil
-	o.hasRoom.Signal()
+	o.hasSpace.Signal()
 	return buffer
 }

@@ -41,8 +41,8 @@ func (c *conn) handleInput(frame http2.Frame, err error) bool {
 		return false
 	}
 	// Acknowledgements and resets do not wait for room, so a client that reads none must not cause more.
-	if c.output.getRoom() < -outputBytes {
-		c.output.waitForRoom(new(error))
+	if c.output.getFreeBytes() < -outputBytes {
+		c.output.waitForSpace(new(error))
 	}
 	return true
 }

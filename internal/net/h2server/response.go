@@ -71,12 +71,12 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 func (w *responseWriter) sendData(data []byte) (int, error) {
 	c := w.conn
 	for rest := data; len(rest) > 0; {
-		c.output.waitForRoom(&w.failure)
+		c.output.waitForSpace(&w.failure)
 		if w.failure != nil {
 			return len(data) - len(rest), w.failure
 		}
 		// Bytes beyond the room would take a TLS record and a system call of their own.
-		roomBytes := max(1, c.output.getRoom()-frameHeaderBytes)
+		roomBytes := max(1, c.output.getFreeBytes()-frameHeaderBytes)
 		if length := min(len(rest), roomBytes, w.sendWindow, c.sendWindow); length > 0 {
 			_ = c.output.framer.WriteData(w.id, false, rest[:length])
 			rest, w.sendWindow, c.sendWindow = rest[length:], w.sendWindow-length, c.sendWindow-length
@@ -93,7 +93,7 @@ func (w *responseWriter) sendHeaders(fields ...unary.Field) {
 	}
 	w.hasSentHeaders = true
 	output := &w.conn.output
-	if output.waitForRoom(&w.failure); w.failure != nil {
+	if output.waitForSpace(&w.failure); w.failure != nil {
 		return
 	}
 	w.WriteHeader(http.StatusOK)

@@ -104,7 +104,7 @@ func (s *stream) reset(code http2.ErrCode) {
 func (s *stream) fail(cause error) {
 	if s.tryClose(cause) {
 		s.conn.sendWindowChanged.Broadcast()
-		s.conn.output.hasRoom.Broadcast()
+		s.conn.output.hasSpace.Broadcast()
 	}
 }
 

@@ -3,10 +3,10 @@ package transport
 import "time"
 
 const (
-	// A loop is quiet if its last gapSmoothing or so iterations were quietGap apart on average, and
+	// A loop is quiet if its last gapSmoothing or so iterations were idleGap apart on average, and
 	// busy if they were less than busyGap apart.
 	busyGap      = 250 * time.Microsecond
-	quietGap     = time.Millisecond
+	idleGap      = time.Millisecond
 	gapSmoothing = 8
 )
 
@@ -17,10 +17,10 @@ type activity struct {
 
 func (a *activity) recordIteration(start time.Duration) {
 	// The cap lets the mean fall quickly after a long idle period.
-	a.meanGap += (min(start-a.lastStart, 16*quietGap) - a.meanGap) / gapSmoothing
+	a.meanGap += (min(start-a.lastStart, 16*idleGap) - a.meanGap) / gapSmoothing
 	a.lastStart = start
 }
 
-func (a *activity) isQuiet() bool { return a.meanGap >= quietGap }
+func (a *activity) isIdle() bool { return a.meanGap >= idleGap }
 
 func (a *activity) isBusy() bool { return a.meanGap < busyGap }

@@ -173,7 +173,7 @@ func (c *conn) sendDatagram(frames []byte) {
 	if !c.isInbound {
 		source = path.socket
 	}
-	if !set.outgoing.hasRoom(source) {
+	if !set.outgoing.hasSpace(source) {
 		set.outgoing.send()
 	}
 	header := set.outgoing.add(source, &path.peer, datagramHeaderBytes+len(frames)+datagramTagBytes)[:0]

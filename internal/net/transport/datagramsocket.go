@@ -78,7 +78,7 @@ func (b *datagramBatch) get(index int) ([]byte, *socketAddress) {
 	return b.buffer[index*maxDatagramBytes:][:b.headers[index].length], &b.addresses[index]
 }
 
-func (b *datagramBatch) hasRoom(source socket) bool {
+func (b *datagramBatch) hasSpace(source socket) bool {
 	return b.count == 0 || b.socket == source && b.count < datagramBatchSize
 }
 

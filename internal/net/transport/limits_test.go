@@ -21,7 +21,7 @@ func newLimits(config budget.Config) Limits {
 	return Limits{Handshakes: budget.NewForHandshakes(1<<20, 4), Clients: budget.New(config), ServesClients: true}
 }
 
-func newAmpleLimits() Limits {
+func newLargeLimits() Limits {
 	return newLimits(budget.Config{CapacityBytes: 1 << 30, MaxConnectionCount: 1000, StallTimeout: time.Hour})
 }
 
@@ -47,7 +47,7 @@ func newGetCall() *wire.Message {
 
 func TestClientFrameIsRefusedBeforeItIsDecoded(t *testing.T) {
 	requests := newRecorder(nil)
-	_, address := startLimitedServer(t, nil, newAmpleLimits(), requests)
+	_, address := startLimitedServer(t, nil, newLargeLimits(), requests)
 	for expected, frame := range map[string][]byte{
 		"frame of 65537 bytes exceeds the limit of 65536": binary.BigEndian.AppendUint32(nil, 64<<10+1),
 		"does not permit store_batch":                     {0, 0, 0, 3, 15<<3 | 2, 1, 0xff}, // The body is malformed.
@@ -64,7 +64,7 @@ func TestClientFrameIsRefusedBeforeItIsDecoded(t *testing.T) {
 func TestClientDatagramIsRefusedBeforeItIsDecoded(t *testing.T) {
 	node, client := createCredentials(t)
 	requests := newRecorder(nil)
-	_, address := startLimitedServer(t, node, newAmpleLimits(), requests)
+	_, address := startLimitedServer(t, node, newLargeLimits(), requests)
 	c := &datagramClient{recorder: newRecorder(nil), t: t, loop: startLoop(t, LoopConfig{Credentials: client})}
 	c.conn = dialAndSend(c.loop, address, c.recorder).(*conn)
 	c.waitForPath(true)
@@ -118,7 +118,7 @@ func TestIterationBoundsTheInputOfClientsAndStarvesNone(t *testing.T) {
 			done <- callCount
 		}
 	}}
-	loop, address := startLimitedServer(t, nil, newAmpleLimits(), handler)
+	loop, address := startLimitedServer(t, nil, newLargeLimits(), handler)
 	var conns []io.Writer
 	for range clientCount {
 		conns = append(conns, dialRaw(t, address))

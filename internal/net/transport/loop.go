@@ -256,7 +256,7 @@ func (l *Loop) pollSockets() bool {
 }
 
 func (l *Loop) waitForEvents() {
-	nextReadAt, isQuiet := l.intake.GetNextReadAt(), l.activity.isQuiet()
+	nextReadAt, isIdle := l.intake.GetNextReadAt(), l.activity.isIdle()
 	if l.activity.isBusy() && !l.poller.hasOwnThread {
 		l.yieldPeriodically()
 	}
@@ -271,7 +271,7 @@ func (l *Loop) waitForEvents() {
 	case timeout <= 0 || !l.inbox.trySleep():
 	case now < nextReadAt:
 		l.poller.wait(min(timeout, nextReadAt-now), false)
-	case isQuiet && timeout >= minParkTimeout:
+	case isIdle && timeout >= minParkTimeout:
 		l.poller.parker.park(timeout, l.pollSockets)
 		return
 	default:

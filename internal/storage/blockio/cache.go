@@ -22,8 +22,8 @@ type Frame uint32
 type Priority uint8
 
 const (
-	// IfRoom displaces nothing.
-	IfRoom Priority = iota
+	// IfSpaceIsFree displaces nothing.
+	IfSpaceIsFree Priority = iota
 	// Probation is for a block that may be used only once. Such blocks mostly displace each other.
 	Probation
 	// Hot is for a block that is expected to be used repeatedly.
@@ -97,9 +97,9 @@ func NewCache(maxBytes int64) (*Cache, error) {
 		return nil, err
 	}
 	c, memory := &Cache{tableRegion: tableRegion, blockRegion: blockRegion}, tableRegion.Bytes
-	c.slots, memory = carveSlice[atomic.Uint64](memory, (frameCount+1)*slotsPerFrame)
-	c.headers, memory = carveSlice[frameHeader](memory, frameCount+1)
-	c.history, _ = carveSlice[uint16](memory, frameCount+1)
+	c.slots, memory = allocateSlice[atomic.Uint64](memory, (frameCount+1)*slotsPerFrame)
+	c.headers, memory = allocateSlice[frameHeader](memory, frameCount+1)
+	c.history, _ = allocateSlice[uint16](memory, frameCount+1)
 	c.SetLimit(maxBytes)
 	return c, nil
 }
@@ -112,7 +112,7 @@ func roundUpToHugePage(frameCount int) int {
 	return (frameCount + framesPerHugePage - 1) &^ (framesPerHugePage - 1)
 }
 
-func carveSlice[T any](memory []byte, count int) (elements []T, rest []byte) {
+func allocateSlice[T any](memory []byte, count int) (elements []T, rest []byte) {
 	elements = unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), count)
 	return elements, memory[count*int(unsafe.Sizeof(elements[0])):]
 }
@@ -196,8 +196,8 @@ func (c *Cache) Insert(firstKey Key, data []byte, priority Priority) {
 	}
 }
 
-// HasRoom reports whether another block would displace none.
-func (c *Cache) HasRoom() bool {
+// HasFreeSpace reports whether another block would displace none.
+func (c *Cache) HasFreeSpace() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.queues[freeQueue].length > 0 || c.touchedCount < c.frameLimit

@@ -74,12 +74,12 @@ func TestEssentialBlocksOutrankOthers(t *testing.T) {
 
 func TestIfRoomUsesOnlyFreeFrames(t *testing.T) {
 	cache := newCache(t, 100)
-	accessBlocks(t, cache, 0, 200, IfRoom)
-	require.Equal(t, 100, accessBlocks(t, cache, 0, 100, IfRoom))
+	accessBlocks(t, cache, 0, 200, IfSpaceIsFree)
+	require.Equal(t, 100, accessBlocks(t, cache, 0, 100, IfSpaceIsFree))
 	cache.Remove(10, 20)
-	accessBlocks(t, cache, 200, 300, IfRoom)
-	require.Equal(t, 20, accessBlocks(t, cache, 200, 300, IfRoom))
-	require.Equal(t, 80, accessBlocks(t, cache, 0, 100, IfRoom))
+	accessBlocks(t, cache, 200, 300, IfSpaceIsFree)
+	require.Equal(t, 20, accessBlocks(t, cache, 200, 300, IfSpaceIsFree))
+	require.Equal(t, 80, accessBlocks(t, cache, 0, 100, IfSpaceIsFree))
 }
 
 func TestPinnedBlockIsNotEvicted(t *testing.T) {

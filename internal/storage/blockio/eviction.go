@@ -61,7 +61,7 @@ func (c *Cache) allocateFrame(priority Priority) Frame {
 			c.touchedCount++
 			return c.touchedCount
 		}
-		if priority != IfRoom {
+		if priority != IfSpaceIsFree {
 			c.evictBlock()
 		}
 	}

@@ -28,8 +28,8 @@ func getPaddingBytes(encoded []byte) int {
 	return (table.MaxPageBytes - len(encoded)) & (pageBytes - 1)
 }
 
-// isWorthPassing is about encoded, the current page of c.
-func (p *passingPolicy) isWorthPassing(c *cursor, encoded []byte) bool {
+// shouldPassPage is about encoded, the current page of c.
+func (p *passingPolicy) shouldPassPage(c *cursor, encoded []byte) bool {
 	if float64(p.paddingBytes+getPaddingBytes(encoded)) > maxPaddingShare*float64(p.outputBytes)+pageBytes {
 		return false
 	}
@@ -70,7 +70,7 @@ func copyRecords(c *cursor, sink recordSink, pacer *pacer) (resumeKey []byte, er
 		if sink.isFull() {
 			return bytes.Clone(key), nil
 		}
-		if encoded := c.GetPage(); encoded != nil && policy.isWorthPassing(c, encoded) {
+		if encoded := c.GetPage(); encoded != nil && policy.shouldPassPage(c, encoded) {
 			if err = sink.addPage(key, encoded); err == nil {
 				err = pacer.reportWork(len(encoded) / 8)
 			}

@@ -47,12 +47,12 @@ type oracle struct {
 	progress
 }
 
-type quietLogger struct{ pebble.Logger }
+type discardLogger struct{ pebble.Logger }
 
-func (quietLogger) Infof(string, ...any) {}
+func (discardLogger) Infof(string, ...any) {}
 
 func newOracle(t *testing.T) *oracle {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, Logger: discardLogger{pebble.DefaultLogger}})
 	require.NoError(t, err)
 	return &oracle{t: t, db: db}
 }

@@ -13,7 +13,7 @@ var ErrCacheFull = errors.New("the cache has no free memory")
 // PreloadIndexes reads the root, the index and the filter into free memory of the cache. It calls
 // reportWork after each block, and stops at an error of that.
 func (f *File) PreloadIndexes(reportWork func(byteCount int) error) error {
-	if !f.store.cache.HasRoom() {
+	if !f.store.cache.HasFreeSpace() {
 		return ErrCacheFull
 	}
 	if err := f.loadRoot(); err != nil {
@@ -55,14 +55,14 @@ func (f *File) PreloadPages(reportWork func(byteCount int) error) error {
 		if encoded, err := pages.Next(); encoded == nil {
 			return err
 		}
-		if err := f.preloadFrame(pages.currentStart, pages.current, blockio.IfRoom, reportWork); err != nil {
+		if err := f.preloadFrame(pages.currentStart, pages.current, blockio.IfSpaceIsFree, reportWork); err != nil {
 			return err
 		}
 	}
 }
 
 func (f *File) preloadFrame(start uint32, data frame, priority blockio.Priority, reportWork func(int) error) error {
-	if !f.store.cache.HasRoom() {
+	if !f.store.cache.HasFreeSpace() {
 		return ErrCacheFull
 	}
 	f.store.cache.Insert(f.getCacheKey(start), data, priority)

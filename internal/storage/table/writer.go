@@ -145,7 +145,7 @@ func (w *Writer) writePage(data frame, firstKey, lastKey []byte, hasDeletions bo
 	if w.options.IsHot {
 		return w.writeFrame(data, flags, blockio.Hot)
 	}
-	return w.writeFrame(data, flags, blockio.IfRoom)
+	return w.writeFrame(data, flags, blockio.IfSpaceIsFree)
 }
 
 func (w *Writer) finishIndexBlock() {

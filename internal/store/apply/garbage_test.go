@@ -101,7 +101,7 @@ func TestSnapshotReplacesGarbage(t *testing.T) {
 	snapshot, err := source.NewSnapshot(1)
 	require.NoError(t, err)
 	defer snapshot.Close()
-	writer, err := target.NewSnapshotWriter(snapshot.State())
+	writer, err := target.NewSnapshotWriter(snapshot.GetState())
 	require.NoError(t, err)
 	for chunk := (&wire.SnapshotChunk{}); !chunk.IsLast; {
 		chunk, err = snapshot.NextChunk(testChunkBytes)

@@ -15,7 +15,7 @@ func TestInstallAppliesLogTailDurably(t *testing.T) {
 	source.writeSequence(6000, false)
 	snapshot := source.takeSnapshot(1)
 	defer snapshot.Close()
-	writer, err := target.NewSnapshotWriter(snapshot.State())
+	writer, err := target.NewSnapshotWriter(snapshot.GetState())
 	require.NoError(t, err)
 	var requests []*wire.Write
 	for isLast := false; !isLast; {
@@ -33,7 +33,7 @@ func TestInstallAppliesLogTailDurably(t *testing.T) {
 		isLast = chunk.IsLast
 	}
 	require.NoError(t, writer.Install(nil))
-	require.True(t, source.states[1].EqualVT(writer.State()))
+	require.True(t, source.states[1].EqualVT(writer.GetState()))
 
 	target = target.openAfterCrash(t)
 	expected, _ := source.computeChecksum(1)

@@ -59,8 +59,8 @@ func (m *StateMachine) openRange(rangeID uint64) (*Reader, *wire.RangeState, err
 	}
 }
 
-// State returns the replica's state in this view.
-func (s *Snapshot) State() *wire.RangeState { return s.state }
+// GetState returns the replica's state in this view.
+func (s *Snapshot) GetState() *wire.RangeState { return s.state }
 
 // NextChunk returns the next part of the keys, followed by the deduplication records. The last
 // chunk has IsLast set. A chunk ends with the page or the blob that reaches targetBytes.

@@ -32,7 +32,7 @@ func (s *testStore) computeChecksum(rangeID uint64) (checksum []byte, keyCount u
 // installSnapshot transfers and closes snapshot.
 func (s *testStore) installSnapshot(snapshot *Snapshot, replaced ...*wire.Descriptor) (chunkCount int) {
 	defer snapshot.Close()
-	writer, err := s.NewSnapshotWriter(snapshot.State())
+	writer, err := s.NewSnapshotWriter(snapshot.GetState())
 	require.NoError(s.t, err)
 	for isLast := false; !isLast; chunkCount++ {
 		chunk, err := snapshot.NextChunk(testChunkBytes)

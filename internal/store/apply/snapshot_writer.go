@@ -42,8 +42,8 @@ func (m *StateMachine) NewSnapshotWriter(state *wire.RangeState) (*SnapshotWrite
 	return &SnapshotWriter{machine: m, state: state, ingestion: m.engine.NewIngestion(GetSpans(d)...), tail: tail}, nil
 }
 
-// State returns the snapshot's state, which Install advances to the end of the log tail.
-func (w *SnapshotWriter) State() *wire.RangeState { return w.state }
+// GetState returns the snapshot's state, which Install advances to the end of the log tail.
+func (w *SnapshotWriter) GetState() *wire.RangeState { return w.state }
 
 // Add validates and stores the next chunk.
 func (w *SnapshotWriter) Add(chunk *wire.SnapshotChunk) error {

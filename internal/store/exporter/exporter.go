@@ -116,8 +116,8 @@ func (e *Exporter) readReplica(export *backup.Export, rangeID uint64) error {
 	}
 	defer snapshot.Close()
 	startKey, _ := backup.DecodeBound(export.Request.StartBound)
-	if d := snapshot.State().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
+	if d := snapshot.GetState().Range; d.FrozenFor != nil || !routing.ContainsKey(d, startKey) {
 		return errRangeChanged
 	}
-	return export.Read(snapshot.GetView(), snapshot.State())
+	return export.Read(snapshot.GetView(), snapshot.GetState())
 }

@@ -66,7 +66,7 @@ func (t *Tracker) updateDegradation() {
 func (t *Tracker) holdsForMajority(isDistant func(p *peer) bool) bool {
 	storeCount, distantCount := 1, 0
 	for _, p := range t.ordered {
-		if p.heartbeat.GetHearsReceiver() {
+		if p.heartbeat.GetHasReceivedHeartbeat() {
 			if storeCount++; p.heartbeat.UnixNanoseconds != 0 && isDistant(p) {
 				distantCount++
 			}

@@ -65,7 +65,7 @@ func (p *peer) reportsWitness(witnessID uint32) bool {
 	return slices.Contains(p.heartbeat.GetReachableWitnessIds(), witnessID)
 }
 
-// getRoundTrip, like getClockOffset, requires a heartbeat with hears_receiver.
+// getRoundTrip, like getClockOffset, requires a heartbeat with has_received_heartbeat.
 func (p *peer) getRoundTrip() time.Duration {
 	return time.Duration(p.heartbeat.ReceiverLagNanoseconds) + p.lag
 }
@@ -82,7 +82,7 @@ func (p *peer) close() {
 
 // checkConnections replaces the connections that do not reach the peer.
 func (p *peer) checkConnections() {
-	if !p.heartbeat.GetHearsReceiver() {
+	if !p.heartbeat.GetHasReceivedHeartbeat() {
 		p.control.conn.Close()
 	} else if p.isLive {
 		p.bulk.sendPing()

@@ -59,7 +59,7 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 	}
 	p.lag = time.Duration(t.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
 	t.LearnRoster(heartbeat.Roster)
-	t.setLive(p, heartbeat.IsHealthy && heartbeat.HearsReceiver && hasSeenBoot)
+	t.setLive(p, heartbeat.IsHealthy && heartbeat.HasReceivedHeartbeat && hasSeenBoot)
 }
 
 // HandleClose suspects the peer whose control connection is the inbound conn, if there is one.

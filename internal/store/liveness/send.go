@@ -80,7 +80,7 @@ func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 		ReceiverBootEpoch: p.bootEpoch, ReceiverDurablePosition: t.GetDurablePosition(p.member.Id),
 		IsHealthy: t.config.IsHealthy(), IsStopping: t.isStopping, IsDegraded: t.degradation.isDegraded(),
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
-		HearsReceiver: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
+		HasReceivedHeartbeat: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell],
 	}
 }

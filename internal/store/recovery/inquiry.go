@@ -129,7 +129,7 @@ func (i *Inquiry) ask(node *wire.Member, isRepeated bool) {
 }
 
 // advance evaluates the answers so far, and then admits the replica or asks further.
-func (i *Inquiry) advance(repeatsQuestions bool) {
+func (i *Inquiry) advance(repeatsRequests bool) {
 	if i.isClosed {
 		return
 	}
@@ -138,10 +138,10 @@ func (i *Inquiry) advance(repeatsQuestions bool) {
 	v := evaluate(answers, c.getStoreState)
 	i.voters, i.veto = v.voters, ""
 	for _, store := range slices.Concat(v.voters, i.contacts) {
-		i.ask(store, repeatsQuestions)
+		i.ask(store, repeatsRequests)
 	}
 	if len(v.timedOut) > 0 {
-		i.veto = i.consultWitnesses(v, routing.Position(answers[0].LastPosition), repeatsQuestions)
+		i.veto = i.consultWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
 	}
 	if !v.fence.IsAdmitted || i.veto != "" || !c.hasAskedWitnesses {
 		return
@@ -157,7 +157,7 @@ func (i *Inquiry) advance(repeatsQuestions bool) {
 // consultWitnesses returns why the timed-out voters of v must not be skipped, or "".
 //
 // Witnesses can only veto. They are never told of some entries, and a restart loses the others.
-func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repeatsQuestions bool) (veto string) {
+func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repeatsRequests bool) (veto string) {
 	var rangeAddresses []string
 	for _, witness := range v.newest.Witnesses {
 		rangeAddresses = append(rangeAddresses, witness.Address)
@@ -168,7 +168,7 @@ func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repe
 	for _, addresses := range [][]string{i.collector.config.GetIdentity().WitnessAddresses, rangeAddresses} {
 		answerCount := 0
 		for _, address := range addresses {
-			i.ask(&wire.Member{Address: address}, repeatsQuestions)
+			i.ask(&wire.Member{Address: address}, repeatsRequests)
 			position, hasAnswered := i.witnessPositions[address]
 			if hasAnswered {
 				answerCount++

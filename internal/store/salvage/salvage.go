@@ -117,12 +117,12 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 		return nil, err
 	}
 	defer snapshot.Close()
-	if isOlder(snapshot.State(), request.Previous) {
+	if isOlder(snapshot.GetState(), request.Previous) {
 		return nil, backup.ErrUnavailable
 	}
 	export := &backup.Export{Request: request, Repository: files, PartBytes: int(d.config.MemoryBytes / 8)}
-	export.Prepare(ctx, snapshot.State())
-	if err := export.Read(snapshot.GetView(), snapshot.State()); errors.Is(err, storage.ErrCorrupt) {
+	export.Prepare(ctx, snapshot.GetState())
+	if err := export.Read(snapshot.GetView(), snapshot.GetState()); errors.Is(err, storage.ErrCorrupt) {
 		d.config.Logger.Warn("a replica is damaged", "range", listed.Id, "error", err)
 		return nil, backup.ErrUnavailable
 	} else if err != nil {

@@ -178,7 +178,7 @@ func (s *Sender) sendOffer(transfer *outgoingTransfer) {
 			s.finishTransfer(transfer, err)
 			return
 		}
-		state := transfer.view.State()
+		state := transfer.view.GetState()
 		transfer.lastIndex = routing.Position(state.AppliedPosition).Index()
 		offer := &wire.OfferSnapshot{ToStoreId: transfer.target.Store.Id, ClusterId: s.loop.GetIdentity().ClusterID, State: state}
 		s.sendRequest(transfer, &wire.StoreRequest{Operation: &wire.StoreRequest_OfferSnapshot{OfferSnapshot: offer}})

@@ -126,7 +126,7 @@ type StoreHeartbeat struct {
 	// The sender's disk is not stalled.
 	IsHealthy bool `protobuf:"varint,3,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	// The sender has recently heard from the receiver.
-	HearsReceiver bool `protobuf:"varint,4,opt,name=hears_receiver,json=hearsReceiver,proto3" json:"hears_receiver,omitempty"`
+	HasReceivedHeartbeat bool `protobuf:"varint,4,opt,name=has_received_heartbeat,json=hasReceivedHeartbeat,proto3" json:"has_received_heartbeat,omitempty"`
 	// Witnesses that answer the sender.
 	ReachableWitnessIds []uint32 `protobuf:"varint,5,rep,packed,name=reachable_witness_ids,json=reachableWitnessIds,proto3" json:"reachable_witness_ids,omitempty"`
 	// The newest roster of the sender's cell.
@@ -138,7 +138,7 @@ type StoreHeartbeat struct {
 	// The sender's wall clock.
 	UnixNanoseconds int64 `protobuf:"varint,9,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
 	// The sender's wall clock when the receiver's last heartbeat arrived, minus the one in that
-	// heartbeat. Meaningful only with hears_receiver.
+	// heartbeat. Meaningful only with has_received_heartbeat.
 	ReceiverLagNanoseconds int64 `protobuf:"zigzag64,10,opt,name=receiver_lag_nanoseconds,json=receiverLagNanoseconds,proto3" json:"receiver_lag_nanoseconds,omitempty"`
 	// The sender's clock is wrong or its network is slow, so other stores should lead.
 	IsDegraded bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
@@ -199,9 +199,9 @@ func (x *StoreHeartbeat) GetIsHealthy() bool {
 	return false
 }
 
-func (x *StoreHeartbeat) GetHearsReceiver() bool {
+func (x *StoreHeartbeat) GetHasReceivedHeartbeat() bool {
 	if x != nil {
-		return x.HearsReceiver
+		return x.HasReceivedHeartbeat
 	}
 	return false
 }
@@ -1691,13 +1691,13 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xbb\x04\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xca\x04\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
 	"\n" +
-	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x12%\n" +
-	"\x0ehears_receiver\x18\x04 \x01(\bR\rhearsReceiver\x122\n" +
+	"is_healthy\x18\x03 \x01(\bR\tisHealthy\x124\n" +
+	"\x16has_received_heartbeat\x18\x04 \x01(\bR\x14hasReceivedHeartbeat\x122\n" +
 	"\x15reachable_witness_ids\x18\x05 \x03(\rR\x13reachableWitnessIds\x12.\n" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12\x1f\n" +
 	"\vis_stopping\x18\a \x01(\bR\n" +

@@ -60,7 +60,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.ReceiverBootEpoch = m.ReceiverBootEpoch
 	r.ReceiverDurablePosition = m.ReceiverDurablePosition.CloneVT()
 	r.IsHealthy = m.IsHealthy
-	r.HearsReceiver = m.HearsReceiver
+	r.HasReceivedHeartbeat = m.HasReceivedHeartbeat
 	r.Roster = m.Roster.CloneVT()
 	r.IsStopping = m.IsStopping
 	r.SharesRange = m.SharesRange
@@ -729,7 +729,7 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	if this.IsHealthy != that.IsHealthy {
 		return false
 	}
-	if this.HearsReceiver != that.HearsReceiver {
+	if this.HasReceivedHeartbeat != that.HasReceivedHeartbeat {
 		return false
 	}
 	if len(this.ReachableWitnessIds) != len(that.ReachableWitnessIds) {
@@ -2047,9 +2047,9 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.HearsReceiver {
+	if m.HasReceivedHeartbeat {
 		i--
-		if m.HearsReceiver {
+		if m.HasReceivedHeartbeat {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -3601,7 +3601,7 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.IsHealthy {
 		n += 2
 	}
-	if m.HearsReceiver {
+	if m.HasReceivedHeartbeat {
 		n += 2
 	}
 	if len(m.ReachableWitnessIds) > 0 {
@@ -4618,7 +4618,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			m.IsHealthy = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HearsReceiver", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReceivedHeartbeat", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4635,7 +4635,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HearsReceiver = bool(v != 0)
+			m.HasReceivedHeartbeat = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint32
@@ -8204,7 +8204,7 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsHealthy = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HearsReceiver", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReceivedHeartbeat", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -8221,7 +8221,7 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HearsReceiver = bool(v != 0)
+			m.HasReceivedHeartbeat = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint32
