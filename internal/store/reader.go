@@ -19,10 +19,10 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
-	// A job is the share of one worker, which starts all its disk reads and then waits for them. A worker gets at most
-	// one job per iteration of the loop, so jobs grow with the backlog: with a fixed size, a busy loop
-	// would cap the read rate while CPUs are idle.
-	minReadJobCost = 4
+	// A job is the share of one worker. Waking that, and a submission to the disk, each cost as much as
+	// ten lookups, so the reads of an iteration share a job. Jobs grow with the backlog: with a fixed
+	// size, a busy loop would cap the read rate while CPUs are idle.
+	minReadJobCost = 64
 	// typicalItemBytes sizes the buffer of a page.
 	typicalItemBytes = 128
 	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
@@ -48,8 +48,6 @@ type readState struct {
 	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
 	response wire.ReadResponse
 	rangeEnd []byte
-	// knownCount is the number of leading keys that the loop has read.
-	knownCount int
 	// pageBuffer is memory for the items of a scan.
 	pageBuffer []byte
 	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
@@ -72,9 +70,8 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
-	// loopReads has the point reads of this iteration, and loopLookups their keys.
-	loopReads   []*read
-	loopLookups []storage.Lookup
+	// loopBatch has the point reads of this iteration.
+	loopBatch lookupBatch
 	// response and responseBody are memory for reply.
 	response     wire.Message
 	responseBody wire.Message_ReadResponse
@@ -184,13 +181,10 @@ func (r *reader) tryStart(item *read) bool {
 		} else if replica.leader != nil {
 			prefetch.ForWrite(&replica.leader.load)
 		}
-		if request.Scan != nil || len(r.loopLookups)+len(request.Keys) > maxLoopReads {
+		if request.Scan != nil || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads {
 			r.admit(item)
 		} else {
-			r.loopReads = append(r.loopReads, item)
-			for _, key := range request.Keys {
-				r.loopLookups = append(r.loopLookups, storage.Lookup{Key: key})
-			}
+			r.loopBatch.addRead(item)
 		}
 		r.trigger.Schedule()
 	}
@@ -200,23 +194,14 @@ func (r *reader) tryStart(item *read) bool {
 // runLoopReads answers the point reads of this iteration that do not need the disk, and queues the
 // others. A lookup costs less than handing it to a worker, and its reply leaves an iteration sooner.
 func (r *reader) runLoopReads() {
-	if !r.workers.IsHalted() {
-		r.engine.TryGet(r.loopLookups, nil)
+	defer r.loopBatch.reset()
+	if len(r.loopBatch.reads) == 0 || r.workers.IsHalted() {
+		return
 	}
-	keyIndex := 0
-	for _, item := range r.loopReads {
-		if r.workers.IsHalted() {
-			break
-		}
-		values := item.memory.values
-		for _, lookup := range r.loopLookups[keyIndex:][:len(item.request.Keys)] {
-			if !lookup.IsDone {
-				break
-			}
-			values = append(values, lookup.Value)
-		}
-		keyIndex += len(item.request.Keys)
-		if item.response.Values, item.knownCount = values, len(values); item.knownCount < len(item.request.Keys) {
+	r.loopBatch.readCached(r.engine)
+	for _, item := range r.loopBatch.reads {
+		if slices.ContainsFunc(item.memory.lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone }) {
+			item.copyValues()
 			r.admit(item)
 			continue
 		}
@@ -226,9 +211,6 @@ func (r *reader) runLoopReads() {
 		r.finish(item, nil)
 		item.recycle()
 	}
-	clear(r.loopReads)
-	clear(r.loopLookups)
-	r.loopReads, r.loopLookups = r.loopReads[:0], r.loopLookups[:0]
 }
 
 func (r *reader) admit(item *read) {
@@ -241,7 +223,7 @@ func (r *reader) admit(item *read) {
 			item.cost += item.unitCost
 			r.load.recordRead(item.replica.leader, key, 1)
 		} else {
-			item.response.ShedIndexes = append(item.response.ShedIndexes, uint32(index))
+			item.shedKey(index)
 		}
 	}
 	if item.cost == 0 {
@@ -264,13 +246,10 @@ func (i *read) forEachAdmitted(visit func(index int)) {
 	}
 }
 
-// forEachPending calls visit with the index of each admitted key that the loop has not read.
-func (i *read) forEachPending(visit func(index int)) {
-	i.forEachAdmitted(func(index int) {
-		if index >= i.knownCount {
-			visit(index)
-		}
-	})
+func (i *read) shedKey(index int) {
+	if i.response.ShedIndexes = append(i.response.ShedIndexes, uint32(index)); i.request.Scan == nil {
+		i.memory.lookups[index].IsDone = true
+	}
 }
 
 func (r *reader) startJobs() {
@@ -283,14 +262,14 @@ func (r *reader) startJobs() {
 		}
 		// A scan takes as long as dozens of lookups, so the two never share a job.
 		isScan, cost := r.queue[firstIndex].request.Scan != nil, 0
-		var job []*read
+		job := readJobPool.Get().(*readJob)
 		r.queue = slices.DeleteFunc(r.queue, func(item *read) bool {
 			isTaken := cost < jobCost && (item.request.Scan != nil) == isScan && r.canStart(item)
 			if isTaken && isScan {
 				r.scans.acquire()
 			}
 			if isTaken {
-				job, cost = append(job, item), cost+item.cost
+				job.items, cost = append(job.items, item), cost+item.cost
 			}
 			return isTaken
 		})
@@ -303,61 +282,32 @@ func (r *reader) canStart(item *read) bool {
 	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.loop.Now()
 }
 
-func (r *reader) startJob(job []*read) {
+func (r *reader) startJob(job *readJob) {
 	r.jobCount++
 	now := r.loop.Now()
-	for _, item := range job {
+	for _, item := range job.items {
 		if scan := item.request.Scan; scan != nil {
 			byteCount := int(min(scan.MaxItems, keys.MaxListKeys)) * typicalItemBytes
 			item.pageBuffer = slices.Grow(r.loop.TakeBuffer(byteCount), byteCount)
 		}
 	}
 	r.workers.Run(func() error {
-		var lookups []*read
-		for _, item := range job {
-			switch {
-			case item.call.Deadline <= now:
-				item.err = errReadExpired
-			case item.request.Scan != nil:
-				item.response.Page, item.err = r.machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, r.pageCache)
-			default:
-				lookups = append(lookups, item)
-			}
-		}
-		readPendingKeys(r.engine, lookups)
+		job.run(r.machine, r.engine, r.pageCache, now)
 		return nil
 	}, func(err error) {
 		r.jobCount--
-		for _, item := range job {
+		for _, item := range job.items {
 			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
 			if r.finish(item, err); item.request.Scan != nil {
 				r.scans.release()
 			}
+			item.recycle()
 		}
+		job.recycle()
 		if len(r.queue) > 0 {
 			r.trigger.Schedule()
 		}
 	})
-}
-
-var errReadExpired = errors.New("the deadline passed in the queue")
-
-// readPendingKeys reads the keys of items in one batch. An error fails only the items that it concerns.
-func readPendingKeys(engine storage.Engine, items []*read) {
-	var lookups []storage.Lookup
-	for _, item := range items {
-		item.forEachPending(func(index int) { lookups = append(lookups, storage.Lookup{Key: item.request.Keys[index]}) })
-	}
-	_, batchErr := engine.Get(lookups, nil)
-	for _, item := range items {
-		item.response.Values = append(item.response.Values, make([][]byte, len(item.request.Keys)-item.knownCount)...)
-		item.forEachPending(func(index int) {
-			if batchErr != nil && item.err == nil {
-				_, item.err = engine.Get(lookups[:1], nil)
-			}
-			item.response.Values[index], lookups = lookups[0].Value, lookups[1:]
-		})
-	}
 }
 
 func (r *reader) finish(item *read, jobErr error) {
@@ -378,6 +328,10 @@ func (r *reader) finish(item *read, jobErr error) {
 
 func (r *reader) reply(item *read) {
 	r.metrics.reads.Add(float64(len(item.request.Accounts) - len(item.response.ShedIndexes)))
+	item.response.Values = item.memory.values
+	for _, lookup := range item.memory.lookups {
+		item.response.Values = append(item.response.Values, lookup.Value)
+	}
 	r.responseBody.ReadResponse, r.response.Body = &item.response, &r.responseBody
 	item.call.Reply(&r.response)
 	if page := item.response.Page; page != nil {

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+)
+
+// maxPooledValueBytes holds a full batch of typical objects.
+const maxPooledValueBytes = 64 << 10
+
+var errReadExpired = errors.New("the deadline passed in the queue")
+
+// readJob is the reads that one worker performs together.
+type readJob struct {
+	items []*read
+	lookupBatch
+}
+
+var readJobPool = sync.Pool{New: func() any { return &readJob{} }}
+
+func (j *readJob) run(machine *apply.StateMachine, engine storage.Engine, pageCache *listing.PageCache, now time.Duration) {
+	for _, item := range j.items {
+		switch {
+		case item.call.Deadline <= now:
+			item.err = errReadExpired
+		case item.request.Scan != nil:
+			item.response.Page, item.err = machine.Scan(item.request.Scan, item.rangeEnd, item.pageBuffer, pageCache)
+		default:
+			j.addRead(item)
+		}
+	}
+	if len(j.reads) > 0 {
+		j.readAll(engine)
+	}
+}
+
+func (j *readJob) recycle() {
+	clear(j.items)
+	j.items = j.items[:0]
+	j.reset()
+	readJobPool.Put(j)
+}
+
+// lookupBatch joins the keys of point reads, so that their CPU cache misses and disk reads overlap. The
+// values are valid until reset.
+type lookupBatch struct {
+	reads   []*read
+	lookups []storage.Lookup
+	values  []byte
+}
+
+func (b *lookupBatch) addRead(item *read) {
+	b.reads, b.lookups = append(b.reads, item), append(b.lookups, item.memory.lookups...)
+}
+
+// readCached completes the lookups that do not need the disk.
+func (b *lookupBatch) readCached(engine storage.Engine) {
+	b.values = engine.TryGet(b.lookups, b.values)
+	b.returnLookups()
+}
+
+// readAll completes all lookups. An error fails only the reads that it concerns.
+func (b *lookupBatch) readAll(engine storage.Engine) {
+	var err error
+	b.values, err = engine.Get(b.lookups, b.values)
+	if b.returnLookups(); err != nil {
+		for _, item := range b.reads {
+			_, item.err = engine.Get(item.memory.lookups, nil)
+		}
+	}
+}
+
+func (b *lookupBatch) returnLookups() {
+	lookups := b.lookups
+	for _, item := range b.reads {
+		lookups = lookups[copy(item.memory.lookups, lookups):]
+	}
+}
+
+func (b *lookupBatch) reset() {
+	clear(b.reads)
+	clear(b.lookups)
+	if b.reads, b.lookups, b.values = b.reads[:0], b.lookups[:0], b.values[:0]; cap(b.values) > maxPooledValueBytes {
+		b.values = nil
+	}
+}
