@@ -109,5 +109,6 @@ aws --endpoint-url "$second_url" s3 cp --only-show-errors --recursive --exclude 
 rclone check --download --include '* 0.bin' tree first:by-rclone
 rclone purge first:by-aws
 rclone purge second:by-rclone
+for _ in {1..60}; do (($(count_blobs) == 0)) || sleep 1; done # The collectors run in the background.
 (($(count_blobs) == 0))
 echo "passed: no difference, and no bytes are left after deleting both buckets"

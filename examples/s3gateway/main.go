@@ -12,7 +12,9 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
@@ -31,7 +33,7 @@ type options struct {
 	zephyr    client.Config
 	gateway   gateway.Config
 	directory string
-	isSweep   bool
+	retention time.Duration
 }
 
 func main() {
@@ -53,7 +55,7 @@ func parseOptions() (options, error) {
 	flag.StringVar(&parsed.directory, "dir", "", "`DIR` for object bytes, shared by all gateways of the cluster (required)")
 	flag.StringVar(&parsed.gateway.Address, "listen", "127.0.0.1:9000", "`HOST:PORT` for S3 requests, in plain HTTP")
 	flag.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
-	flag.BoolVar(&parsed.isSweep, "sweep", false, "free the unreferenced bytes that are older than an hour, and exit")
+	flag.DurationVar(&parsed.retention, "retention", 0, "keep the bytes of replaced and deleted objects this long; exceed the retention of Zephyr's backups")
 	flag.Parse()
 	parsed.zephyr.Endpoints = strings.Split(*endpoints, ",")
 	parsed.gateway.AccessKey, parsed.gateway.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
@@ -63,7 +65,9 @@ func parseOptions() (options, error) {
 		return parsed, fmt.Errorf("unexpected argument %q", flag.Arg(0))
 	case parsed.directory == "":
 		return parsed, errors.New("--dir is required")
-	case !parsed.isSweep && (parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == ""):
+	case parsed.retention < 0:
+		return parsed, fmt.Errorf("--retention is %v; it must not be negative", parsed.retention)
+	case parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == "":
 		return parsed, fmt.Errorf("set %s and %s to the credentials that S3 clients must use", accessKeyVariable, secretKeyVariable)
 	}
 	return parsed, nil
@@ -84,13 +88,13 @@ func run(options options) error {
 	if err != nil {
 		return err
 	}
-	if options.isSweep {
-		removedCount, err := objects.Sweep(ctx)
-		fmt.Printf("removed %d files\n", removedCount)
-		return err
-	}
+	var collector sync.WaitGroup
+	collector.Go(func() { objects.RunCollector(ctx, options.retention) })
 	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
-	return gateway.Serve(ctx, objects, options.gateway)
+	err = gateway.Serve(ctx, objects, options.gateway)
+	stop()
+	collector.Wait()
+	return err
 }
 
 // reloadCertificates reads the client certificate again after each signal.

@@ -11,15 +11,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
-	"time"
 )
 
 const (
 	// subdirectoryCount is the fan-out: a blob is in the subdirectory named by its first byte.
 	subdirectoryCount = 256
 	ownerFileName     = "OWNER"
-	partialSuffix     = ".partial"
 )
 
 // ID names a blob.
@@ -33,13 +30,13 @@ func ParseID(encoded []byte) (ID, error) {
 	return ID(encoded), nil
 }
 
-// Blob describes a durable blob.
-type Blob struct {
-	ID   ID
-	Size int64
-	// WrittenAt is the modification time of the blob's file.
-	WrittenAt time.Time
+// NewID returns a random ID.
+func NewID() (id ID) {
+	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
+	return id
 }
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // Store is a directory of blobs. It is safe for concurrent use.
 type Store struct {
@@ -73,28 +70,18 @@ func Open(directory, owner string) (*Store, error) {
 	return &Store{directory: directory}, nil
 }
 
-// Write stores content up to its EOF. The blob and its directory entry are fsynced on return.
-func (s *Store) Write(content io.Reader) (Blob, error) {
-	var blob Blob
-	_, _ = rand.Read(blob.ID[:]) // crypto/rand.Read never fails.
-	path := s.getPath(blob.ID)
-	partialPath := path + partialSuffix
-	file, err := os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+// Write stores content up to its EOF. The blob and its directory entry are fsynced on return. After an
+// error, a part of the blob may exist.
+func (s *Store) Write(id ID, content io.Reader) (size int64, err error) {
+	path := s.getPath(id)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
 	if err != nil {
-		return Blob{}, err
+		return 0, err
 	}
-	if blob.Size, err = io.Copy(file, content); err == nil {
-		blob.WrittenAt = time.Now()
-		err = errors.Join(os.Chtimes(partialPath, time.Time{}, blob.WrittenAt), file.Sync())
+	if size, err = io.Copy(file, content); err == nil {
+		err = errors.Join(file.Sync(), syncDirectory(filepath.Dir(path)))
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return Blob{}, errors.Join(err, removeFile(partialPath))
-	}
-	// The rename fails if a sweep has removed the file during a stalled upload.
-	if err := os.Rename(partialPath, path); err != nil {
-		return Blob{}, err
-	}
-	return blob, syncDirectory(filepath.Dir(path))
+	return size, errors.Join(err, file.Close())
 }
 
 // OpenBlob opens a blob for reading. The file stays readable if the blob is removed afterwards.
@@ -102,53 +89,27 @@ func (s *Store) OpenBlob(id ID) (*os.File, error) {
 	return os.Open(s.getPath(id))
 }
 
-// Remove deletes a blob. A missing blob is a success.
-func (s *Store) Remove(id ID) error {
-	return removeFile(s.getPath(id))
-}
-
-// Sweep removes the unfinished files and the blobs outside referenced that were last written
-// before cutoff. It returns the number of removed files.
-func (s *Store) Sweep(cutoff time.Time, referenced map[ID]bool) (removedCount int, err error) {
-	// The trailing separator makes WalkDir follow a root that is a symbolic link.
-	err = filepath.WalkDir(s.directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
+// Remove durably deletes blobs. A missing blob is a success.
+func (s *Store) Remove(ids ...ID) error {
+	directories := map[string]bool{}
+	for _, id := range ids {
+		path := s.getPath(id)
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		name, isPartial := strings.CutSuffix(entry.Name(), partialSuffix)
-		id, isBlob := parseFileName(name)
-		if !isBlob || referenced[id] && !isPartial {
-			return nil
-		}
-		info, err := entry.Info()
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
-		if err != nil || !info.ModTime().Before(cutoff) {
+		directories[filepath.Dir(path)] = true
+	}
+	for directory := range directories {
+		if err := syncDirectory(directory); err != nil {
 			return err
 		}
-		removedCount++
-		return removeFile(path)
-	})
-	return removedCount, err
+	}
+	return nil
 }
 
 func (s *Store) getPath(id ID) string {
-	name := hex.EncodeToString(id[:])
+	name := id.String()
 	return filepath.Join(s.directory, name[:2], name)
-}
-
-func parseFileName(name string) (id ID, isBlob bool) {
-	encoded, decodeErr := hex.DecodeString(name)
-	id, parseErr := ParseID(encoded)
-	return id, decodeErr == nil && parseErr == nil
-}
-
-func removeFile(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 func syncDirectory(path string) error {

@@ -2,12 +2,10 @@ package blobstore
 
 import (
 	"io"
-	"io/fs"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,30 +20,14 @@ func TestOpenRefusesAnotherOwner(t *testing.T) {
 	require.ErrorContains(t, err, "another cluster")
 }
 
-func TestFailedWriteLeavesNoFile(t *testing.T) {
+func TestRemoveDeletesFailedWriteAndIgnoresMissingBlob(t *testing.T) {
 	store, err := Open(t.TempDir(), "owner")
 	require.NoError(t, err)
-	_, err = store.Write(io.MultiReader(strings.NewReader("start"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+	id := NewID()
+	_, err = store.Write(id, io.MultiReader(strings.NewReader("start"), iotest.ErrReader(io.ErrUnexpectedEOF)))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.NoError(t, store.Remove(NewID(), id))
 	paths, err := filepath.Glob(filepath.Join(store.directory, "*", "*"))
 	require.NoError(t, err)
 	require.Empty(t, paths)
-}
-
-func TestSweptUploadFails(t *testing.T) {
-	store, err := Open(t.TempDir(), "owner")
-	require.NoError(t, err)
-	reader, writer := io.Pipe()
-	result := make(chan error)
-	go func() {
-		_, err := store.Write(reader)
-		result <- err
-	}()
-	_, err = io.WriteString(writer, "start")
-	require.NoError(t, err)
-	removedCount, err := store.Sweep(time.Now().Add(time.Hour), nil)
-	require.NoError(t, err)
-	require.Equal(t, 1, removedCount)
-	require.NoError(t, writer.Close())
-	require.ErrorIs(t, <-result, fs.ErrNotExist)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"regexp"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -14,6 +15,12 @@ const (
 	createdAtField  = "created-at"
 	isDeletingField = "is-deleting"
 )
+
+// The Zephyr buckets of the uploads and the parts have the name of that of the objects, and a suffix.
+const uploadsSuffix, partsSuffix = "_uploads", "_parts"
+
+// namespacePattern matches all three names. CreateBucket chooses the random part.
+var namespacePattern = regexp.MustCompile(`^(([^_]+)_[A-Z2-7]{12})(|` + uploadsSuffix + `|` + partsSuffix + `)$`)
 
 // Bucket is one incarnation of an S3 bucket.
 type Bucket struct {
@@ -102,10 +109,15 @@ func (b *Bucket) tryDelete(ctx context.Context) error {
 		return ErrBucketNotEmpty
 	}
 	if _, err = b.catalog.metadata.Delete(ctx, client.DeleteRequest{
-		Bucket: bucketsNamespace, Key: b.GetName(), IfVersion: &markedVersion,
+		Bucket: bucketsNamespace, Key: b.GetName(), IfVersion: &markedVersion, EnqueuePrevious: true,
 	}); err != nil {
 		return err
 	}
+	return b.abortUploads(ctx)
+}
+
+// abortUploads follows the deletion of the bucket.
+func (b *Bucket) abortUploads(ctx context.Context) error {
 	return errors.Join(b.getUploads().removeAll(ctx, ""), b.getParts().removeAll(ctx, ""))
 }
 
@@ -145,9 +157,19 @@ func (b *Bucket) setDeletionMark(ctx context.Context, isDeleting bool) (version 
 }
 
 func (b *Bucket) getObjects() keyspace { return b.getKeyspace("") }
-func (b *Bucket) getUploads() keyspace { return b.getKeyspace("_uploads") }
-func (b *Bucket) getParts() keyspace   { return b.getKeyspace("_parts") }
+func (b *Bucket) getUploads() keyspace { return b.getKeyspace(uploadsSuffix) }
+func (b *Bucket) getParts() keyspace   { return b.getKeyspace(partsSuffix) }
 
 func (b *Bucket) getKeyspace(suffix string) keyspace {
 	return keyspace{catalog: b.catalog, namespace: string(b.record.Location) + suffix, account: b.GetName()}
+}
+
+// parseNamespace is the inverse of getKeyspace. The bucket may have been deleted. It is nil if namespace
+// belongs to no S3 bucket.
+func (c *Catalog) parseNamespace(namespace string) (_ *Bucket, suffix string) {
+	match := namespacePattern.FindStringSubmatch(namespace)
+	if match == nil {
+		return nil, ""
+	}
+	return &Bucket{catalog: c, record: client.Object{Key: match[2], Location: []byte(match[1])}}, match[3]
 }

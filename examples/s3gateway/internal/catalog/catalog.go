@@ -4,9 +4,11 @@
 // Three rules keep every record's bytes readable without a lock:
 //
 //  1. A blob is fsynced before the write of the one record that ever refers to it.
-//  2. A blob is removed only on proof that no record refers to it: Zephyr returned its record as
-//     replaced or deleted, or refused the write. After an unknown outcome it is left for Sweep.
+//  2. A blob is removed only on proof that no record refers to it: its record is in Zephyr's garbage
+//     queue, or Zephyr refused the write.
 //  3. A reader that finds a blob removed reads the record again, and gets a later version.
+//
+// No crash leaks a blob, because an intent, a record or an entry of the garbage queue always names it.
 package catalog
 
 import (
@@ -15,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"log/slog"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -26,7 +27,11 @@ import (
 const (
 	settingsNamespace = "_s3gateway_settings"
 	bucketsNamespace  = "_s3gateway_buckets"
+	intentsNamespace  = "_s3gateway_intents"
 )
+
+// collectorAccount keeps the collector out of the fair queues of the S3 buckets.
+const collectorAccount = "_s3gateway_collector"
 
 // metadataTimeout limits the Zephyr calls of one operation. It outlasts a failover.
 const metadataTimeout = 20 * time.Second
@@ -46,6 +51,8 @@ type Metadata interface {
 	Delete(context.Context, client.DeleteRequest) (*client.DeleteResult, error)
 	List(context.Context, client.ListRequest) (*client.ListPage, error)
 	ListAll(context.Context, client.ListRequest) iter.Seq2[client.ListItem, error]
+	ListGarbage(context.Context, client.ListGarbageRequest) (*client.GarbagePage, error)
+	AckGarbage(context.Context, client.AckGarbageRequest) error
 }
 
 // Catalog is the set of all buckets. It is safe for concurrent use.
@@ -55,7 +62,7 @@ type Catalog struct {
 }
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used
-// with another cluster, where Sweep would find no blob referenced.
+// with another cluster.
 func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
 	const ownerKey = "owner"
 	_, err := metadata.Put(ctx, client.PutRequest{
@@ -79,15 +86,4 @@ func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, e
 // its outcome unknown.
 func withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), metadataTimeout)
-}
-
-// removeBlob frees the blob at location. A failure only leaves work for Sweep.
-func (c *Catalog) removeBlob(location []byte) {
-	id, err := blobstore.ParseID(location)
-	if err == nil {
-		err = c.blobs.Remove(id)
-	}
-	if err != nil {
-		slog.Warn("could not remove a blob", "error", err)
-	}
 }

@@ -42,7 +42,7 @@ type claim struct {
 func (u *Upload) executeClaim(ctx context.Context) error {
 	objects := u.bucket.getObjects()
 	request := client.PutRequest{
-		Bucket: objects.namespace, Key: u.Key, Account: objects.account, ReturnPrevious: true,
+		Bucket: objects.namespace, Key: u.Key, Account: objects.account, EnqueuePrevious: true,
 		Size: u.Claim.Size, Location: u.Claim.Location, Checksum: []byte(u.Claim.ETag), UserMetadata: u.attributes,
 		IfAbsent:  u.Claim.IsConditional && u.Claim.ReplacedVersion == 0,
 		RequestID: u.Claim.RequestID, FirstSentAt: u.Claim.FirstSentAt,
@@ -50,14 +50,13 @@ func (u *Upload) executeClaim(ctx context.Context) error {
 	if u.Claim.IsConditional && !request.IfAbsent {
 		request.IfVersion = &u.Claim.ReplacedVersion
 	}
-	result, err := u.bucket.catalog.metadata.Put(ctx, request)
+	_, err := u.bucket.catalog.metadata.Put(ctx, request)
 	if errors.Is(err, client.ErrFailedPrecondition) {
 		return cmp.Or(u.releaseClaim(ctx), err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errClaimUnresolved, err)
 	}
-	objects.freeRecord(result.Previous)
 	return u.finishClaim(ctx)
 }
 

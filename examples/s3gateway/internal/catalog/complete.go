@@ -40,7 +40,7 @@ func (u *Upload) Complete(ctx context.Context, completion Completion) error {
 		defer close(isCopied)
 		writer.CloseWithError(u.copyParts(ctx, writer, completion))
 	}()
-	blob, request, err := u.bucket.getObjects().writeBlob(u.Key, Content{Body: reader, ETag: completion.ETag})
+	pending, request, err := u.bucket.getObjects().writeBlob(ctx, u.Key, Content{Body: reader, ETag: completion.ETag, uploadID: u.ID})
 	_ = reader.Close() // Closing a pipe never fails.
 	<-isCopied
 	if err != nil {
@@ -53,8 +53,8 @@ func (u *Upload) Complete(ctx context.Context, completion Completion) error {
 	for {
 		current, replacedVersion, err := u.validateCompletion(ctx, completion)
 		firstSentAt := time.Now()
-		if err = cmp.Or(err, validateCommitDelay(blob, firstSentAt)); err != nil {
-			u.bucket.catalog.removeBlob(request.Location)
+		if err = cmp.Or(err, pending.validateCommitDelay(firstSentAt)); err != nil {
+			pending.abandon(ctx)
 			return err
 		}
 		err = current.writeRecord(ctx, &claim{
@@ -63,10 +63,13 @@ func (u *Upload) Complete(ctx context.Context, completion Completion) error {
 			RequestID: rand.Text(), FirstSentAt: firstSentAt,
 		})
 		if isRefusal(err) {
-			u.bucket.catalog.removeBlob(request.Location)
+			pending.abandon(ctx)
 		}
 		if err == nil {
 			err = current.executeClaim(ctx)
+		}
+		if err == nil {
+			pending.finish(ctx)
 		}
 		if !errors.Is(err, client.ErrFailedPrecondition) {
 			return err

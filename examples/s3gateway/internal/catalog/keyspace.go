@@ -15,10 +15,6 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-// maxCommitDelay is the greatest age of a blob when the write of its record is first sent. Zephyr
-// applies no write more than 30 s after that, which Sweep relies on.
-const maxCommitDelay = 10 * time.Minute
-
 // Condition returns an error if a write must not replace current, which is nil for a missing key.
 // It is evaluated again if the key changes before the write. A nil Condition always holds.
 type Condition func(current *client.Object) error
@@ -30,6 +26,8 @@ type Content struct {
 	ETag string
 	// Attributes become the record's UserMetadata.
 	Attributes map[string]string
+	// uploadID is set if the object completes a multipart upload.
+	uploadID string
 }
 
 // keyspace is one Zephyr bucket. In a record that has bytes, Location is the ID of the blob.
@@ -69,22 +67,21 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 }
 
 // writeBlob stores the bytes of content, and returns the request that makes key refer to them.
-func (k keyspace) writeBlob(key string, content Content) (blobstore.Blob, client.PutRequest, error) {
+func (k keyspace) writeBlob(ctx context.Context, key string, content Content) (intent, client.PutRequest, error) {
+	pending, err := k.createIntent(ctx, key, content.uploadID)
+	if err != nil {
+		return intent{}, client.PutRequest{}, err
+	}
 	digest := md5.New()
-	blob, err := k.catalog.blobs.Write(io.TeeReader(content.Body, digest))
-	return blob, client.PutRequest{
-		Bucket: k.namespace, Key: key, Account: k.account, ReturnPrevious: true,
-		Size: uint64(blob.Size), Location: blob.ID[:], UserMetadata: content.Attributes,
+	size, err := k.catalog.blobs.Write(pending.blobID, io.TeeReader(content.Body, digest))
+	if err != nil {
+		pending.abandon(ctx)
+	}
+	return pending, client.PutRequest{
+		Bucket: k.namespace, Key: key, Account: k.account, EnqueuePrevious: true,
+		Size: uint64(size), Location: pending.blobID[:], UserMetadata: content.Attributes,
 		Checksum: []byte(cmp.Or(content.ETag, fmt.Sprintf(`"%x"`, digest.Sum(nil)))),
 	}, err
-}
-
-// validateCommitDelay fails if blob is too old for a write that is first sent at firstSentAt.
-func validateCommitDelay(blob blobstore.Blob, firstSentAt time.Time) error {
-	if age := firstSentAt.Round(0).Sub(blob.WrittenAt); age > maxCommitDelay {
-		return fmt.Errorf("the blob is %v old, the limit is %v: %w", age, maxCommitDelay, client.ErrDeadlineExceeded)
-	}
-	return nil
 }
 
 // isRefusal reports whether err proves that a write was not applied, whatever its condition.
@@ -92,9 +89,10 @@ func isRefusal(err error) bool {
 	return errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrResourceExhausted)
 }
 
-// put stores content under key, and frees the bytes that it replaces.
-func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
-	blob, request, err := k.writeBlob(key, content)
+// put stores content under key. It then calls confirm, which deletes the record again if its bucket or
+// upload is gone.
+func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition, confirm func() error) (*client.Object, error) {
+	pending, request, err := k.writeBlob(ctx, key, content)
 	if err != nil {
 		return nil, err
 	}
@@ -104,26 +102,28 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 		request.IfVersion, err = k.evaluateCondition(ctx, key, condition)
 		request.IfAbsent = condition != nil && request.IfVersion == nil
 		request.FirstSentAt = time.Now()
-		if err = cmp.Or(err, validateCommitDelay(blob, request.FirstSentAt)); err != nil {
-			k.catalog.removeBlob(request.Location)
+		if err = cmp.Or(err, pending.validateCommitDelay(request.FirstSentAt)); err != nil {
+			pending.abandon(ctx)
 			return nil, err
 		}
 		result, err := k.catalog.metadata.Put(ctx, request)
 		switch {
 		case err == nil:
-			k.freeRecord(result.Previous)
-			return &result.Object, nil
+			if err = confirm(); err == nil {
+				pending.finish(ctx)
+			}
+			return &result.Object, err
 		case errors.Is(err, client.ErrFailedPrecondition):
 			continue
 		case isRefusal(err):
-			k.catalog.removeBlob(request.Location)
+			pending.abandon(ctx)
 		}
-		// After any other error the record may exist, so the blob stays.
+		// After any other error the record may exist, so the blob and its intent stay.
 		return nil, err
 	}
 }
 
-// remove deletes key and frees its bytes.
+// remove deletes key, and leaves its bytes to the collector.
 func (k keyspace) remove(ctx context.Context, key string, condition Condition) error {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
@@ -132,12 +132,9 @@ func (k keyspace) remove(ctx context.Context, key string, condition Condition) e
 		if err != nil || condition != nil && version == nil {
 			return err
 		}
-		result, err := k.catalog.metadata.Delete(ctx, client.DeleteRequest{
-			Bucket: k.namespace, Key: key, Account: k.account, IfVersion: version, ReturnPrevious: true,
+		_, err = k.catalog.metadata.Delete(ctx, client.DeleteRequest{
+			Bucket: k.namespace, Key: key, Account: k.account, IfVersion: version, EnqueuePrevious: true,
 		})
-		if err == nil {
-			k.freeRecord(result.Previous)
-		}
 		if !errors.Is(err, client.ErrFailedPrecondition) {
 			return err
 		}
@@ -178,11 +175,4 @@ func (k keyspace) evaluateCondition(ctx context.Context, key string, condition C
 		return nil, err
 	}
 	return &current.Version, condition(current)
-}
-
-// freeRecord frees the bytes, if any, of a record that no longer exists. record may be nil.
-func (k keyspace) freeRecord(record *client.Object) {
-	if record != nil && len(record.Location) > 0 {
-		k.catalog.removeBlob(record.Location)
-	}
 }

@@ -37,11 +37,7 @@ func (b *Bucket) OpenObject(ctx context.Context, key string) (*client.Object, *o
 
 // PutObject creates or replaces key, if condition holds.
 func (b *Bucket) PutObject(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
-	record, err := b.getObjects().put(ctx, key, content, condition)
-	if err != nil {
-		return nil, err
-	}
-	return record, b.confirmObject(ctx, key)
+	return b.getObjects().put(ctx, key, content, condition, func() error { return b.confirmObject(ctx, key) })
 }
 
 // confirmObject follows each write of key. It deletes the object again if the bucket is deleted.

@@ -150,29 +150,32 @@ func (u *Upload) writeRecord(ctx context.Context, newClaim *claim) error {
 func (u *Upload) deleteRecord(ctx context.Context) error {
 	uploads := u.bucket.getUploads()
 	_, err := u.bucket.catalog.metadata.Delete(ctx, client.DeleteRequest{
-		Bucket: uploads.namespace, Account: uploads.account, Key: u.ID, IfVersion: &u.version,
+		Bucket: uploads.namespace, Account: uploads.account, Key: u.ID, IfVersion: &u.version, EnqueuePrevious: true,
 	})
 	if err == nil {
-		// The upload has ended, so a failure only leaves work for Sweep.
-		if err := u.bucket.getParts().removeAll(ctx, u.ID+"/"); err != nil {
+		// The upload has ended, so a failure only leaves work for the collector.
+		if err := u.bucket.removeParts(ctx, u.ID); err != nil {
 			slog.Warn("could not remove the parts of an upload", "upload_id", u.ID, "error", err)
 		}
 	}
 	return err
 }
 
+func (b *Bucket) removeParts(ctx context.Context, uploadID string) error {
+	return b.getParts().removeAll(ctx, uploadID+"/")
+}
+
 // PutPart creates or replaces a part.
 func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader) (*client.Object, error) {
 	parts, key := u.bucket.getParts(), fmt.Sprintf("%s/%05d", u.ID, number)
-	record, err := parts.put(ctx, key, Content{Body: body}, nil)
-	if err != nil {
-		return nil, err
-	}
-	if err = u.advanceVersion(ctx); errors.Is(err, ErrNoSuchUpload) {
-		// The call that ended the upload may have listed the parts before this one existed.
-		err = errors.Join(err, parts.remove(ctx, key, nil))
-	}
-	return record, err
+	return parts.put(ctx, key, Content{Body: body}, nil, func() error {
+		err := u.advanceVersion(ctx)
+		if errors.Is(err, ErrNoSuchUpload) {
+			// The call that ended the upload may have listed the parts before this one existed.
+			err = errors.Join(err, parts.remove(ctx, key, nil))
+		}
+		return err
+	})
 }
 
 // advanceVersion returns nil once no Complete call can succeed with the parts that it listed before.

@@ -57,8 +57,9 @@ func (b *s3Backend) ListBuckets(
 }
 
 // GetBucketAcl returns the empty ACL, which admits only the account. versitygw calls it before
-// every operation on a bucket.
+// every operation on a bucket, as the only hook between the signature check and the operation.
 func (b *s3Backend) GetBucketAcl(ctx context.Context, input *s3.GetBucketAclInput) ([]byte, error) {
+	escapeWildcard(ctx)
 	_, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: input.Bucket})
 	return nil, err
 }

@@ -11,35 +11,57 @@ import (
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 )
 
 const moduleDirectory = "../.."
 
-func TestCommandReloadsOnSIGHUP(t *testing.T) {
-	f, binary := newFixture(t), filepath.Join(t.TempDir(), "s3gateway")
-	build, err := exec.Command("go", "build", "-C", moduleDirectory, "-o", binary, ".").CombinedOutput()
-	require.NoError(t, err, "%s", build)
-	command := exec.CommandContext(t.Context(), binary, "--endpoint", zephyrEndpoint, "--dir", f.directory, "--listen", "127.0.0.1:0")
-	command.Env = append(os.Environ(), "S3GATEWAY_ACCESS_KEY="+accessKey, "S3GATEWAY_SECRET_KEY="+secretKey)
-	output, err := command.StdoutPipe()
-	require.NoError(t, err)
-	command.Stderr = command.Stdout
-	require.NoError(t, command.Start())
-	lines := bufio.NewScanner(output)
-	readAfter := func(marker string) string {
-		for lines.Scan() {
-			if _, remainder, isFound := strings.Cut(lines.Text(), marker); isFound {
-				return remainder
-			}
+func buildGateway(t *testing.T) (binary string) {
+	binary = filepath.Join(t.TempDir(), "s3gateway")
+	output, err := exec.Command("go", "build", "-C", moduleDirectory, "-o", binary, ".").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binary
+}
+
+// gatewayProcess is the command, with a client of its own.
+type gatewayProcess struct {
+	*exec.Cmd
+	t      *testing.T
+	lines  *bufio.Scanner
+	client *s3.Client
+}
+
+func (f *fixture) startProcess(binary string) *gatewayProcess {
+	p := &gatewayProcess{t: f.t}
+	p.Cmd = exec.CommandContext(f.t.Context(), binary, "--endpoint", zephyrEndpoint, "--dir", f.directory, "--listen", "127.0.0.1:0")
+	p.Env = append(os.Environ(), "S3GATEWAY_ACCESS_KEY="+accessKey, "S3GATEWAY_SECRET_KEY="+secretKey)
+	output, err := p.StdoutPipe()
+	require.NoError(f.t, err)
+	p.Stderr, p.lines = p.Stdout, bufio.NewScanner(output)
+	require.NoError(f.t, p.Start())
+	p.client = newClient(p.readAfter("ready: "), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
+	return p
+}
+
+// readAfter returns the remainder of the next line of output that contains marker.
+func (p *gatewayProcess) readAfter(marker string) string {
+	for p.lines.Scan() {
+		if _, remainder, isFound := strings.Cut(p.lines.Text(), marker); isFound {
+			return remainder
 		}
-		require.FailNow(t, "the gateway ended before it printed "+marker)
-		return ""
 	}
-	f.first = newClient(readAfter("ready: "), credentials.NewStaticCredentialsProvider(accessKey, secretKey, ""))
+	require.FailNow(p.t, "the gateway ended before it printed "+marker)
+	return ""
+}
+
+func TestCommandReloadsOnSIGHUP(t *testing.T) {
+	f := newFixture(t)
+	command := f.startProcess(buildGateway(t))
+	f.first = command.client
 
 	require.NoError(t, command.Process.Signal(syscall.SIGHUP))
-	readAfter("reloaded the certificates")
+	command.readAfter("reloaded the certificates")
 	f.putObject("key", "body")
 	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, command.Wait())

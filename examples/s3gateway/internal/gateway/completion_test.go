@@ -171,9 +171,10 @@ func TestEveryInterleavingOfUploadOperationsIsLinearizable(t *testing.T) {
 				f.testInterleavings(gateway, outer, inner, isCrash)
 			}
 		}
-		if !isCrash {
-			require.Empty(t, f.listBlobs())
+		if isCrash {
+			f.collectAfterCrash()
 		}
+		require.Empty(t, f.listBlobs())
 	}
 }
 
@@ -253,8 +254,7 @@ func TestOldClaimIsResolvedByObject(t *testing.T) {
 	// Zephyr refuses this write, but a store with another clock might still accept it.
 	unresolved := f.crashCompletion("unresolved", false, time.Minute)
 
-	_, err := f.openCatalog(interceptedMetadata{}).Sweep(ctx)
-	require.NoError(t, err)
+	f.collectAfterCrash()
 	listed, err := f.first.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: f.bucket})
 	require.NoError(t, err)
 	require.Len(t, listed.Uploads, 2)

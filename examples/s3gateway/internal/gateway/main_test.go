@@ -131,22 +131,28 @@ type fixture struct {
 	bucket    *string
 	// first and second are clients of two gateways.
 	first, second *s3.Client
+	collector     *catalog.Catalog
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, directory: t.TempDir()}
 	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
 	f.first, f.second = f.startGateway(interceptedMetadata{}), f.startGateway(interceptedMetadata{})
+	f.collector = f.openCatalog(interceptedMetadata{})
 	_, err := f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
 	require.NoError(t, err)
 	return f
 }
 
-func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
-	var err error
-	metadata.Client, err = client.Dial(f.t.Context(), client.Config{Endpoints: []string{zephyrEndpoint}})
+func (f *fixture) dialZephyr() *client.Client {
+	zephyr, err := client.Dial(f.t.Context(), client.Config{Endpoints: []string{zephyrEndpoint}})
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, metadata.Close()) })
+	f.t.Cleanup(func() { require.NoError(f.t, zephyr.Close()) })
+	return zephyr
+}
+
+func (f *fixture) openCatalog(metadata interceptedMetadata) *catalog.Catalog {
+	metadata.Client = f.dialZephyr()
 	objects, err := catalog.Open(f.t.Context(), metadata, f.directory)
 	require.NoError(f.t, err)
 	return objects
@@ -196,7 +202,13 @@ func (f *fixture) readObject(key string) string {
 	return readBody(f.t, output)
 }
 
+// listBlobs returns the files that remain after a pass of the collector.
 func (f *fixture) listBlobs() []string {
+	require.NoError(f.t, f.collector.CollectGarbage(f.t.Context(), 0))
+	return f.listFiles()
+}
+
+func (f *fixture) listFiles() []string {
 	paths, err := filepath.Glob(filepath.Join(f.directory, "*", "*"))
 	require.NoError(f.t, err)
 	return paths

@@ -111,7 +111,7 @@ func (b *s3Backend) CompleteMultipartUpload(
 		return result, "", err
 	}
 	if err := upload.Complete(ctx, catalog.Completion{
-		Parts: parts, ETag: etag, Condition: newPutCondition(input.IfMatch, input.IfNoneMatch), Verifier: verifier,
+		Parts: parts, ETag: etag, Condition: newPutCondition(unescapeWildcard(ctx, input.IfMatch), input.IfNoneMatch), Verifier: verifier,
 	}); err != nil {
 		return result, "", err
 	}

@@ -150,7 +150,10 @@ func TestIfMatchWildcardRequiresAnyObject(t *testing.T) {
 		return getErrorCode(f.first.PutObject(ctx, input))
 	}
 	copyInput := &s3.CopyObjectInput{Bucket: f.bucket, Key: new("key"), CopySource: new(*f.bucket + "/source"), IfMatch: new("*")}
+	completion := f.uploadParts("key", "completed")
+	completion.IfMatch = new("*")
 	require.Equal(t, "NoSuchKey", putObject())
+	require.Equal(t, "NoSuchKey", getErrorCode(f.first.CompleteMultipartUpload(ctx, completion)))
 	require.Equal(t, "NoSuchKey", getErrorCode(f.first.CopyObject(ctx, copyInput)))
 
 	f.putObject("key", "original")
@@ -158,6 +161,8 @@ func TestIfMatchWildcardRequiresAnyObject(t *testing.T) {
 	require.Equal(t, "changed", f.readObject("key"))
 	require.Empty(t, getErrorCode(f.first.CopyObject(ctx, copyInput)))
 	require.Equal(t, "copied", f.readObject("key"))
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(ctx, completion)))
+	require.Equal(t, "completed", f.readObject("key"))
 }
 
 func TestBothListVersionsPaginate(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
@@ -15,9 +14,13 @@ import (
 	"github.com/zephyrline/zephyr/client"
 )
 
-// newInterleavedPut returns a function that writes through the first gateway when first called.
+// newInterleavedPut returns a function that writes through the first gateway when first called,
+// and removes the replaced blob.
 func (f *fixture) newInterleavedPut(key, body string) func() {
-	return sync.OnceFunc(func() { assert.Empty(f.t, getErrorCode(f.first.PutObject(f.t.Context(), f.newPutInput(key, body)))) })
+	return sync.OnceFunc(func() {
+		assert.Empty(f.t, getErrorCode(f.first.PutObject(f.t.Context(), f.newPutInput(key, body))))
+		assert.NoError(f.t, f.collector.CollectGarbage(f.t.Context(), 0))
+	})
 }
 
 func TestExactlyOneConditionalWriteSucceeds(t *testing.T) {
@@ -62,6 +65,7 @@ func TestGetSurvivesOverwriteDuringTransfer(t *testing.T) {
 	output, err := f.second.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})
 	require.NoError(t, err)
 	f.putObject("key", "new")
+	require.Len(t, f.listBlobs(), 1)
 	require.True(t, readBody(t, output) == minimalPart)
 }
 
@@ -70,34 +74,6 @@ func TestLostBlobIsAnInternalError(t *testing.T) {
 	f.putObject("key", "body")
 	require.NoError(t, os.Remove(f.listBlobs()[0]))
 	require.Equal(t, "InternalError", getErrorCode(f.second.GetObject(t.Context(), &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
-}
-
-func TestUnknownOutcomeKeepsBytesUntilSweep(t *testing.T) {
-	f := newFixture(t)
-	f.putObject("key", "old")
-	upload := f.uploadParts("unfinished", "part")
-	losesReplies := f.startGateway(interceptedMetadata{afterPut: func(request client.PutRequest, err error) error {
-		if request.Key == "key" {
-			return client.ErrDeadlineExceeded
-		}
-		return err
-	}})
-	require.Equal(t, "ServiceUnavailable", getErrorCode(losesReplies.PutObject(t.Context(), f.newPutInput("key", "new"))))
-	require.Equal(t, "new", f.readObject("key"))
-	require.Len(t, f.listBlobs(), 3)
-
-	objects := f.openCatalog(interceptedMetadata{})
-	for expectedCount, age := range []time.Duration{30 * time.Minute, 2 * time.Hour} {
-		for _, path := range f.listBlobs() {
-			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
-		}
-		removedCount, err := objects.Sweep(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, removedCount)
-	}
-	require.Equal(t, "new", f.readObject("key"))
-	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), upload)))
-	require.Equal(t, "part", f.readObject("unfinished"))
 }
 
 func TestPutAfterEmptinessCheckFailsBucketDeletion(t *testing.T) {

@@ -1,0 +1,127 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
+)
+
+const (
+	// maxCommitDelay is the greatest age of an intent when the write of its record is first sent, and so
+	// limits the duration of an upload. Zephyr applies no write more than 30 s after that.
+	maxCommitDelay = 11 * time.Hour
+	// IntentLifetime is the age at which the record of an intent has been written or never will be. Its
+	// excess over maxCommitDelay is the tolerated clock skew.
+	IntentLifetime = 12 * time.Hour
+)
+
+// The user metadata of an intent's record.
+const namespaceField, keyField, uploadIDField = "namespace", "key", "upload-id"
+
+// intent announces that a new blob is meant for one key. It is stored before the blob, and deleted once
+// the key's record refers to the blob or the blob is removed. After a crash or an unknown outcome, it
+// tells the collector which single key to look at.
+type intent struct {
+	keys      keyspace
+	blobID    blobstore.ID
+	createdAt time.Time
+}
+
+func (k keyspace) createIntent(ctx context.Context, key, uploadID string) (intent, error) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	created := intent{keys: k, blobID: blobstore.NewID(), createdAt: time.Now().Round(0)}
+	_, err := k.catalog.metadata.Put(ctx, client.PutRequest{
+		Bucket: intentsNamespace, Key: created.blobID.String(), Account: k.account,
+		Location: created.blobID[:], UserMetadata: map[string]string{namespaceField: k.namespace, keyField: key, uploadIDField: uploadID},
+	})
+	return created, err
+}
+
+// validateCommitDelay fails if i is too old for a write that is first sent at firstSentAt.
+func (i intent) validateCommitDelay(firstSentAt time.Time) error {
+	if age := firstSentAt.Sub(i.createdAt); age > maxCommitDelay {
+		return fmt.Errorf("the upload has taken %v, the limit is %v: %w", age, maxCommitDelay, client.ErrDeadlineExceeded)
+	}
+	return nil
+}
+
+// finish deletes the intent. A failure only leaves work for the collector.
+func (i intent) finish(ctx context.Context) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	request := client.DeleteRequest{Bucket: intentsNamespace, Key: i.blobID.String(), Account: i.keys.account}
+	if _, err := i.keys.catalog.metadata.Delete(ctx, request); err != nil {
+		slog.Warn("could not delete an intent", "blob", i.blobID, "error", err)
+	}
+}
+
+// abandon removes the blob, to which no record may ever have referred, and then the intent.
+func (i intent) abandon(ctx context.Context) {
+	if err := i.keys.catalog.blobs.Remove(i.blobID); err != nil {
+		slog.Warn("could not remove a blob", "blob", i.blobID, "error", err)
+		return
+	}
+	i.finish(ctx)
+}
+
+// ResolveIntents deletes the intents that are older than IntentLifetime at now. Each blob that is not
+// in use enters the garbage queue. It is not removed at once, because a backup may refer to it.
+func (c *Catalog) ResolveIntents(ctx context.Context, now time.Time) error {
+	for item, err := range c.metadata.ListAll(ctx, client.ListRequest{Bucket: intentsNamespace}) {
+		if err == nil && now.Sub(item.Object.ModifiedAt) > IntentLifetime {
+			err = c.resolveIntent(ctx, item.Object)
+		}
+		if err != nil {
+			return fmt.Errorf("resolve intents: %w", err)
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) error {
+	namespace, key := record.UserMetadata[namespaceField], record.UserMetadata[keyField]
+	bucket, suffix := c.parseNamespace(namespace)
+	if bucket == nil {
+		return fmt.Errorf("the intent %q has the invalid namespace %q", record.Key, namespace)
+	}
+	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
+		// This resolves the claim of an interrupted completion, which would keep its parts.
+		switch _, err := bucket.GetUpload(ctx, uploadID); {
+		case errors.Is(err, errClaimUnresolved):
+			return nil // The intent stays for a later pass.
+		case err != nil && !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, ErrNoSuchBucket):
+			return err
+		}
+	}
+	current, err := bucket.getKeyspace(suffix).get(ctx, key)
+	isReferenced := err == nil && bytes.Equal(current.Location, record.Location)
+	if isReferenced {
+		err = bucket.removeIfOrphaned(ctx, suffix, key)
+	}
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	_, err = c.metadata.Delete(ctx, client.DeleteRequest{Bucket: intentsNamespace, Key: record.Key, EnqueuePrevious: !isReferenced})
+	return err
+}
+
+// removeIfOrphaned deletes an object that was written after its bucket had been deleted, or a part
+// that was written after its upload had ended.
+func (b *Bucket) removeIfOrphaned(ctx context.Context, suffix, key string) error {
+	err := b.confirm(ctx)
+	if uploadID, _, _ := strings.Cut(key, "/"); err == nil && suffix == partsSuffix {
+		_, err = b.getUploads().get(ctx, uploadID)
+	}
+	if errors.Is(err, ErrNoSuchBucket) || errors.Is(err, client.ErrNotFound) {
+		return b.getKeyspace(suffix).remove(ctx, key, nil)
+	}
+	return err
+}
