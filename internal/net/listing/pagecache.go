@@ -2,7 +2,8 @@ package listing
 
 import (
 	"bytes"
-	"sync/atomic"
+	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 )
@@ -17,33 +18,38 @@ const (
 // are those being written, whose records are in memtables and have no stored page to copy. A page is
 // found by a hash of its records, so nothing is ever invalidated. It is safe for concurrent use.
 type PageCache struct {
-	slots []atomic.Pointer[cachedPage]
+	slots []cachedPage
 }
 
+// cachedPage is overwritten in place, because most pages are never used again.
 type cachedPage struct {
-	hash xxh3.Uint128
+	mutex sync.Mutex
+	hash  xxh3.Uint128
 	// firstKey has the bucket, so that a crafted collision cannot reach another one.
 	firstKey, encoded []byte
 }
 
 // NewPageCache returns a cache of about maxBytes at most.
 func NewPageCache(maxBytes int64) *PageCache {
-	return &PageCache{slots: make([]atomic.Pointer[cachedPage], max(1, maxBytes/maxCachedPageBytes))}
+	return &PageCache{slots: make([]cachedPage, max(1, maxBytes/maxCachedPageBytes))}
 }
 
-// findOrEncode returns the encoding of records, which start with firstKey. c may be nil.
-func (c *PageCache) findOrEncode(firstKey, records []byte, encode func() []byte) []byte {
+// appendPage appends a field with the encoding of records, which start with firstKey, to items. c may be nil.
+func (c *PageCache) appendPage(items, firstKey, records []byte, encode func() []byte) []byte {
 	if c == nil || len(records) < minCachedPageBytes {
-		return encode()
+		return appendBytesField(items, pagesField, encode())
 	}
 	hash := xxh3.Hash128(records)
-	slot := &c.slots[hash.Lo%uint64(len(c.slots))]
-	if cached := slot.Load(); cached != nil && cached.hash == hash && bytes.Equal(cached.firstKey, firstKey) {
-		return cached.encoded
+	cached := &c.slots[hash.Lo%uint64(len(c.slots))]
+	cached.mutex.Lock()
+	defer cached.mutex.Unlock()
+	if cached.hash == hash && bytes.Equal(cached.firstKey, firstKey) {
+		return appendBytesField(items, pagesField, cached.encoded)
 	}
 	encoded := encode()
 	if len(encoded) >= minCachedPageBytes && len(encoded) <= maxCachedPageBytes {
-		slot.Store(&cachedPage{hash, bytes.Clone(firstKey), bytes.Clone(encoded)})
+		cached.hash, cached.firstKey = hash, append(cached.firstKey[:0], firstKey...)
+		cached.encoded = append(slices.Grow(cached.encoded[:0], maxCachedPageBytes), encoded...)
 	}
-	return encoded
+	return appendBytesField(items, pagesField, encoded)
 }

@@ -61,8 +61,7 @@ func (c *Config) getRuntimeBytes() int64 {
 	shares := c.getBudgetBytes()
 	budgetBytes := int64(shares.nativeHandshakes + shares.httpHandshakes + shares.clients)
 	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
-		heapBytes := store.GetHeapBytes(c.MemoryBytes)
-		return baseRuntimeBytes + budgetBytes + heapBytes + heapBytes/minGarbageDivisor
+		return baseRuntimeBytes + budgetBytes + store.GetHeapBytes(c.MemoryBytes) + int64(getHeadroomBytes(c.MemoryBytes))
 	}
 	return max(baseRuntimeBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/storage/page"
@@ -34,8 +35,7 @@ type Writer struct {
 	file   *File
 	output *blockio.Writer
 
-	packer page.Packer
-	reader page.Reader
+	*writerMemory
 	// lastPageKey is the last key of the written pages. firstKey is scratch memory.
 	lastPageKey, firstKey []byte
 	frame                 frame
@@ -43,8 +43,16 @@ type Writer struct {
 	indexBlock, root indexBuilder
 	// indexPayloads has the finished index blocks, which follow the last page.
 	indexPayloads [][]byte
-	keyHashes     []uint64
 }
+
+// writerMemory is the large buffers of a Writer, which it has until Finish.
+type writerMemory struct {
+	packer    page.Packer
+	reader    page.Reader
+	keyHashes []uint64
+}
+
+var writerMemoryPool = sync.Pool{New: func() any { return new(writerMemory) }}
 
 // NewWriter creates the file of id.
 func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
@@ -55,6 +63,8 @@ func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
 	}
 	options.PageBytes = cmp.Or(options.PageBytes, MaxPageBytes)
 	w := &Writer{options: options, file: file, output: output, frame: make(frame, headerBytes, blockBytes)}
+	w.writerMemory = writerMemoryPool.Get().(*writerMemory)
+	w.keyHashes = w.keyHashes[:0]
 	w.packer.Reset(options.PageBytes, w.writeBuiltPage)
 	return w, nil
 }
@@ -173,7 +183,8 @@ func (w *Writer) Finish() (*File, error) {
 			return nil, err
 		}
 	}
-	w.output = nil
+	writerMemoryPool.Put(w.writerMemory)
+	w.output, w.writerMemory = nil, nil
 	return w.file, nil
 }
 
