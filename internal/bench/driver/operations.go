@@ -114,6 +114,7 @@ func (g *generator) sendRace(o operation, key keyspace.Key, race *checker.Race) 
 func (g *generator) sendPut(o operation, key keyspace.Key, race *checker.Race) {
 	put := g.checker.BeginPut(key, o.class.UserMetadataBytes, race)
 	request := put.Write.NewRequest()
+	request.EnqueuePrevious = o.class.EnqueuePrevious
 	if race != nil && race.IfVersion == 0 {
 		request.IfAbsent = true
 	} else if race != nil {
@@ -130,7 +131,7 @@ func (g *generator) sendPut(o operation, key keyspace.Key, race *checker.Race) {
 
 func (g *generator) sendDelete(o operation, key keyspace.Key) {
 	deletion := g.checker.BeginDelete(key)
-	request := &zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: key.GetText()}
+	request := &zephyrv1.DeleteRequest{Bucket: key.GetBucket(), Key: key.GetText(), EnqueuePrevious: o.class.EnqueuePrevious}
 	g.clients[o.clientIndex].Delete(request, g.beginRequest(o), func(_ *wire.WriteReply, failure *wire.Error) {
 		g.endRequest(o, report.KindWrite, failure, false)
 		g.checker.EndDelete(deletion, getOutcome(failure))

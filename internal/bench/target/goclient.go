@@ -62,7 +62,7 @@ func (c goClient) Put(ctx context.Context, request *zephyrv1.PutRequest) (*wire.
 	result, err := c.client.Put(ctx, client.PutRequest{
 		Bucket: request.Bucket, Key: request.Key,
 		Size: request.Size, Checksum: request.Checksum, Location: request.Location, UserMetadata: request.UserMetadata,
-		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent,
+		IfVersion: request.IfVersion, IfAbsent: request.IfAbsent, EnqueuePrevious: request.EnqueuePrevious,
 		RequestID: request.RequestId, FirstSentAt: convertTime(request.FirstSentAt),
 	})
 	if err != nil {
@@ -72,7 +72,7 @@ func (c goClient) Put(ctx context.Context, request *zephyrv1.PutRequest) (*wire.
 }
 
 func (c goClient) Delete(ctx context.Context, request *zephyrv1.DeleteRequest) (*wire.WriteReply, *wire.Error) {
-	if _, err := c.client.Delete(ctx, client.DeleteRequest{Bucket: request.Bucket, Key: request.Key}); err != nil {
+	if _, err := c.client.Delete(ctx, client.DeleteRequest{Bucket: request.Bucket, Key: request.Key, EnqueuePrevious: request.EnqueuePrevious}); err != nil {
 		return nil, convertClientError(err)
 	}
 	return &wire.WriteReply{}, nil

@@ -63,6 +63,7 @@ type Tenant struct {
 	ListAfterWrite    float64    `json:"list_after_write"`
 	List              List       `json:"list"`
 	UserMetadataBytes int        `json:"user_metadata_bytes"`
+	EnqueuePrevious   bool       `json:"enqueue_previous"`
 }
 
 // Operation names an entry of a mix.
