@@ -15,6 +15,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Damage to one file](file-damage.md)
 - [A full disk](full-disk.md)
 - [Nodes that are degraded and not dead](degraded-nodes.md)
+- [Hedges and failure detection](failover.md)
 - [Binding connections to a cluster](cluster-identity.md)
 
 ## The store

@@ -44,6 +44,8 @@ type Config struct {
 	OnBorrow func(borrowedBytes int64)
 	// MemTableBytes is that of storage.Options.
 	MemTableBytes int64
+	// CPUCount is that of the node. It bounds the work for outgoing snapshots.
+	CPUCount int
 	// WorkerCount bounds the concurrent reads, which mostly wait for the disk, and separately the
 	// concurrent apply batches.
 	WorkerCount int
@@ -77,6 +79,7 @@ func (c Config) applyDefaults() Config {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
 	c.EngineBytes = cmp.Or(c.EngineBytes, c.MemoryBytes/2)
 	c.MemTableBytes = cmp.Or(c.MemTableBytes, getMemTableBytes(c.EngineBytes))
+	c.CPUCount = cmp.Or(c.CPUCount, 8)
 	c.WorkerCount = cmp.Or(c.WorkerCount, 32)
 	c.MaxRangeBytes = cmp.Or(c.MaxRangeBytes, splitpolicy.DefaultMaxRangeBytes)
 	c.CheckpointBytes = cmp.Or(c.CheckpointBytes, min(4*int(c.MemTableBytes), 512<<20))

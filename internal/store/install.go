@@ -19,7 +19,7 @@ var errReplicaBusy = errors.New("an overlapping replica or snapshot is busy")
 func (s *Store) newSnapshotSender() *snapshot.Sender {
 	return snapshot.NewSender(s.loop, snapshot.SenderConfig{
 		Engine: s.engine, Machine: s.machine, Workers: s.workers, ChunkBytes: s.config.SnapshotChunkBytes,
-		IsLive: s.peers.IsLive, SentBytes: s.metrics.snapshotBytes, Logger: s.logger,
+		CPUCount: s.config.CPUCount, IsLive: s.peers.IsLive, SentBytes: s.metrics.snapshotBytes, Logger: s.logger,
 	})
 }
 

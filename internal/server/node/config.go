@@ -19,6 +19,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
+// usableCPUCount reflects the affinity and the CPU quota. It is read before a node raises GOMAXPROCS.
+var usableCPUCount = runtime.GOMAXPROCS(0)
+
 const minMemoryBytes = 16 << 20
 
 // Config configures a node. A zero value means the default, unless the field is required.
@@ -148,7 +151,7 @@ func (c *Config) validateAddress(flag, address string) error {
 
 func (c *Config) applyDefaults() (err error) {
 	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
-	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(runtime.GOMAXPROCS(0), maxThreadCount))
+	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(usableCPUCount, maxThreadCount))
 	if c.Machine == "" {
 		if c.Machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("read the host name for --machine: %w", err)

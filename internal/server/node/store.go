@@ -40,7 +40,7 @@ func openStoreService(env *environment) (service, error) {
 	settings := env.config.Store
 	s.storeConfig = store.Config{
 		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
-		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
+		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, CPUCount: usableCPUCount,
 		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
 		StartController: controller.NewStarter(env.loops[0], controller.Config{

@@ -55,6 +55,7 @@ type SenderConfig struct {
 	Machine    *apply.StateMachine
 	Workers    *worker.Runner
 	ChunkBytes int
+	CPUCount   int
 	IsLive     func(storeID uint32) bool
 	SentBytes  prometheus.Counter
 	Logger     *slog.Logger
@@ -67,6 +68,7 @@ type SenderConfig struct {
 type Sender struct {
 	loop            event.Loop
 	config          SenderConfig
+	throttle        *throttle
 	queued, running []*outgoingTransfer
 	// delivered has the transfers that have succeeded within catchUpPeriod.
 	delivered []*outgoingTransfer
@@ -77,7 +79,7 @@ type sendPhase uint8
 const (
 	// sendWaiting means that the next chunk waits for room in the window.
 	sendWaiting sendPhase = iota
-	// sendReading means that a worker has the view.
+	// sendReading means that a worker has the view, or will once the throttle permits.
 	sendReading
 	// sendComplete means that the last chunk is sent.
 	sendComplete
@@ -103,7 +105,7 @@ type outgoingTransfer struct {
 
 // NewSender returns a sender without transfers.
 func NewSender(loop event.Loop, config SenderConfig) *Sender {
-	return &Sender{loop: loop, config: config}
+	return &Sender{loop: loop, config: config, throttle: newThrottle(loop, config.CPUCount)}
 }
 
 // Send copies the state of source to its range's member with replicaID, unless that is in progress.
@@ -210,7 +212,7 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 	}
 	var chunk *wire.SnapshotChunk
 	transfer.phase = sendReading
-	s.config.Workers.Run(func() (err error) {
+	s.runThrottled(func() (err error) {
 		chunk, err = transfer.view.NextChunk(s.config.ChunkBytes)
 		return err
 	}, func(err error) {
@@ -228,6 +230,15 @@ func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 		s.config.SentBytes.Add(float64(len(chunk.Data) + len(chunk.RequestRecords) + len(chunk.LogTail)))
 		s.sendRequest(transfer, &wire.StoreRequest{Operation: &wire.StoreRequest_SnapshotChunk{SnapshotChunk: chunk}})
 		s.sendChunk(transfer)
+	})
+}
+
+func (s *Sender) runThrottled(work func() error, done func(err error)) {
+	s.throttle.run(func(finish func()) {
+		s.config.Workers.Run(work, func(err error) {
+			finish()
+			done(err)
+		})
 	})
 }
 
