@@ -18,9 +18,12 @@ type requestStore struct {
 	table  dedup.Table
 	blobs  blobReader
 
-	// mutex is held shared from the choice of a blob's bucket until its records are in the table,
-	// and exclusively to change buckets or to change the history. Lookups do not take it.
-	mutex sync.RWMutex
+	// bucketMutex is held shared from the choice of a blob's bucket until its records are in the table,
+	// and exclusively to close that bucket.
+	bucketMutex sync.RWMutex
+	// expiryMutex guards the closed buckets and the fields below. Commits and lookups do not take it,
+	// because an eviction may read and sort a whole bucket.
+	expiryMutex sync.Mutex
 	// firstStoredBucket is the number below which all blobs have been deleted.
 	firstStoredBucket uint64
 	history           *historyStore
@@ -50,8 +53,8 @@ func (s *requestStore) commitBatch(batch *storage.Batch, sections []byte) error 
 	if len(sections) == 0 {
 		return s.engine.Commit(*batch)
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.bucketMutex.RLock()
+	defer s.bucketMutex.RUnlock()
 	var memory [8]dedup.Blob
 	blobs, err := s.table.PrepareBlobs(memory[:0], sections)
 	if err != nil {
@@ -79,16 +82,16 @@ func (s *requestStore) importRecords(history dedup.History, blob []byte) error {
 	if err := s.commitBatch(&storage.Batch{}, unknown); err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.expiryMutex.Lock()
+	defer s.expiryMutex.Unlock()
 	s.table.MergeHistory(history)
 	return s.commitExpiry()
 }
 
 // getHistoryCommitCount returns how many changes of the history are in the memtables or below.
 func (s *requestStore) getHistoryCommitCount() int64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.expiryMutex.Lock()
+	defer s.expiryMutex.Unlock()
 	return s.history.commitCount
 }
 
@@ -109,8 +112,11 @@ func (s *requestStore) commitExpiry() error {
 }
 
 func (s *requestStore) expireRecords(now time.Duration, wallTime time.Time, readBucket dedup.BucketReader) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.expiryMutex.Lock()
+	defer s.expiryMutex.Unlock()
+	s.bucketMutex.Lock()
+	s.table.CloseBucket()
+	s.bucketMutex.Unlock()
 	if horizon := s.history.horizon; horizon != 0 {
 		s.table.MergeHistory(convertHorizon(horizon, wallTime))
 	}

@@ -53,3 +53,17 @@ func TestRetryWaitsForItsRecordToBeRead(t *testing.T) {
 	require.Zero(t, s.countBlobs())
 	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, s.LookupRequest(writes[0], testTime).GetCode())
 }
+
+func TestCommitProceedsWhileAnEvictionReadsItsBucket(t *testing.T) {
+	s := newStore(t)
+	laterTime := testTime.Add(time.Hour)
+	evicted, concurrent := newRequest("b\x00evicted", testTime), newRequest("b\x00concurrent", laterTime)
+	s.applyWrites(1, evicted)
+	require.NoError(t, s.ExpireRequests(0, testTime))
+	require.NoError(t, s.requests.expireRecords(time.Hour, laterTime, func(number uint64, visit func([]byte) error) error {
+		s.applyWrites(1, concurrent)
+		return s.readRequestBucket(number, visit)
+	}))
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, s.LookupRequest(evicted, testTime).GetCode())
+	require.NotZero(t, s.LookupRequest(concurrent, laterTime).GetVersion())
+}

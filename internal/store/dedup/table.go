@@ -42,7 +42,7 @@ const (
 // GetRecordSize returns what a record with a previous value of previousBytes counts towards a limit.
 func GetRecordSize(previousBytes int) int { return RecordBytes + previousBytes/previousValueDivisor }
 
-// bucket is the records that were inserted between two calls of Expire.
+// bucket is the records that were inserted between two calls of CloseBucket.
 type bucket struct {
 	number uint64
 	// closedAt is valid if hasClosedAt is set, which the first Expire after the bucket's end does.
@@ -55,8 +55,8 @@ type bucket struct {
 }
 
 // Table finds the records of one store. The zero value is an empty table. It is safe for concurrent
-// use, except that Expire, LoadBlob and MergeHistory must not overlap with each other, or with the time
-// from PrepareBlobs to Insert.
+// use, except that CloseBucket, LoadBlob, Expire and MergeHistory must not overlap with each other. The
+// first two must not overlap with the time from PrepareBlobs to Insert either.
 type Table struct {
 	index     index
 	directory blobDirectory
@@ -258,7 +258,7 @@ func (t *Table) MergeHistory(others ...History) {
 }
 
 // GetFirstBucket returns the number below which all buckets are evicted. Numbers start at 0. It must not
-// overlap with Expire.
+// overlap with CloseBucket or Expire.
 func (t *Table) GetFirstBucket() uint64 {
 	if len(t.closedBuckets) == 0 {
 		return t.nextBlob.Bucket
@@ -266,7 +266,7 @@ func (t *Table) GetFirstBucket() uint64 {
 	return t.closedBuckets[0].number
 }
 
-// CloseBucket opens the next bucket, unless the open one is empty. It is exclusive like Expire.
+// CloseBucket opens the next bucket, unless the open one is empty.
 func (t *Table) CloseBucket() {
 	if t.openTimes != nil {
 		t.closedBuckets = append(t.closedBuckets, &bucket{number: t.nextBlob.Bucket, times: *t.openTimes, insertedBytes: t.insertedBytes.Load()})
@@ -277,10 +277,8 @@ func (t *Table) CloseBucket() {
 // BucketReader calls visit with each blob that was inserted into the bucket with the given number.
 type BucketReader func(number uint64, visit func(blob []byte) error) error
 
-// Expire closes the open bucket, unless it is empty, and evicts the buckets whose retention has ended.
-// now is monotonic.
+// Expire evicts the closed buckets whose retention has ended. now is monotonic.
 func (t *Table) Expire(now time.Duration, wallTime time.Time, readBucket BucketReader) error {
-	t.CloseBucket()
 	for _, b := range t.closedBuckets {
 		if !b.hasClosedAt {
 			b.closedAt, b.hasClosedAt = now, true

@@ -88,6 +88,7 @@ func (t *testTable) readBucket(number uint64, visit func([]byte) error) (err err
 }
 
 func (t *testTable) expire(test require.TestingT, now time.Duration, wallTime time.Time) {
+	t.CloseBucket()
 	require.NoError(test, t.Expire(now, wallTime, t.readBucket))
 	t.Shrink()
 	t.mutex.Lock()
