@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"image/color"
 	"io"
 	"math"
@@ -12,7 +13,11 @@ import (
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
 	"gonum.org/v1/plot/vg/vgsvg"
+
+	"github.com/zephyrline/zephyr/internal/bench/report"
 )
+
+const maxTickCount = 9
 
 // Lengths are in points.
 const (
@@ -25,7 +30,7 @@ const (
 var (
 	// curveColors are distinct also with colour blindness.
 	curveColors = []color.Color{color.RGBA{0, 114, 178, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{0, 158, 115, 255}}
-	gridColor   = color.Gray{Y: 225}
+	gridColor   = color.Gray{Y: 190}
 	bandColor   = color.NRGBA{A: 24}
 )
 
@@ -59,12 +64,13 @@ type curve struct {
 
 func newPanel(title string, curves []curve) *plot.Plot {
 	panel := plot.New()
-	panel.Title.Text, panel.Title.Padding, panel.Legend.Top = title, padding/2, true
+	panel.Title.Text, panel.Title.Padding, panel.Legend.Top, panel.Legend.Padding = title, padding/2, true, 2
 	for _, style := range []*text.Style{
 		&panel.Title.TextStyle, &panel.Legend.TextStyle, &panel.X.Label.TextStyle, &panel.X.Tick.Label, &panel.Y.Tick.Label,
 	} {
 		style.Font.Variant, style.Font.Size = "Sans", fontSize
 	}
+	panel.X.Tick.Marker, panel.Y.Tick.Marker = plot.TickerFunc(getLinearTicks), plot.TickerFunc(getLinearTicks)
 	grid := plotter.NewGrid()
 	grid.Horizontal.Color, grid.Vertical.Color = gridColor, gridColor
 	panel.Add(grid)
@@ -83,6 +89,14 @@ func newPanel(title string, curves []curve) *plot.Plot {
 		}
 	}
 	return panel
+}
+
+// getLinearTicks returns whole numbers from 0 on. The default ticks are often only two.
+func getLinearTicks(_, highest float64) (ticks []plot.Tick) {
+	for value, step := 0.0, report.GetTickStep(highest, maxTickCount); value <= highest; value += step {
+		ticks = append(ticks, plot.Tick{Value: value, Label: fmt.Sprint(value)})
+	}
+	return ticks
 }
 
 // newLinearPanel has an axis that starts at 0, with room for labels above the curves.

@@ -167,7 +167,7 @@ func (r *Result) buildChart(title string, limit float64, all []series) chart {
 	}
 	secondCount := float64(len(r.Timeline))
 	getX := func(second float64) float64 { return round(plotWidth * min(second, secondCount) / secondCount) }
-	for second, step := 0.0, getTickStep(secondCount, 12); second <= secondCount; second += step {
+	for second, step := 0.0, GetTickStep(secondCount, 12); second <= secondCount; second += step {
 		result.XTicks = append(result.XTicks, tick{Position: getX(second), Label: fmt.Sprintf("%g s", second)})
 	}
 	for _, s := range all {
@@ -197,7 +197,7 @@ func (r *Result) buildChart(title string, limit float64, all []series) chart {
 }
 
 func buildLinearAxis(highest float64) (getY func(float64) float64, ticks []tick) {
-	step := getTickStep(highest, 5)
+	step := GetTickStep(highest, 5)
 	top := math.Ceil(highest/step) * step
 	getY = func(value float64) float64 { return round(plotHeight * (1 - value/top)) }
 	for value := 0.0; value <= top; value += step {
@@ -220,9 +220,9 @@ func buildLogarithmicAxis(highest float64) (getY func(float64) float64, ticks []
 	return getY, ticks
 }
 
-// getTickStep returns the lowest of 1, 2, 5, 10, 20 and so on that divides span into at most
+// GetTickStep returns the lowest of 1, 2, 5, 10, 20 and so on that divides span into at most
 // maxStepCount steps.
-func getTickStep(span, maxStepCount float64) float64 {
+func GetTickStep(span, maxStepCount float64) float64 {
 	for power := 1.0; ; power *= 10 {
 		for _, step := range []float64{power, 2 * power, 5 * power} {
 			if span <= step*maxStepCount {
