@@ -62,6 +62,9 @@ linters:
       # One comment often describes several constants of a block.
       - linters: [revive]
         text: "exported const .* should have comment"
+      # These methods stand in for generated ones.
+      - linters: [revive]
+        path: gen/zephyr/wire/v1/fallback.go
 
 formatters:
   enable:

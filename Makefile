@@ -30,7 +30,9 @@ lint: $(TOOLS)/golangci-lint
 	$(call run_in_modules,$(TOOLS)/golangci-lint run --config $(CURDIR)/.golangci.yml ./...)
 
 generate: $(GENERATORS)
-	$(TOOLS)/buf generate --clean
+	find gen \( -name '*.pb.go' -o -name '*.connect.go' \) -delete
+	$(TOOLS)/buf generate
+	$(TOOLS)/buf generate --template buf.gen.vtproto.yaml
 
 simulate:
 	go test ./test/simulation -count=1 -timeout=0 -seeds=$(SEEDS)

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/zeebo/xxh3"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -107,7 +109,7 @@ func (e *Export) readBase(view storage.View) error {
 func (e *Export) setContent(content []byte, previous *zephyrv1.BackupFile) *zephyrv1.BackupFile {
 	checksum := computeChecksum(content)
 	if e.Buffer = content; e.fingerprints != nil && bytes.Equal(checksum, previous.GetChecksum()) {
-		return previous.CloneVT()
+		return proto.CloneOf(previous)
 	}
 	e.newFile = &zephyrv1.BackupFile{BackupNumber: e.Request.BackupNumber, Checksum: checksum, Size: uint64(len(content))}
 	return e.newFile

@@ -10,6 +10,8 @@ import (
 	"sort"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -144,7 +146,7 @@ func CheckClusterID(expectedID, clusterID uint64) error {
 func (j *Job) Skip(request *zephyrv1.ExportPartRequest) {
 	skipped := storage.Span{Start: request.StartBound, End: request.EndBound}
 	for _, previous := range j.selectPrevious(skipped) {
-		part, span := previous.CloneVT(), GetBounds(previous).Intersect(skipped)
+		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
 		part.StartBound, part.EndBound = span.Start, span.End
 		j.manifest.Parts = append(j.manifest.Parts, part)
 	}
@@ -153,7 +155,7 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest) {
 // Commit checks that the parts tile the key space and that their files exist, and writes the manifest.
 func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
 	slices.SortFunc(j.manifest.Parts, func(a, b *zephyrv1.BackupPart) int { return bytes.Compare(a.StartBound, b.StartBound) })
-	content, err := j.manifest.MarshalVT()
+	content, err := proto.Marshal(j.manifest)
 	name := formatName(manifestDirectory, j.manifest.Number, computeChecksum(content))
 	if err := errors.Join(err, checkManifest(j.manifest), j.checkIsNewest(ctx, name)); err != nil {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -52,7 +54,7 @@ func readManifest(ctx context.Context, files repository.Repository, name string)
 		return nil, err
 	}
 	manifest := &zephyrv1.BackupManifest{}
-	if err = manifest.UnmarshalVT(content); err == nil {
+	if err = proto.Unmarshal(content, manifest); err == nil {
 		err = checkManifest(manifest)
 	}
 	if err != nil {

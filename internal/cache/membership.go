@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -78,7 +80,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.measured, m.measuredAt = current, m.loop.Now()
 	}
 	m.report.IsServing = m.isServing()
-	heartbeat.Cache = m.report.CloneVT()
+	heartbeat.Cache = proto.CloneOf(&m.report)
 }
 
 // bindWorkers gives the other loops the cluster ID that the link has given to its own.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
@@ -28,7 +30,7 @@ func (g *registrar) register(cell uint32) {
 	if g.isClosed || cell == g.config.Node.Cell || slices.ContainsFunc(g.registrations, func(r *registration) bool { return r.cell == cell }) {
 		return
 	}
-	node := g.config.Node.CloneVT()
+	node := proto.CloneOf(g.config.Node)
 	node.Cell = cell
 	seeds := slices.Concat(g.workers[0].router.cells.GetCell(cell).GetControllerAddresses(), g.config.JoinAddresses)
 	r := newRegistration(g.workers, member.LinkConfig{Node: node, JoinAddresses: seeds, Logger: g.config.Logger}, func() {})

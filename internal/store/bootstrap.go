@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -20,7 +22,7 @@ func (s *Store) handleProbe(c call) {
 }
 
 func (s *Store) handleBootstrap(c call, bootstrap *wire.Bootstrap) {
-	identity := s.config.Identity.Get().CloneVT()
+	identity := proto.CloneOf(s.config.Identity.Get())
 	index := slices.Index(bootstrap.GetIncarnations(), identity.Incarnation)
 	switch {
 	case identity.Bootstrap != nil && identity.Bootstrap.EqualVT(bootstrap):

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -52,7 +54,7 @@ func newTestImage(t *testing.T) *vfs.MemFS {
 	require.NoError(t, err)
 	config, err := openTestConfig(image)
 	require.NoError(t, err)
-	identity := config.Identity.Get().CloneVT()
+	identity := proto.CloneOf(config.Identity.Get())
 	identity.NodeId = testStoreID
 	require.NoError(t, errors.Join(config.Identity.Save(identity), config.Identity.Close()))
 	return image

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
@@ -68,7 +70,7 @@ func (b *backupClient) sendRequest(request *zephyrv1.ExportPartRequest) {
 	export := &wire.StoreRequest{RangeId: route.Range.RangeId, Operation: &wire.StoreRequest_ExportPart{ExportPart: request}}
 	b.cluster.Operator.CallStore(pick(b.cluster.Rand(), route.Range.Replicas...).Store.Address, export, func(reply *wire.Message) {
 		if response := reply.GetExportPartResponse(); response != nil {
-			b.addPart(request, response.CloneVT())
+			b.addPart(request, proto.CloneOf(response))
 		} else {
 			retry()
 		}

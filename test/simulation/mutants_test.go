@@ -77,7 +77,7 @@ var mutants = []mutant{
 			}`))},
 	{"revoked-witness-rejoins-under-old-id", simulationPackage, replace("control/controller/membership.go", "\tcase n == nil || n.IsRevoking:", `
 		case n == nil && heartbeat.Store == nil:
-			m.nodes = append(m.nodes, newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, c.uptime))
+			m.nodes = append(m.nodes, newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, c.uptime))
 			slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 			m.save()
 			m.renewLease(r, m.find(id))

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -132,7 +134,7 @@ func TestRootRefusesInvalidCells(t *testing.T) {
 	var genuine *wire.CellReport
 	f.Filter = func(packet *simloop.Packet) bool {
 		if report := packet.Message.GetControl().GetCellReport(); report != nil && genuine == nil {
-			genuine = report.CloneVT()
+			genuine = proto.CloneOf(report)
 		}
 		return true
 	}
@@ -143,7 +145,7 @@ func TestRootRefusesInvalidCells(t *testing.T) {
 		"belongs to cluster":                     func(report *wire.CellReport) { report.ClusterId++ },
 		"cell number 0":                          func(report *wire.CellReport) { report.Cell = nil },
 	} {
-		report := genuine.CloneVT()
+		report := proto.CloneOf(genuine)
 		modify(report)
 		require.Contains(t, f.call(&wire.Control{Body: &wire.Control_CellReport{CellReport: report}}).GetError().GetMessage(), expected)
 	}

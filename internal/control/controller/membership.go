@@ -3,7 +3,8 @@ package controller
 import (
 	"cmp"
 	"slices"
-	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -98,8 +99,8 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d belongs to another data directory, at %s; was cell %d initialized twice?",
 			id, n.Node.Address, c.term.Cell)
 	default:
-		if !n.Node.EqualVT(heartbeat.Node) {
-			n.Node = detachNode(heartbeat.Node)
+		if !proto.Equal(n.Node, heartbeat.Node) {
+			n.Node = heartbeat.Node
 			m.save()
 		}
 		if n.isStore() {
@@ -163,7 +164,7 @@ func (m *membership) readmit(heartbeat *wire.Heartbeat) *node {
 
 // add lists the sender of heartbeat under id.
 func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
-	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: detachNode(heartbeat.Node)}, m.cell.uptime)
+	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, m.cell.uptime)
 	n.IsDraining = m.findDrainOrder(n.Node.Address).GetIsDraining()
 	m.nodes = append(m.nodes, n)
 	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
@@ -237,13 +238,4 @@ func (m *membership) handleClose(conn event.Conn) {
 			m.updateState(n)
 		}
 	}
-}
-
-// detachNode returns a copy of n that does not retain the frame in which n arrived.
-func detachNode(n *wire.Node) *wire.Node {
-	detached := n.CloneVT()
-	for _, field := range []*string{&detached.Name, &detached.Address, &detached.HttpAddress, &detached.Zone, &detached.Machine} {
-		*field = strings.Clone(*field)
-	}
-	return detached
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -53,7 +52,7 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		return
 	}
 	if cache == nil {
-		record := &wire.RegistrationRecord{Incarnation: heartbeat.Incarnation, Address: strings.Clone(heartbeat.Node.Address)}
+		record := &wire.RegistrationRecord{Incarnation: heartbeat.Incarnation, Address: heartbeat.Node.Address}
 		cache = &registration{RegistrationRecord: record}
 		g.registrations = append(g.registrations, cache)
 	}

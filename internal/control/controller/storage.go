@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
@@ -67,8 +69,8 @@ func encodeNumber(number uint64) []byte { return binary.BigEndian.AppendUint64(n
 
 func newNumberKey(prefix string, number uint64) string { return prefix + string(encodeNumber(number)) }
 
-func newRecord(key string, message interface{ MarshalVT() ([]byte, error) }) systemrange.Record {
-	value, err := message.MarshalVT()
+func newRecord(key string, message proto.Message) systemrange.Record {
+	value, err := proto.Marshal(message)
 	if err != nil {
 		panic(fmt.Sprintf("encode record %q: %v", key, err))
 	}
@@ -112,7 +114,7 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 	}
 	switch kind {
 	case directoryKey:
-		err = s.directory.header.UnmarshalVT(record.Value)
+		err = proto.Unmarshal(record.Value, s.directory.header)
 	case cellPrefix:
 		cell := &wire.Cell{}
 		err = cell.UnmarshalVT(record.Value)
@@ -123,7 +125,7 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		s.directory.UpdateSpan(span)
 	case membershipKey:
 		s.membership = &wire.MembershipRecord{}
-		err = s.membership.UnmarshalVT(record.Value)
+		err = proto.Unmarshal(record.Value, s.membership)
 	case pinPrefix:
 		s.pins[suffix] = 0
 	case inconsistentPrefix:

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -144,7 +146,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 		header.Version = c.directory.header.Version
 	}
 	var records []systemrange.Record
-	if !header.EqualVT(c.directory.header) {
+	if !proto.Equal(header, c.directory.header) {
 		c.directory.header = header
 		records = append(records, newRecord(directoryKey, header))
 	}

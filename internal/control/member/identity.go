@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
@@ -170,7 +172,7 @@ func ReadIdentity(fs vfs.FS, path string) (*wire.Identity, error) {
 		return nil, errIdentityCorrupt
 	}
 	identity := &wire.Identity{}
-	if err := identity.UnmarshalVT(data[:length]); err != nil {
+	if err := proto.Unmarshal(data[:length], identity); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", IdentityFileName, err)
 	}
 	return identity, nil
@@ -208,7 +210,7 @@ func (f *IdentityFile) Get() *wire.Identity { return f.current.Load() }
 
 // Save replaces the identity atomically and durably.
 func (f *IdentityFile) Save(identity *wire.Identity) error {
-	return f.Update(func(*wire.Identity) *wire.Identity { return identity.CloneVT() })
+	return f.Update(func(*wire.Identity) *wire.Identity { return proto.CloneOf(identity) })
 }
 
 // Reset replaces the identity by one with a new incarnation and no node ID. It keeps the cluster
@@ -235,7 +237,7 @@ func (f *IdentityFile) Update(modify func(*wire.Identity) *wire.Identity) error 
 	if f.lock == nil {
 		return errIdentityClosed
 	}
-	identity := modify(f.Get().CloneVT())
+	identity := modify(proto.CloneOf(f.Get()))
 	if err := f.write(identity); err != nil {
 		return fmt.Errorf("write %s: %w", IdentityFileName, err)
 	}
@@ -244,7 +246,7 @@ func (f *IdentityFile) Update(modify func(*wire.Identity) *wire.Identity) error 
 }
 
 func (f *IdentityFile) write(identity *wire.Identity) error {
-	data, err := identity.MarshalVT()
+	data, err := proto.Marshal(identity)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -25,13 +27,13 @@ func TestIdentitySurvivesPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	file, err := openTestIdentity(fs, newTestNode())
 	require.NoError(t, err)
-	joined := file.Get().CloneVT()
+	joined := proto.CloneOf(file.Get())
 	joined.ClusterId, joined.NodeId = 7, 9
 	require.NoError(t, file.Save(joined))
 
 	reopened, err := openTestIdentity(fs.CrashClone(vfs.CrashCloneCfg{}), newTestNode())
 	require.NoError(t, err)
-	require.True(t, joined.EqualVT(reopened.Get()))
+	require.True(t, proto.Equal(joined, reopened.Get()))
 
 	require.NoError(t, reopened.Reset())
 	require.NotEqual(t, joined.Incarnation, reopened.Get().Incarnation)
@@ -96,7 +98,7 @@ func TestOpenRaisesTheFormatVersion(t *testing.T) {
 		return file
 	}
 	file := open()
-	older := file.Get().CloneVT()
+	older := proto.CloneOf(file.Get())
 	older.FormatVersion, older.NodeId = 1, 7
 	require.NoError(t, errors.Join(file.Save(older), file.Close()))
 	require.NoError(t, open().Close())
@@ -104,5 +106,5 @@ func TestOpenRaisesTheFormatVersion(t *testing.T) {
 	saved, err := ReadIdentity(fs, "/data/"+IdentityFileName)
 	require.NoError(t, err)
 	older.FormatVersion = diskFormatVersion
-	require.True(t, older.EqualVT(saved))
+	require.True(t, proto.Equal(older, saved))
 }

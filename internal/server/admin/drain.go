@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"connectrpc.com/connect"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -36,7 +38,7 @@ func (s *service) drainNode(ctx context.Context, drain *zephyrv1.DrainRequest) (
 	if err != nil {
 		return nil, err
 	}
-	drain = drain.CloneVT()
+	drain = proto.CloneOf(drain)
 	drain.Node = target.Address
 	return s.sendDrainOrder(ctx, target.cell.Cell, drain)
 }

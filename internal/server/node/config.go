@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
@@ -120,6 +121,11 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("--slots-per-range is %d, expected a positive number", c.Witness.MaxSlotsPerRange)
 	case c.Cache.ThreadCount < 0 || c.Cache.ThreadCount > maxThreadCount:
 		return fmt.Errorf("--threads is %d, expected 1 to %d", c.Cache.ThreadCount, maxThreadCount)
+	}
+	for _, text := range append([]string{c.Name, c.Zone, c.Machine, c.getAdvertisedAddress()}, c.JoinAddresses...) {
+		if !utf8.ValidString(text) {
+			return fmt.Errorf("--name, --zone, --machine and addresses must be valid UTF-8, got %q", text)
+		}
 	}
 	err := cmp.Or(
 		c.validateAddress("--listen", c.ListenAddress),
