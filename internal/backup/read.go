@@ -8,6 +8,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // PartContent is the verified content of a part's files.
@@ -39,13 +40,12 @@ func ReadPart(ctx context.Context, files repository.Repository, part *zephyrv1.B
 	return c, nil
 }
 
-// VisitRecords calls visit for each record of the part in key order, until that fails. The arguments
-// of visit are valid only during the call.
-func (c *PartContent) VisitRecords(visit func(key, value []byte) error) error {
+// VisitRecords calls visit for each record of span in key order, until that fails. span is a result of
+// GetEngineSpans. The arguments of visit are valid only during the call.
+func (c *PartContent) VisitRecords(span storage.Span, visit func(key, value []byte) error) error {
 	base, added := &pageCursor{remaining: c.basePages}, &pageCursor{remaining: c.addedPages}
 	base.advance()
 	added.advance()
-	objects, garbage := GetEngineSpans(c.part)
 	removedIndexes := c.removedIndexes
 	for baseIndex := uint64(0); base.key != nil || added.key != nil; {
 		next, isRemoved := added, false
@@ -55,7 +55,7 @@ func (c *PartContent) VisitRecords(visit func(key, value []byte) error) error {
 			}
 			baseIndex++
 		}
-		if !isRemoved && (objects.Contains(next.key) || garbage.Contains(next.key)) {
+		if !isRemoved && span.Contains(next.key) {
 			if err := visit(next.key, next.value); err != nil {
 				return err
 			}

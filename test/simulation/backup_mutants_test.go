@@ -11,7 +11,7 @@ var backupMutants = []mutant{
 	{"export-beyond-range", simulationPackage, replace("backup/export.go", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
 	{"export-ignores-position", simulationPackage, replace("backup/export.go", " && previous.GetPosition() == part.Position", "")},
 	{"delta-keeps-removed-records", backupPackage, replace("backup/read.go", "if !isRemoved && ", "if ")},
-	{"part-ignores-bounds", backupPackage, replace("backup/read.go", "objects.Contains(next.key) || ", "!objects.IsEmpty() || ")},
+	{"part-ignores-bounds", backupPackage, replace("backup/read.go", " && span.Contains(next.key)", "")},
 	{"backup-with-gap", backupPackage, replace("backup/manifest.go", "len(gaps) > 0 && ", "len(gaps) > 1 && ")},
 	{"backup-without-checksums", backupPackage, replace("backup/file.go", "if !bytes.HasSuffix(", "if false && !bytes.HasSuffix(")},
 	{"concurrent-backups-commit", backupPackage, replace("backup/job.go", "number >= j.manifest.Number", "number > j.manifest.Number")},

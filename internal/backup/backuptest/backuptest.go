@@ -4,6 +4,7 @@ package backuptest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"strings"
 	"sync"
@@ -57,7 +58,8 @@ func (r *Repository) VisitBackup(number uint32, visit func(key, value []byte) er
 	for _, part := range manifest.GetParts() {
 		var content *backup.PartContent
 		if content, err = backup.ReadPart(context.Background(), r, part); err == nil {
-			err = content.VisitRecords(visit)
+			objects, garbage := backup.GetEngineSpans(part)
+			err = errors.Join(content.VisitRecords(objects, visit), content.VisitRecords(garbage, visit))
 		}
 		if err != nil {
 			break
