@@ -75,6 +75,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## Operations
 
 - [Import](import.md)
+- [Backup, restore and salvage](backup.md)
 - [Status without a controller, drain orders, and the removal of a cell](operations-in-outages.md)
 - [An operator's PKI, probes and DNS names](own-pki-and-kubernetes.md)
 

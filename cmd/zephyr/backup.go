@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/net/certs"
 	"github.com/zephyrline/zephyr/internal/store/salvage"
 )
@@ -61,6 +62,47 @@ this command must reach the URL.` + backupURLHelp,
 			return err
 		}
 		return printBackupSummary(command, "wrote", summary, endpoint.isJSON)
+	}
+	return command
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --from URL",
+		Short: "Load a backup into a new cluster",
+		Long: `Load the newest backup into an empty cluster of any shape. All files are verified
+before anything is loaded. Objects keep their versions, and new ones get versions that
+the old cluster never issued. Repeat the command to complete an interrupted run, and
+keep clients away until it has succeeded.` + backupURLHelp,
+		Args: cobra.NoArgs,
+	}
+	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
+	flags := command.Flags()
+	flags.Lookup("timeout").Usage = "time limit of each request, retries included"
+	flags.String("from", "", "`URL` of the backups")
+	var options backupclient.RestoreOptions
+	flags.Uint32Var(&options.Number, "number", 0, "restore this backup instead of the newest")
+	flags.BoolVar(&options.AllowsGaps, "allow-partial", false, "accept a backup that lacks some spans of keys")
+	flags.BoolVar(&options.IsVerificationOnly, "verify-only", false, "check all files of the backup, without a cluster")
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		files, _, err := openBackups(command, "from")
+		if err != nil {
+			return err
+		}
+		options.Admin, options.Progress = endpoint.admin, command.ErrOrStderr()
+		if options.Loader, err = importer.Connect(command.Context(), endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
+			return err
+		}
+		defer options.Loader.Close()
+		summary, err := backupclient.Restore(command.Context(), files, options)
+		if err != nil {
+			return err
+		}
+		if options.IsVerificationOnly {
+			return printBackupSummary(command, "verified", summary, endpoint.isJSON)
+		}
+		return printBackupSummary(command, "restored", summary, endpoint.isJSON)
 	}
 	return command
 }

@@ -42,8 +42,8 @@ func DecodeBound(bound []byte) (storageKey []byte, version uint64) {
 	return bytes.ReplaceAll(escaped, []byte(escapedZero), []byte{0}), version
 }
 
-// GetEngineSpans returns where the storage engine has the records of part.
-func GetEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
+// getEngineSpans returns where the storage engine has the records of part.
+func getEngineSpans(part *zephyrv1.BackupPart) (objects, garbage storage.Span) {
 	objects.Start, garbage.Start = getEngineKeys(part.StartBound)
 	objects.End, garbage.End = getEngineKeys(part.EndBound)
 	return objects, garbage

@@ -72,7 +72,7 @@ func (m *matcher) addMatch(index int) {
 func (e *Export) readDelta(view storage.View) error {
 	base, matches := e.Request.Previous.Base, matcher{fingerprints: e.fingerprints}
 	added, maxBytes := newPageWriter(e.Buffer), min(int(base.Size)/maxDeltaDivisor, e.PartBytes)
-	objects, garbage := GetEngineSpans(e.part)
+	objects, garbage := getEngineSpans(e.part)
 	recordCounts, isUsable := [2]uint64{}, true
 	for spanIndex, span := range []storage.Span{objects, garbage} {
 		err := storage.VisitSpan(view, span, func(key, value []byte) bool {

@@ -9,5 +9,6 @@
 // on any replica, whatever files its engine has. A delta holds all changes since its base, so a
 // restore reads two files per part, however many backups there have been.
 //
-// [Job] plans a backup and commits its manifest, [Export] writes one part, and [ReadPart] reads one.
+// [Job] plans a backup and commits its manifest, [Export] writes one part, and [VisitParts] reads them.
+// FORMAT.md has the layout, and journal/backup.md the alternatives.
 package backup

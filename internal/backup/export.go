@@ -82,7 +82,7 @@ func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 // of that, it starts again with an earlier end.
 func (e *Export) readBase(view storage.View) error {
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
-	objects, _ := GetEngineSpans(e.part)
+	objects, _ := getEngineSpans(e.part)
 	endBound, err := base.addSpan(view, objects, e.PartBytes)
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (e *Export) readBase(view storage.View) error {
 	if e.part.ObjectCount = base.countRecords(); endBound != nil {
 		e.part.EndBound = endBound
 	}
-	_, garbage := GetEngineSpans(e.part)
+	_, garbage := getEngineSpans(e.part)
 	if endBound, err = base.addSpan(view, garbage, e.PartBytes/2); err != nil {
 		return err
 	}

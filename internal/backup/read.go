@@ -11,16 +11,47 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// PartContent is the verified content of a part's files.
-type PartContent struct {
+// VerifyPart returns an error that names a file of part that is missing or damaged.
+func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) error {
+	_, err := readPart(ctx, files, part)
+	return err
+}
+
+// VisitParts calls visit for the records of parts from the key start on, until that fails. They come in the
+// order of the storage engine: all objects, and then all garbage records. The arguments of visit are valid
+// only during the call.
+func VisitParts(ctx context.Context, files repository.Repository, parts []*zephyrv1.BackupPart, start []byte, visit func(key, value []byte) error) error {
+	for _, isGarbage := range []bool{false, true} {
+		for _, part := range parts {
+			span, garbage := getEngineSpans(part)
+			recordCount := part.ObjectCount
+			if isGarbage {
+				span, recordCount = garbage, part.GarbageCount
+			}
+			if span.Start = storage.GetMaxKey(span.Start, start); recordCount == 0 || span.IsEmpty() {
+				continue
+			}
+			content, err := readPart(ctx, files, part)
+			if err != nil {
+				return err
+			}
+			if err := content.visitRecords(span, visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// partContent is the verified content of a part's files.
+type partContent struct {
 	part                  *zephyrv1.BackupPart
 	basePages, addedPages []byte
 	removedIndexes        []uint64
 }
 
-// ReadPart reads the files of part. An error names the file that is missing or damaged.
-func ReadPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) (*PartContent, error) {
-	c := &PartContent{part: part}
+func readPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) (*partContent, error) {
+	c := &partContent{part: part}
 	if part.Base != nil {
 		content, err := readFile(ctx, files, getFileName(part.Base))
 		if err != nil {
@@ -40,9 +71,7 @@ func ReadPart(ctx context.Context, files repository.Repository, part *zephyrv1.B
 	return c, nil
 }
 
-// VisitRecords calls visit for each record of span in key order, until that fails. span is a result of
-// GetEngineSpans. The arguments of visit are valid only during the call.
-func (c *PartContent) VisitRecords(span storage.Span, visit func(key, value []byte) error) error {
+func (c *partContent) visitRecords(span storage.Span, visit func(key, value []byte) error) error {
 	base, added := &pageCursor{remaining: c.basePages}, &pageCursor{remaining: c.addedPages}
 	base.advance()
 	added.advance()

@@ -83,7 +83,7 @@ func TestSalvageHasAWriteWhoseCommitTheSurvivorMissed(t *testing.T) {
 	s.RunFor(settleDelay)
 	s.holdAppends(leftKey, lagging)
 	s.holdRaftMessages(func(m raftMessage) bool {
-		return m.isTo(survivor) && !(m.hasType(raft.MsgAppend) && len(m.Entries) > 0)
+		return m.isTo(survivor) && (!m.hasType(raft.MsgAppend) || len(m.Entries) == 0)
 	})
 	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
 	s.requireSalvaged(expected, survivor)

@@ -4,7 +4,6 @@ package backuptest
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io/fs"
 	"strings"
 	"sync"
@@ -55,15 +54,8 @@ func (r *Repository) Delete(_ context.Context, name string) error {
 // VisitBackup calls visit for each record of the backup with the given number, or of the newest if that is 0.
 func (r *Repository) VisitBackup(number uint32, visit func(key, value []byte) error) error {
 	manifest, err := backup.FindManifest(context.Background(), r, number)
-	for _, part := range manifest.GetParts() {
-		var content *backup.PartContent
-		if content, err = backup.ReadPart(context.Background(), r, part); err == nil {
-			objects, garbage := backup.GetEngineSpans(part)
-			err = errors.Join(content.VisitRecords(objects, visit), content.VisitRecords(garbage, visit))
-		}
-		if err != nil {
-			break
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return backup.VisitParts(context.Background(), r, manifest.Parts, nil, visit)
 }

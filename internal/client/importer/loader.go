@@ -74,13 +74,21 @@ func (l *Loader) getMaxUploadBytes() int { return cmp.Or(l.MaxUploadBytes, 128<<
 
 // RaiseVersions makes the ranges of the user keys in [start, end) issue only versions above lastVersion.
 func (l *Loader) RaiseVersions(ctx context.Context, start, end []byte, lastVersion uint64) error {
+	return l.VisitRanges(ctx, start, end, func(target *wire.ImportTarget) error {
+		_, err := l.sendImport(target, &wire.Import{MaxVersion: lastVersion})
+		return err
+	})
+}
+
+// VisitRanges calls visit with what each range has of the stored keys in [start, end), until that fails.
+func (l *Loader) VisitRanges(ctx context.Context, start, end []byte, visit func(target *wire.ImportTarget) error) error {
 	return l.retry(ctx, &start, func() error {
 		for bytes.Compare(start, end) < 0 {
 			target, err := l.prepareImport(ctx, &wire.PrepareImport{Key: start}, nil)
 			if err != nil {
 				return err
 			}
-			if _, err := l.sendImport(target, &wire.Import{MaxVersion: lastVersion}); err != nil {
+			if err := visit(target); err != nil {
 				return err
 			}
 			start = target.SpanEnd

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -20,19 +19,9 @@ func (s *service) LocateKey(
 	if string(key) < keys.UserStart || string(key) >= keys.UserEnd {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("key is %q, expected a user key in storage encoding", key))
 	}
-	directory, err := s.listCells(ctx, key, electionTimeout)
+	rangeID, leader, err := s.findLeader(ctx, key, 0)
 	if err != nil {
 		return nil, err
-	}
-	lookup := &wire.Control{Cell: directory.CellOfKey, Body: &wire.Control_LookupRange{LookupRange: &wire.LookupRange{Key: key}}}
-	response, err := s.callController(ctx, lookup, electionTimeout)
-	route := response.GetLookupRange()
-	if route.GetRange() == nil {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("find the range of %s: %w", keys.Format(key), cmp.Or(err, errOtherCell)))
-	}
-	leader := routing.FindReplicaOnStore(route.Range, route.LeaderStoreId)
-	if leader == nil {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("range %d has no leader", route.Range.RangeId))
 	}
 	clusterIDs := make(chan uint64, 1)
 	s.loop.Post(func() { clusterIDs <- s.loop.GetIdentity().ClusterID })
@@ -41,7 +30,42 @@ func (s *service) LocateKey(
 		return nil, ctx.Err()
 	case clusterID := <-clusterIDs:
 		return connect.NewResponse(&zephyrv1.LocateKeyResponse{
-			ClusterId: clusterID, RangeId: route.Range.RangeId, LeaderId: leader.Store.Id, LeaderAddress: leader.Store.Address,
+			ClusterId: clusterID, RangeId: rangeID, LeaderId: leader.Id, LeaderAddress: leader.Address,
 		}), nil
 	}
+}
+
+func (s *service) findLeader(ctx context.Context, key []byte, likelyCell uint32) (rangeID uint64, store *wire.Member, err error) {
+	route, err := s.findRoute(ctx, key, likelyCell)
+	if err != nil {
+		return 0, nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("find the range of %s: %s", keys.Format(key), getMessage(err)))
+	}
+	leader := routing.FindReplicaOnStore(route.Range, route.LeaderStoreId)
+	if leader == nil {
+		return 0, nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("range %d has no leader", route.Range.RangeId))
+	}
+	return route.Range.RangeId, leader.Store, nil
+}
+
+// findRoute asks the controller of likelyCell for the range of key, and otherwise that of the cell
+// which the directory names. likelyCell may be 0.
+func (s *service) findRoute(ctx context.Context, key []byte, likelyCell uint32) (*wire.Route, error) {
+	askCell := func(cell uint32) (*wire.Route, error) {
+		lookup := &wire.Control{Cell: cell, Body: &wire.Control_LookupRange{LookupRange: &wire.LookupRange{Key: key}}}
+		response, err := s.callController(ctx, lookup, electionTimeout)
+		if err == nil && response.GetLookupRange().GetRange().GetCell() != cell {
+			err = errOtherCell
+		}
+		return response.GetLookupRange(), err
+	}
+	if likelyCell != 0 {
+		if route, err := askCell(likelyCell); err == nil {
+			return route, nil
+		}
+	}
+	directory, err := s.listCells(ctx, key, electionTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return askCell(directory.CellOfKey)
 }

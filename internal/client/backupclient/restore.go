@@ -1,0 +1,177 @@
+package backupclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+)
+
+const (
+	// versionGap exceeds the versions that a range of the old cluster can have issued since the backup,
+	// so none that a client still holds can match a new object.
+	versionGap = 1 << 40
+
+	maxConcurrentReads = 8
+	// A range takes one stream, so a cell needs several to be busy. A stream is small enough not to
+	// split, and large enough to be worth a range.
+	streamsPerCell                 = 8
+	minStreamBytes, maxStreamBytes = 8 << 20, 4 << 30
+	// maxConcurrentStreams bounds the memory, because each holds a part.
+	maxConcurrentStreams = 32
+)
+
+var userStart, userEnd = []byte(keys.UserStart), []byte(keys.UserEnd)
+
+// RestoreOptions configures [Restore].
+type RestoreOptions struct {
+	// Number selects a backup. 0 is the newest.
+	Number     uint32
+	AllowsGaps bool
+	// IsVerificationOnly reads all files, and does not contact the cluster.
+	IsVerificationOnly bool
+	Admin              zephyrv1connect.AdminServiceClient
+	Loader             *importer.Loader
+	Progress           io.Writer
+}
+
+type restorer struct {
+	RestoreOptions
+	files    repository.Repository
+	manifest *zephyrv1.BackupManifest
+	summary  *Summary
+}
+
+// Restore loads a backup into an empty cluster, or completes an interrupted restore of the same backup.
+// It changes nothing before it has verified every file.
+func Restore(ctx context.Context, files repository.Repository, options RestoreOptions) (*Summary, error) {
+	manifest, err := backup.FindManifest(ctx, files, options.Number)
+	if err != nil {
+		return nil, err
+	}
+	r := &restorer{options, files, manifest, summarize(manifest)}
+	if missing := r.summary.MissingSpans; len(missing) > 0 && !options.AllowsGaps {
+		return nil, fmt.Errorf("backup %d is incomplete: it lacks %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
+	}
+	if options.IsVerificationOnly {
+		return r.summary, r.verifyFiles(ctx)
+	}
+	return r.summary, r.restore(ctx)
+}
+
+// restore marks the cluster with the ranges' version counters, so that no other state has to survive
+// an interruption. They have a value that is special to this backup until a client writes or all is loaded.
+func (r *restorer) restore(ctx context.Context) error {
+	var lastVersion uint64
+	for _, part := range r.manifest.Parts {
+		lastVersion = max(lastVersion, part.LastVersion)
+	}
+	marker := lastVersion + versionGap + uint64(r.manifest.StartedAt.GetNanos())
+	if err := r.checkCluster(ctx, marker); err != nil {
+		return err
+	}
+	if err := r.verifyFiles(ctx); err != nil {
+		return err
+	}
+	if err := r.Loader.RaiseVersions(ctx, userStart, userEnd, marker); err != nil {
+		return err
+	}
+	if err := r.loadParts(ctx); err != nil {
+		return err
+	}
+	return r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1)
+}
+
+func (r *restorer) checkCluster(ctx context.Context, marker uint64) error {
+	checkRange := func(target *wire.ImportTarget) error {
+		switch {
+		case bytes.Equal(target.GapEnd, target.SpanEnd) || target.LastVersion == marker:
+			return nil
+		case keys.IsGarbage(target.GapEnd):
+			return errors.New("the cluster is not empty: its garbage queue has entries")
+		}
+		return fmt.Errorf("the cluster is not empty: it has %s", keys.Format(target.GapEnd))
+	}
+	if err := r.Loader.VisitRanges(ctx, userStart, userEnd, checkRange); err != nil {
+		return err
+	}
+	if err := r.Loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), checkRange); err != nil {
+		return err
+	}
+	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
+		response, err := r.Admin.LocateKey(ctx, connect.NewRequest(&zephyrv1.LocateKeyRequest{Key: userStart}))
+		if err == nil && response.Msg.ClusterId == r.manifest.ClusterId {
+			err = fmt.Errorf("the backup is of this cluster, %s, whose versions would go back; restore it into a new one", r.summary.ClusterID)
+		}
+		return err
+	})
+}
+
+func (r *restorer) verifyFiles(ctx context.Context) error {
+	if err := backup.CheckPresence(ctx, r.files, r.manifest); err != nil {
+		return err
+	}
+	var byteCount atomic.Uint64
+	formatProgress := func() string {
+		return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, r.summary.TotalBytes>>20)
+	}
+	return reportProgress(r.Progress, formatProgress, func() error {
+		return forEach(ctx, r.manifest.Parts, maxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
+			defer byteCount.Add(countBytes(part, 0))
+			return backup.VerifyPart(ctx, r.files, part)
+		})
+	})
+}
+
+func (r *restorer) loadParts(ctx context.Context) error {
+	cells, err := adminclient.ListCells(ctx, r.Admin)
+	if err != nil {
+		return err
+	}
+	streamCount := streamsPerCell * len(cells)
+	streams := divideParts(r.manifest.Parts, min(max(r.summary.TotalBytes/uint64(streamCount), minStreamBytes), maxStreamBytes))
+	// From right to left, each new range leaves the first range's cell while it is empty, and only once.
+	for index := len(streams) - 1; index > 0; index-- {
+		key, _ := backup.DecodeBound(streams[index][0].StartBound)
+		if err := adminclient.Split(ctx, r.Admin, key, cells[index%len(cells)]); err != nil {
+			return err
+		}
+	}
+	var recordCount atomic.Int64
+	formatProgress := func() string {
+		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), r.summary.ObjectCount+r.summary.GarbageCount)
+	}
+	return reportProgress(r.Progress, formatProgress, func() error {
+		return forEach(ctx, streams, min(streamCount, maxConcurrentStreams), func(ctx context.Context, parts []*zephyrv1.BackupPart) error {
+			source := func(start []byte, visit func(key, value []byte) error) error {
+				return backup.VisitParts(ctx, r.files, parts, start, visit)
+			}
+			return r.Loader.Load(ctx, importer.Stream{Source: source, KeepsVersions: true, LoadedCount: &recordCount})
+		})
+	})
+}
+
+// divideParts returns streams of at least streamBytes, except for the last.
+func divideParts(parts []*zephyrv1.BackupPart, streamBytes uint64) (streams [][]*zephyrv1.BackupPart) {
+	first, byteCount := 0, uint64(0)
+	for index, part := range parts {
+		if _, version := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && version == 0 {
+			streams, first, byteCount = append(streams, parts[first:index]), index, 0
+		}
+		byteCount += countBytes(part, 0)
+	}
+	return append(streams, parts[first:])
+}
