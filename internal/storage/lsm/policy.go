@@ -89,7 +89,7 @@ func listRegionStarts(t tree, fileBytes int64, getSize sizeFunc) (starts [][]byt
 func findNextZone(t tree, key []byte) storage.Span {
 	first := storage.AllKeys.End
 	for _, r := range t {
-		if index := searchExtents(r.extents, key); index < len(r.extents) {
+		if index := r.search(key); index < len(r.extents) {
 			first = storage.GetMinKey(first, storage.GetMaxKey(key, r.extents[index].Start))
 		}
 	}

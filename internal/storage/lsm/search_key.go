@@ -3,6 +3,8 @@ package lsm
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
+	"sort"
 )
 
 // keyPrefix is the first 16 bytes of a key, padded with zeros. Stored beside the pointer to a bound, it
@@ -18,6 +20,21 @@ func getKeyPrefix(key []byte) keyPrefix {
 	return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
 }
 
+func (p keyPrefix) isBelow(other keyPrefix) bool {
+	_, borrow := bits.Sub64(p.low, other.low, 0)
+	_, borrow = bits.Sub64(p.high, other.high, borrow)
+	return borrow != 0
+}
+
+// findEqualPrefixes returns the indexes [first, last) of target in sorted.
+func findEqualPrefixes(sorted []keyPrefix, target keyPrefix) (first, last int) {
+	first = sort.Search(len(sorted), func(index int) bool { return !sorted[index].isBelow(target) })
+	if first == len(sorted) || sorted[first] != target {
+		return first, first
+	}
+	return first, sort.Search(len(sorted), func(index int) bool { return target.isBelow(sorted[index]) })
+}
+
 // searchKey is a key that is compared with many bounds.
 type searchKey struct {
 	key    []byte
@@ -30,5 +47,5 @@ func (k *searchKey) isBelow(bound []byte, boundPrefix keyPrefix) bool {
 	if k.prefix == boundPrefix {
 		return bytes.Compare(k.key, bound) < 0
 	}
-	return k.prefix.high < boundPrefix.high || k.prefix.high == boundPrefix.high && k.prefix.low < boundPrefix.low
+	return k.prefix.isBelow(boundPrefix)
 }

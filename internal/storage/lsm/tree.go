@@ -43,6 +43,22 @@ type run struct {
 	id runID
 	// extents is in key order, without overlaps.
 	extents []*extent
+	// endPrefixes has those of the extents, in few cache lines.
+	endPrefixes []keyPrefix
+}
+
+func newRun(id runID, extents ...*extent) run {
+	r := run{id, extents, make([]keyPrefix, len(extents))}
+	for index, e := range extents {
+		r.endPrefixes[index] = e.endPrefix
+	}
+	return r
+}
+
+// search is searchExtents for all extents of r.
+func (r run) search(key []byte) int {
+	first, last := findEqualPrefixes(r.endPrefixes, getKeyPrefix(key))
+	return first + searchExtents(r.extents[first:last], key)
 }
 
 // searchExtents returns the index of the first extent that ends after key.
@@ -61,7 +77,7 @@ func searchExtents(extents []*extent, key []byte) int {
 // findExtent returns the extent that contains key, or nil.
 func (r run) findExtent(key []byte) *extent {
 	target := newSearchKey(key)
-	if index := searchExtents(r.extents, key); index < len(r.extents) && !target.isBelow(r.extents[index].Start, r.extents[index].startPrefix) {
+	if index := r.search(key); index < len(r.extents) && !target.isBelow(r.extents[index].Start, r.extents[index].startPrefix) {
 		return r.extents[index]
 	}
 	return nil
@@ -69,10 +85,10 @@ func (r run) findExtent(key []byte) *extent {
 
 // findOverlap returns the indexes [first, last) of the extents that overlap span.
 func (r run) findOverlap(span storage.Span) (first, last int) {
-	if first = searchExtents(r.extents, span.Start); span.IsEmpty() {
+	if first = r.search(span.Start); span.IsEmpty() {
 		return first, first
 	}
-	last = first + searchExtents(r.extents[first:], span.End)
+	last = r.search(span.End)
 	if last < len(r.extents) && bytes.Compare(r.extents[last].Start, span.End) < 0 {
 		last++
 	}
@@ -102,7 +118,7 @@ func (r run) cutSpan(span storage.Span) run {
 	if right := r.extents[last-1]; bytes.Compare(span.End, right.End) < 0 {
 		remainders = append(remainders, newExtent(right.file, storage.Span{Start: bytes.Clone(span.End), End: right.End}))
 	}
-	return run{r.id, slices.Concat(r.extents[:first], remainders, r.extents[last:])}
+	return newRun(r.id, slices.Concat(r.extents[:first], remainders, r.extents[last:])...)
 }
 
 // tree is all flushed data: the runs that are not empty, newest first. It is immutable.
@@ -138,7 +154,7 @@ func (t tree) addExtents(id runID, extents ...*extent) tree {
 		merged, older = append(append(merged, older[:count]...), e), older[count:]
 	}
 	merged = append(merged, older...)
-	t[index].extents = merged
+	t[index] = newRun(id, merged...)
 	return t
 }
 

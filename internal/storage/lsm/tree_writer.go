@@ -101,10 +101,11 @@ func (w *treeWriter) commitMergeStep(span storage.Span, runs runRange, outputs [
 
 // replaceMerged returns t with outputs in place of what runs have in span, except within replacedSpans.
 func replaceMerged(t tree, span storage.Span, runs runRange, outputs []*file, replacedSpans []storage.Span) tree {
-	valid, merged := run{extents: []*extent{newExtent(nil, span)}}, run{}
+	var extents []*extent
 	for _, f := range outputs {
-		merged.extents = append(merged.extents, newWholeExtent(f))
+		extents = append(extents, newWholeExtent(f))
 	}
+	valid, merged := newRun(0, newExtent(nil, span)), newRun(0, extents...)
 	for _, replaced := range replacedSpans {
 		valid, merged = valid.cutSpan(replaced), merged.cutSpan(replaced)
 	}

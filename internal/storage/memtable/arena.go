@@ -17,10 +17,11 @@ import (
 //
 // Objects are only appended, so a version with a higher offset is newer.
 const (
-	headerBytes     = 8
-	wordBytes       = 4
-	deletionLength  = math.MaxUint32
-	typicalKeyBytes = 64
+	headerBytes       = 8
+	wordBytes         = 4
+	deletionLength    = math.MaxUint32
+	typicalKeyBytes   = 64
+	typicalValueBytes = 160
 )
 
 type arena struct {
@@ -42,9 +43,9 @@ func (a *arena) prefetchRecord(record uint32) {
 	prefetch.BytesForRead(&a.bytes[record], headerBytes+typicalKeyBytes)
 }
 
-// prefetchRecordAndVersion also loads the start of the record's first version, which follows it.
+// prefetchRecordAndVersion also loads the record's first version, which follows it.
 func (a *arena) prefetchRecordAndVersion(record uint32) {
-	prefetch.BytesForRead(&a.bytes[record], 2*(headerBytes+typicalKeyBytes))
+	prefetch.BytesForRead(&a.bytes[record], 2*headerBytes+typicalKeyBytes+typicalValueBytes)
 }
 
 // addObject appends a record or a version.

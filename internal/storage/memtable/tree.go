@@ -242,19 +242,16 @@ func (t *tree) addEntryNear(n *node, similar int, record, child uint32) (sibling
 	return sibling
 }
 
-// findRecords returns the first records after key, starting with key's own if isInclusive is set.
-// They alias one leaf, and are empty only at the end of the tree.
-func (t *tree) findRecords(key []byte, isInclusive bool) []uint32 {
-	n := t.getNode(t.root)
+// findLeaf returns the leaf of key, and the index of its first record at or after key, which may be its count.
+func (t *tree) findLeaf(key []byte) (leaf *node, start int) {
+	leaf = t.getNode(t.root)
 	for range t.height {
-		n = t.findChild(n, key)
+		leaf = t.findChild(leaf, key)
+		prefetch.ForRead(leaf)
 	}
-	start, bit := t.searchNode(n, key, n.findSimilarKey(key))
-	if isInclusive && bit == noBit {
+	start, bit := t.searchNode(leaf, key, leaf.findSimilarKey(key))
+	if bit == noBit {
 		start--
 	}
-	if start == int(n.count) && n.next != 0 {
-		n, start = t.getNode(n.next), 0
-	}
-	return n.records[start:n.count]
+	return leaf, start
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -70,6 +71,15 @@ func (v View) GetDeletedSpans() (spans []storage.Span) {
 	return spans
 }
 
+// LimitTo returns a view that equals v within span, and may be faster there.
+func (v View) LimitTo(span storage.Span) View {
+	for range v.SelectDeletedSpans(span) {
+		return v
+	}
+	v.deletedSpans = nil
+	return v
+}
+
 // SelectDeletedSpans yields those of GetDeletedSpans that overlap span.
 func (v View) SelectDeletedSpans(span storage.Span) iter.Seq[storage.Span] {
 	return func(yield func(storage.Span) bool) {
@@ -92,23 +102,41 @@ type Iterator struct {
 	// records[index:count] follow the current one. They are copied from a leaf, which may change.
 	records                       [nodeCapacity]uint32
 	index, count, prefetchedCount int
+	// nextLeaf followed that leaf at the time of the copy, or is 0. Records move only to new leaves on
+	// their right, so all further records of the view are in it or after it.
+	nextLeaf uint32
 }
 
 // Seek moves to the first key at or after key.
 func (i *Iterator) Seek(key []byte) {
-	i.loadRecords(key, true)
+	i.table.mutex.RLock()
+	i.loadRecords(i.table.tree.findLeaf(key))
+	i.table.mutex.RUnlock()
 	i.Next()
 }
 
-func (i *Iterator) loadRecords(key []byte, isInclusive bool) {
+// loadRecords requires the table's mutex.
+func (i *Iterator) loadRecords(leaf *node, start int) {
+	i.index, i.prefetchedCount, i.count = 0, 0, copy(i.records[:], leaf.records[start:leaf.count])
+	if i.nextLeaf = leaf.next; i.nextLeaf != 0 {
+		prefetch.ForRead(&i.table.tree.getNode(i.nextLeaf).count)
+	}
+}
+
+// loadNextLeaf reports whether there is one.
+func (i *Iterator) loadNextLeaf() bool {
+	if i.nextLeaf == 0 {
+		return false
+	}
 	i.table.mutex.RLock()
 	defer i.table.mutex.RUnlock()
-	i.index, i.prefetchedCount, i.count = 0, 0, copy(i.records[:], i.table.tree.findRecords(key, isInclusive))
+	i.loadRecords(i.table.tree.getNode(i.nextLeaf), 0)
+	return true
 }
 
 // Next moves to the following key.
 func (i *Iterator) Next() {
-	for tree := &i.table.tree; i.count > 0; {
+	for tree := &i.table.tree; i.index < i.count || i.loadNextLeaf(); {
 		for i.prefetchedCount < min(i.index+prefetchCount, i.count) {
 			tree.prefetchRecordAndVersion(i.records[i.prefetchedCount])
 			i.prefetchedCount++
@@ -117,9 +145,7 @@ func (i *Iterator) Next() {
 		if i.Key = tree.getData(record); i.End != nil && bytes.Compare(i.Key, i.End) >= 0 {
 			break
 		}
-		if i.index++; i.index == i.count {
-			i.loadRecords(i.Key, false)
-		}
+		i.index++
 		if version := i.findVersion(record, i.Key); version != 0 {
 			i.Value = tree.getData(version)
 			return

@@ -20,11 +20,17 @@ import (
 type File struct {
 	Metadata
 	// root is nil until it is loaded.
-	root atomic.Pointer[index]
+	root atomic.Pointer[rootIndex]
 	// firstCacheKey is the key of block 0.
 	firstCacheKey blockio.Key
 	store         *Store
 	source        blockio.File
+}
+
+// rootIndex holds a small root itself, so that one prefetch loads it.
+type rootIndex struct {
+	index
+	memory [168]byte
 }
 
 // OpenFile returns the file that metadata describes, without accessing it.
@@ -46,7 +52,7 @@ func (f *File) Close() {
 	f.store.cache.Remove(f.firstCacheKey, int(f.rootStart))
 	f.store.disk.CloseFile(&f.source)
 	if root := f.root.Swap(nil); root != nil {
-		f.store.addRootBytes(-len(*root))
+		f.store.addRootBytes(-len(root.index))
 	}
 }
 
@@ -112,7 +118,7 @@ func (f *File) searchIndexes(search func(x index, firstBlock uint32, matchedByte
 	if err := f.loadRoot(); err != nil {
 		return 0, err
 	}
-	root := *f.root.Load()
+	root := f.root.Load().index
 	outer := search(root, 0, 0)
 	block, start := f.indexStart+outer.ordinal, root.getExtent(outer.ordinal).start
 	visit := func(data frame) {
@@ -210,8 +216,9 @@ func (f *File) admitFrame(start uint32, data frame) error {
 }
 
 func (f *File) setRoot(encoded []byte) {
-	if root := index(bytes.Clone(encoded)); f.root.CompareAndSwap(nil, &root) {
-		f.store.addRootBytes(len(root))
+	root := new(rootIndex)
+	if root.index = append(root.memory[:0], encoded...); f.root.CompareAndSwap(nil, root) {
+		f.store.addRootBytes(len(root.index))
 	}
 }
 

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/storage/blockio"
 )
 
@@ -30,6 +31,7 @@ type PageIterator struct {
 	current frame
 	// currentStart and nextStart are the first blocks of the current and the next page.
 	currentStart, nextStart uint32
+	prefetchedKey           blockio.Key
 
 	buffer *blockio.Buffer
 	// window is the blocks in buffer if they are from the disk. They are verified when they are used.
@@ -112,8 +114,20 @@ func (it *PageIterator) moveToBlock(start uint32) ([]byte, error) {
 		}
 	}
 	it.current, it.nextStart = data, start+data.getBlockCount()
-	it.file.store.cache.PrefetchKey(it.file.getCacheKey(it.nextStart))
+	it.prefetchNextPages()
 	return data.getPayload(), nil
+}
+
+// prefetchNextPages takes one step for each of the next two pages, from its hash slot to its memory.
+func (it *PageIterator) prefetchNextPages() {
+	cache, key := it.file.store.cache, it.file.getCacheKey(it.nextStart)
+	if it.prefetchedKey != key {
+		cache.PrefetchKey(key)
+	} else if frame := cache.Find(key); frame != 0 {
+		prefetch.BytesForRead(cache.PrefetchFrame(frame), pagePrefetchBytes)
+	}
+	it.prefetchedKey = key + 1
+	cache.PrefetchKey(it.prefetchedKey)
 }
 
 // resetBuffer empties the window, and returns room for blockCount blocks.

@@ -286,6 +286,8 @@ func (c *cursor) startFile() {
 		if c.hash == 0 {
 			c.hash = hashKey(c.Key)
 		}
+		// The key is usually in the last file, which has no filter to wait for.
+		prefetch.ForRead(c.Files[len(c.Files)-1].root.Load())
 		var block uint32
 		block, c.offset = locateFilterLine(c.hash, c.file.rootStart-c.file.filterStart)
 		c.requestFrame(stageFilter, extent{c.file.filterStart + block, 1})
@@ -293,7 +295,7 @@ func (c *cursor) startFile() {
 }
 
 func (c *cursor) searchRoot() {
-	root := *c.file.root.Load()
+	root := c.file.root.Load().index
 	c.match = root.findKey(c.Key, 0)
 	c.offset = root.getExtent(c.match.ordinal).start
 	c.requestFrame(stageIndex, extent{c.file.indexStart + c.match.ordinal, 1})
