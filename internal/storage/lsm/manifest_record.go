@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
@@ -18,8 +18,6 @@ const (
 	manifestFormat    = 1
 	recordHeaderBytes = 12
 )
-
-var errShortRecord = errors.New("a field exceeds its record")
 
 // appendRecord appends the change from previous to next, and returns the record's checksum. seed is
 // the checksum of the preceding record.
@@ -79,7 +77,7 @@ func replayRecords(data []byte, seed uint64) (*manifestContent, error) {
 		if content.checksum = xxh3.HashSeed(record[8:], content.checksum); content.checksum != binary.BigEndian.Uint64(record) {
 			return nil, fmt.Errorf("the record at offset %d has a wrong checksum", offset)
 		}
-		if err := content.applyRecord(&fieldReader{data: record[recordHeaderBytes:]}); err != nil {
+		if err := content.applyRecord(&fields.Reader{Remaining: record[recordHeaderBytes:]}); err != nil {
 			return nil, fmt.Errorf("the record at offset %d: %w", offset, err)
 		}
 		if offset == 0 {
@@ -90,25 +88,25 @@ func replayRecords(data []byte, seed uint64) (*manifestContent, error) {
 	return content, nil
 }
 
-func (c *manifestContent) applyRecord(r *fieldReader) error {
-	if format := r.readVarint(); format != manifestFormat {
+func (c *manifestContent) applyRecord(r *fields.Reader) error {
+	if format := r.ReadVarint(); format != manifestFormat {
 		return fmt.Errorf("the format is %d, expected %d", format, manifestFormat)
 	}
-	c.nextFileNumber = r.readVarint()
-	for count := r.readVarint(); count > 0 && r.err == nil; count-- {
-		delete(c.extents, extentName{runID(r.readVarint()), string(r.readBytes())})
+	c.nextFileNumber = r.ReadVarint()
+	for count := r.ReadVarint(); count > 0 && r.Err == nil; count-- {
+		delete(c.extents, extentName{runID(r.ReadVarint()), string(r.CopyBytes())})
 	}
-	for count := r.readVarint(); count > 0 && r.err == nil; count-- {
-		id, e := runID(r.readVarint()), storedExtent{span: storage.Span{Start: r.readBytes(), End: r.readBytes()}}
-		if r.err == nil {
-			e.metadata, r.data, r.err = table.DecodeMetadata(r.data)
+	for count := r.ReadVarint(); count > 0 && r.Err == nil; count-- {
+		id, e := runID(r.ReadVarint()), storedExtent{span: storage.Span{Start: r.CopyBytes(), End: r.CopyBytes()}}
+		if r.Err == nil {
+			e.metadata, r.Remaining, r.Err = table.DecodeMetadata(r.Remaining)
 		}
 		if e.isWhole = len(e.span.End) == 0; e.isWhole {
 			e.span = getFileSpan(&e.metadata)
 		}
 		c.extents[extentName{id, string(e.span.Start)}] = e
 	}
-	return r.err
+	return r.Err
 }
 
 // buildTree calls openFile once for each file.
@@ -125,31 +123,4 @@ func (c *manifestContent) buildTree(openFile func(table.Metadata) *file) (t tree
 		t = t.addExtents(id, extentsByRun[id]...)
 	}
 	return t
-}
-
-// fieldReader returns zero values from its first error on.
-type fieldReader struct {
-	data []byte
-	err  error
-}
-
-func (r *fieldReader) readVarint() uint64 {
-	value, length := protowire.ConsumeVarint(r.data)
-	r.skip(length)
-	return value
-}
-
-// readBytes returns a copy, so that the bounds of an extent do not keep the whole manifest in memory.
-func (r *fieldReader) readBytes() []byte {
-	value, length := protowire.ConsumeBytes(r.data)
-	r.skip(length)
-	return slices.Clone(value)
-}
-
-func (r *fieldReader) skip(length int) {
-	if length < 0 {
-		r.data, r.err = nil, errShortRecord
-	} else {
-		r.data = r.data[length:]
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -18,14 +19,14 @@ var ErrUploadMissing = errors.New("the store lacks the files of an import")
 
 // VisitImportedRecords calls visit for each record of wire.Import.Records, until one is invalid.
 func VisitImportedRecords(records []byte, visit func(key, value []byte)) error {
-	for previousKey := []byte(nil); len(records) > 0; {
-		key, keyBytes := protowire.ConsumeBytes(records)
-		value, valueBytes := protowire.ConsumeBytes(records[max(keyBytes, 0):])
+	reader := fields.Reader{Remaining: records}
+	for previousKey := []byte(nil); len(reader.Remaining) > 0; {
+		key, value := reader.ReadBytes(), reader.ReadBytes()
 		if bytes.Compare(key, previousKey) <= 0 || keys.GetVersion(value) == 0 {
 			return errors.New("an imported record is truncated, out of order or without a version")
 		}
 		visit(key, value)
-		records, previousKey = records[keyBytes+valueBytes:], key
+		previousKey = key
 	}
 	return nil
 }

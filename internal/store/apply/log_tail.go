@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -19,17 +20,15 @@ func AppendTailEntry(tail []byte, position routing.Position, command []byte) []b
 
 // visitTail calls visit for each entry of tail. The command aliases tail.
 func visitTail(tail []byte, visit func(position routing.Position, command *wire.Command) error) error {
-	for len(tail) > 0 {
-		position, positionBytes := protowire.ConsumeVarint(tail)
-		data, dataBytes := protowire.ConsumeBytes(tail[max(positionBytes, 0):])
+	for reader := (fields.Reader{Remaining: tail}); len(reader.Remaining) > 0; {
+		position, data := reader.ReadVarint(), reader.ReadBytes()
 		command := &wire.Command{}
-		if positionBytes < 0 || dataBytes < 0 || command.UnmarshalVTUnsafe(data) != nil || command.Change != nil {
+		if reader.Err != nil || command.UnmarshalVTUnsafe(data) != nil || command.Change != nil {
 			return errors.New("the log tail is malformed")
 		}
 		if err := visit(routing.Position(position), command); err != nil {
 			return err
 		}
-		tail = tail[positionBytes+dataBytes:]
 	}
 	return nil
 }

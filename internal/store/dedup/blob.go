@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/fields"
 )
 
 // A blob is the persistent form of records: a concatenation of sections. A section holds the
@@ -170,16 +171,16 @@ type section struct {
 }
 
 func visitSections(blob []byte, visit func(section) error) error {
-	for d := (decoder{remaining: blob}); len(d.remaining) > 0; {
-		encoded := d.remaining
+	for d := (fields.Reader{Remaining: blob}); len(d.Remaining) > 0; {
+		encoded := d.Remaining
 		s := section{
-			minKeyPrefix: d.readBytes(), maxKeyPrefix: d.readBytes(),
-			maxFirstSent: int64(d.readVarint()), records: d.readBytes(),
+			minKeyPrefix: d.ReadBytes(), maxKeyPrefix: d.ReadBytes(),
+			maxFirstSent: int64(d.ReadVarint()), records: d.ReadBytes(),
 		}
-		if d.isMalformed {
+		if d.Err != nil {
 			return ErrMalformedBlob
 		}
-		s.encoded = encoded[:len(encoded)-len(d.remaining)]
+		s.encoded = encoded[:len(encoded)-len(d.Remaining)]
 		if err := visit(s); err != nil {
 			return err
 		}
@@ -189,59 +190,22 @@ func visitSections(blob []byte, visit func(section) error) error {
 
 func (s section) visitRecords(visit func(r record, previous []byte)) error {
 	var lastModified int64
-	for d := (decoder{remaining: s.records}); len(d.remaining) > 0; {
-		hashes := d.remaining
-		if len(hashes) < hashBytes {
-			return ErrMalformedBlob
-		}
-		d.remaining = hashes[hashBytes:]
+	for d := (fields.Reader{Remaining: s.records}); len(d.Remaining) > 0; {
 		r := record{
-			hash:        requestHash{high: binary.LittleEndian.Uint64(hashes), low: binary.LittleEndian.Uint64(hashes[8:])},
-			payloadHash: binary.LittleEndian.Uint64(hashes[16:]),
-			code:        wire.Code(d.readVarint()),
-			version:     d.readVarint(),
+			hash:        requestHash{high: d.ReadFixed64(), low: d.ReadFixed64()},
+			payloadHash: d.ReadFixed64(),
+			code:        wire.Code(d.ReadVarint()),
+			version:     d.ReadVarint(),
 		}
 		if r.version != 0 {
-			lastModified += protowire.DecodeZigZag(d.readVarint())
+			lastModified += protowire.DecodeZigZag(d.ReadVarint())
 			r.modifiedUnixNanoseconds = lastModified
 		}
-		previous := d.readBytes()
-		if d.isMalformed {
+		previous := d.ReadBytes()
+		if d.Err != nil {
 			return ErrMalformedBlob
 		}
 		visit(r, previous)
 	}
 	return nil
-}
-
-type decoder struct {
-	remaining   []byte
-	isMalformed bool
-}
-
-func (d *decoder) readVarint() uint64 {
-	value, length := protowire.ConsumeVarint(d.remaining)
-	d.advanceBy(length)
-	return value
-}
-
-func (d *decoder) readFixed64() uint64 {
-	value, length := protowire.ConsumeFixed64(d.remaining)
-	d.advanceBy(length)
-	return value
-}
-
-func (d *decoder) readBytes() []byte {
-	value, length := protowire.ConsumeBytes(d.remaining)
-	d.advanceBy(length)
-	return value
-}
-
-// advanceBy consumes length bytes. A negative length is a protowire error.
-func (d *decoder) advanceBy(length int) {
-	if length < 0 {
-		d.remaining, d.isMalformed = nil, true
-		return
-	}
-	d.remaining = d.remaining[length:]
 }

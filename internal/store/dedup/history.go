@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/zephyrline/zephyr/internal/base/fields"
 )
 
 const (
@@ -220,14 +222,14 @@ func (h History) Encode() []byte {
 // DecodeHistory is the inverse of History.Encode.
 func DecodeHistory(encoded []byte) (History, error) {
 	var h History
-	d := decoder{remaining: encoded}
-	for spanCount := d.readVarint(); spanCount > 0 && !d.isMalformed; spanCount-- {
-		h.spans = append(h.spans, timeSpan{int64(d.readVarint()), int64(d.readVarint())})
+	d := fields.Reader{Remaining: encoded}
+	for spanCount := d.ReadVarint(); spanCount > 0 && d.Err == nil; spanCount-- {
+		h.spans = append(h.spans, timeSpan{int64(d.ReadVarint()), int64(d.ReadVarint())})
 	}
-	for len(d.remaining) > 0 {
-		h.writes = append(h.writes, expiredWrite{d.readFixed64(), int64(d.readVarint())})
+	for len(d.Remaining) > 0 {
+		h.writes = append(h.writes, expiredWrite{d.ReadFixed64(), int64(d.ReadVarint())})
 	}
-	if d.isMalformed || !slices.IsSortedFunc(h.writes, compareWrites) {
+	if d.Err != nil || !slices.IsSortedFunc(h.writes, compareWrites) {
 		return History{}, ErrMalformedHistory
 	}
 	return History{}.Merge(h), nil

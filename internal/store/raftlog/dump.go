@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/base/fields"
 )
 
 // recordLayouts names each record and its varint fields. The entries of an append follow those.
@@ -69,9 +71,9 @@ func Dump(output io.Writer, fs vfs.FS, path string) error {
 }
 
 func dumpRecords(output io.Writer, records []byte) error {
-	d := &decoder{remaining: records}
-	for len(d.remaining) > 0 {
-		recordType := recordType(d.readField())
+	d := &fields.Reader{Remaining: records}
+	for len(d.Remaining) > 0 {
+		recordType := recordType(d.ReadVarint())
 		layout := strings.Fields(recordLayouts[recordType])
 		if len(layout) == 0 {
 			return fmt.Errorf("unknown record type %d", recordType)
@@ -79,13 +81,13 @@ func dumpRecords(output io.Writer, records []byte) error {
 		var lastField uint64
 		fmt.Fprint(output, "  ", layout[0])
 		for _, name := range layout[1:] {
-			lastField = d.readField()
+			lastField = d.ReadVarint()
 			fmt.Fprintf(output, " %s=%d", name, lastField)
 		}
 		fmt.Fprintln(output)
-		for index := uint64(0); recordType == recordAppend && index < lastField && d.err == nil; index++ {
-			fmt.Fprintf(output, "    entry term=%d type=%d bytes=%d\n", d.readField(), d.readField(), len(d.readBytes()))
+		for index := uint64(0); recordType == recordAppend && index < lastField && d.Err == nil; index++ {
+			fmt.Fprintf(output, "    entry term=%d type=%d bytes=%d\n", d.ReadVarint(), d.ReadVarint(), len(d.CopyBytes()))
 		}
 	}
-	return d.err
+	return d.Err
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
@@ -445,11 +446,11 @@ func FuzzReplay(f *testing.F) {
 func TestWrappedEntryOfFormat1IsUnwrapped(t *testing.T) {
 	wrapper := []byte("\x08\x02\x12\x04\x08\x00\x10\x04\x1a\x07command")
 	record := append(appendFields(nil, 3, wrappedEntryFormat, uint64(len(wrapper))), wrapper...)
-	d := &decoder{remaining: record}
-	require.Equal(t, raft.Entry{Position: routing.NewPosition(3, 9), Data: []byte("command")}, d.readEntry(9))
-	require.NoError(t, d.err)
+	d := &fields.Reader{Remaining: record}
+	require.Equal(t, raft.Entry{Position: routing.NewPosition(3, 9), Data: []byte("command")}, readEntry(d, 9))
+	require.NoError(t, d.Err)
 
-	d = &decoder{remaining: append(appendFields(nil, 3, wrappedEntryFormat, 2), wrapper[:2]...)}
-	d.readEntry(9)
-	require.ErrorContains(t, d.err, "lacks field 3")
+	d = &fields.Reader{Remaining: append(appendFields(nil, 3, wrappedEntryFormat, 2), wrapper[:2]...)}
+	readEntry(d, 9)
+	require.ErrorContains(t, d.Err, "lacks field 3")
 }

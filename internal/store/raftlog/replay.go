@@ -1,14 +1,12 @@
 package raftlog
 
 import (
-	"bytes"
-	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
@@ -36,53 +34,25 @@ func (r *Recovered) ContainsPosition(position routing.Position) bool {
 	return offset < uint64(len(r.Entries)) && r.Entries[offset].Position == position
 }
 
-// decoder reads the fields of records. After an error it returns zero values.
-type decoder struct {
-	remaining []byte
-	err       error
-}
-
-func (d *decoder) readField() uint64 {
-	value, length := binary.Uvarint(d.remaining)
-	if length <= 0 {
-		d.setError(errors.New("a record has a truncated field"))
-		return 0
-	}
-	d.remaining = d.remaining[length:]
-	return value
-}
-
-func (d *decoder) readBytes() []byte {
-	length := d.readField()
-	if length > uint64(len(d.remaining)) {
-		d.setError(fmt.Errorf("an entry has length %d, but %d bytes remain", length, len(d.remaining)))
-		return nil
-	}
-	if length == 0 {
-		return nil
-	}
-	data := bytes.Clone(d.remaining[:length])
-	d.remaining = d.remaining[length:]
-	return data
-}
-
-func (d *decoder) readEntry(index uint64) raft.Entry {
-	term, format, data := d.readField(), d.readField(), d.readBytes()
+func readEntry(d *fields.Reader, index uint64) raft.Entry {
+	term, format, data := d.ReadVarint(), d.ReadVarint(), d.CopyBytes()
 	if !routing.FitsPosition(term, index) {
-		d.setError(fmt.Errorf("an entry has term %d and index %d, which is no position", term, index))
+		d.SetError(fmt.Errorf("an entry has term %d and index %d, which is no position", term, index))
 		return raft.Entry{}
 	}
 	if format == wrappedEntryFormat {
-		data = d.unwrapData(data)
+		data = unwrapData(d, data)
+	} else if len(data) == 0 {
+		data = nil
 	}
 	return raft.Entry{Position: routing.NewPosition(term, index), Data: data}
 }
 
-func (d *decoder) unwrapData(message []byte) []byte {
+func unwrapData(d *fields.Reader, message []byte) []byte {
 	for {
 		field, fieldType, length := protowire.ConsumeField(message)
 		if length < 0 {
-			d.setError(fmt.Errorf("a wrapped entry lacks field %d", wrappedDataField))
+			d.SetError(fmt.Errorf("a wrapped entry lacks field %d", wrappedDataField))
 			return nil
 		}
 		if field == wrappedDataField && fieldType == protowire.BytesType {
@@ -93,48 +63,42 @@ func (d *decoder) unwrapData(message []byte) []byte {
 	}
 }
 
-func (d *decoder) setError(err error) {
-	if d.err == nil {
-		d.remaining, d.err = nil, err
-	}
-}
-
 // replayRecords applies the encoded records to store and groups. groups may be nil if there are
 // no group records.
 func replayRecords(records []byte, store *storeState, groups *recoveredGroups) error {
-	d := &decoder{remaining: records}
-	for len(d.remaining) > 0 {
-		switch recordType := recordType(d.readField()); recordType {
+	d := &fields.Reader{Remaining: records}
+	for len(d.Remaining) > 0 {
+		switch recordType := recordType(d.ReadVarint()); recordType {
 		case recordPeerPosition:
-			storeID := uint32(d.readField())
-			store.peerPositions[storeID] = &wire.DurableLogPosition{BootEpoch: d.readField(), Sequence: d.readField()}
+			storeID := uint32(d.ReadVarint())
+			store.peerPositions[storeID] = &wire.DurableLogPosition{BootEpoch: d.ReadVarint(), Sequence: d.ReadVarint()}
 		case recordRangeIDEpoch:
-			store.rangeIDEpoch = uint32(d.readField())
+			store.rangeIDEpoch = uint32(d.ReadVarint())
 		case recordStateGeneration:
-			store.stateGeneration = d.readField()
+			store.stateGeneration = d.ReadVarint()
 		case recordBootEpoch:
-			store.addEpoch(bootEpoch{number: d.readField(), firstSequence: d.readField()})
+			store.addEpoch(bootEpoch{number: d.ReadVarint(), firstSequence: d.ReadVarint()})
 		case recordHardState, recordAppend, recordReset, recordRebase:
 			replayGroupRecord(d, recordType, groups)
 		default:
-			d.setError(fmt.Errorf("unknown record type %d", recordType))
+			d.SetError(fmt.Errorf("unknown record type %d", recordType))
 		}
 	}
-	return d.err
+	return d.Err
 }
 
-func replayGroupRecord(d *decoder, recordType recordType, groups *recoveredGroups) {
-	id := GroupID{RangeID: d.readField(), ReplicaID: uint32(d.readField())}
+func replayGroupRecord(d *fields.Reader, recordType recordType, groups *recoveredGroups) {
+	id := GroupID{RangeID: d.ReadVarint(), ReplicaID: uint32(d.ReadVarint())}
 	group := groups.byID[id]
 	if group == nil {
 		group = &Recovered{}
 	}
 	switch recordType {
 	case recordHardState:
-		group.Term, group.Vote, group.Commit = d.readField(), uint32(d.readField()), d.readField()
+		group.Term, group.Vote, group.Commit = d.ReadVarint(), uint32(d.ReadVarint()), d.ReadVarint()
 		groups.byID[id] = group
 	case recordReset, recordRebase:
-		if base := routing.Position(d.readField()); recordType == recordReset || !group.ContainsPosition(base) {
+		if base := routing.Position(d.ReadVarint()); recordType == recordReset || !group.ContainsPosition(base) {
 			group.Base, group.Entries = base, nil
 		}
 		groups.byID[id] = group
@@ -143,15 +107,15 @@ func replayGroupRecord(d *decoder, recordType recordType, groups *recoveredGroup
 	}
 }
 
-func replayAppend(d *decoder, id GroupID, group *Recovered, trimmer *trimmer) {
-	firstIndex, entryCount := d.readField(), d.readField()
+func replayAppend(d *fields.Reader, id GroupID, group *Recovered, trimmer *trimmer) {
+	firstIndex, entryCount := d.ReadVarint(), d.ReadVarint()
 	baseIndex := group.Base.Index()
 	if lastIndex := baseIndex + uint64(len(group.Entries)); group.Base != 0 && firstIndex > lastIndex+1 {
-		d.setError(fmt.Errorf("range %d replica %d appends index %d after index %d",
+		d.SetError(fmt.Errorf("range %d replica %d appends index %d after index %d",
 			id.RangeID, id.ReplicaID, firstIndex, lastIndex))
 	}
-	for offset := uint64(0); offset < entryCount && d.err == nil; offset++ {
-		entry := d.readEntry(firstIndex + offset)
+	for offset := uint64(0); offset < entryCount && d.Err == nil; offset++ {
+		entry := readEntry(d, firstIndex+offset)
 		if group.Base != 0 && entry.Position.Index() > baseIndex {
 			group.Entries = append(group.Entries[:entry.Position.Index()-baseIndex-1], entry)
 			trimmer.addEntry(id, group, entry)
