@@ -40,6 +40,7 @@ func (c *checkpointer) tick() {
 	if !c.isDue() || c.replicas.isReplaying() {
 		return
 	}
+	c.replicas.dropDeadLogs()
 	c.isRunning, c.dirtyTicks = true, 0
 	c.log.startSegment(func() {
 		c.workers.Run(func() error {

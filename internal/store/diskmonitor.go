@@ -51,7 +51,7 @@ func (m *diskMonitor) refresh() {
 			m.isFull = isFull
 			m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", available)
 		}
-		m.metrics.replicas.Set(float64(len(m.replicas.byID)))
+		m.metrics.replicas.Set(float64(m.replicas.byID.Len()))
 		m.metrics.diskAvailableBytes.Set(float64(available))
 		m.metrics.diskCapacityBytes.Set(float64(capacity))
 	})

@@ -47,6 +47,7 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
 		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()),
 	}
+	s.replicas.dropDeadLogs() // A log that the response denies must not return.
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
 		switch {

@@ -137,6 +137,7 @@ func (s *Store) awaitSnapshot(r *localReplica) {
 	}
 	if !r.NeedsSnapshot() || !s.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }) {
 		r.execute(r.RequestSnapshot())
+		s.replicas.changed.Signal() // It now counts as idle.
 	}
 	if r.leader != nil {
 		if successor := r.leader.ChooseSuccessor(0); successor != nil {

@@ -9,6 +9,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/intmap"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
@@ -20,7 +21,7 @@ const busyReplicaTimeout = time.Second
 
 // replicaSet indexes the local replicas. No two of them share a key.
 type replicaSet struct {
-	byID  map[uint64]*localReplica
+	byID  intmap.Map[*localReplica]
 	byKey *btree.BTreeG[replicaItem]
 	// tombstones holds, per range, the highest replica ID that this store has destroyed.
 	tombstones map[uint64]uint32
@@ -41,7 +42,6 @@ type replicaItem struct {
 
 func newReplicaSet(loop event.Loop, tombstones map[uint64]uint32, logs map[raftlog.GroupID]*raftlog.Recovered) *replicaSet {
 	return &replicaSet{
-		byID: map[uint64]*localReplica{},
 		byKey: btree.NewG(16, func(a, b replicaItem) bool {
 			return bytes.Compare(a.startKey, b.startKey) < 0
 		}),
@@ -49,11 +49,11 @@ func newReplicaSet(loop event.Loop, tombstones map[uint64]uint32, logs map[raftl
 	}
 }
 
-func (s *replicaSet) get(rangeID uint64) *localReplica { return s.byID[rangeID] }
+func (s *replicaSet) get(rangeID uint64) *localReplica { return s.byID.Get(rangeID) }
 
 // getAndPrefetch is get for a caller that is about to use several fields.
 func (s *replicaSet) getAndPrefetch(rangeID uint64) *localReplica {
-	r := s.byID[rangeID]
+	r := s.byID.Get(rangeID)
 	if r != nil {
 		r.prefetch()
 	}
@@ -61,13 +61,13 @@ func (s *replicaSet) getAndPrefetch(rangeID uint64) *localReplica {
 }
 
 func (s *replicaSet) add(r *localReplica) {
-	s.byID[r.GetRangeID()] = r
+	s.byID.Set(r.GetRangeID(), r)
 	s.byKey.ReplaceOrInsert(replicaItem{r.GetDescriptor().StartKey, r})
 	s.changed.Signal()
 }
 
 func (s *replicaSet) remove(r *localReplica, tombstone uint32) {
-	delete(s.byID, r.GetRangeID())
+	s.byID.Set(r.GetRangeID(), nil)
 	s.byKey.Delete(replicaItem{startKey: r.GetDescriptor().StartKey})
 	if tombstone > s.tombstones[r.GetRangeID()] {
 		s.tombstones[r.GetRangeID()] = tombstone
@@ -88,11 +88,11 @@ func (s *replicaSet) isReserved(span *wire.Descriptor) bool {
 }
 
 // list returns all replicas in key order.
-func (s *replicaSet) list() []*localReplica { return s.listFrom(nil, len(s.byID)) }
+func (s *replicaSet) list() []*localReplica { return s.listFrom(nil, s.byID.Len()) }
 
 // listFrom returns up to limit replicas that start at or after startKey.
 func (s *replicaSet) listFrom(startKey []byte, limit int) []*localReplica {
-	replicas := make([]*localReplica, 0, min(limit, len(s.byID)))
+	replicas := make([]*localReplica, 0, min(limit, s.byID.Len()))
 	s.byKey.AscendGreaterOrEqual(replicaItem{startKey: startKey}, func(item replicaItem) bool {
 		replicas = append(replicas, item.replica)
 		return len(replicas) < limit
@@ -161,16 +161,15 @@ func (s *replicaSet) mayReplay(rangeID uint64) bool {
 // isReplaying reports whether a recovered log may still be claimed. Once every replica has
 // applied what it had committed before the boot, the remaining logs are those of dead replicas.
 func (s *replicaSet) isReplaying() bool {
-	if len(s.recoveredLogs) == 0 {
-		return false
+	return len(s.recoveredLogs) > 0 &&
+		slices.ContainsFunc(s.list(), func(r *localReplica) bool { return !r.IsStopped() && r.GetApplied().Index() < r.replayIndex })
+}
+
+// dropDeadLogs releases the recovered logs once no replica can claim them.
+func (s *replicaSet) dropDeadLogs() {
+	if !s.isReplaying() {
+		s.recoveredLogs = nil
 	}
-	for _, r := range s.byID {
-		if !r.IsStopped() && r.GetApplied().Index() < r.replayIndex {
-			return true
-		}
-	}
-	s.recoveredLogs = nil
-	return false
 }
 
 // redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.

@@ -68,10 +68,12 @@ func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
 	replicas[1].replayIndex = 9
 	replicas[1].Stop()
 	require.True(t, set.isReplaying())
+	set.dropDeadLogs()
 	require.Same(t, recovered, set.claimRecoveredLog(child))
 	require.Nil(t, set.claimRecoveredLog(child))
 
 	replicas[0].HandleWritesApplied(&wire.RangeState{AppliedPosition: uint64(routing.NewPosition(1, 9))})
 	require.False(t, set.isReplaying())
+	set.dropDeadLogs()
 	require.Nil(t, set.claimRecoveredLog(dead))
 }
