@@ -23,9 +23,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/transport"
 )
 
-// readinessPollInterval is how often Dial checks whether routing has arrived.
-const readinessPollInterval = 2 * time.Millisecond
-
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
 	// Endpoints are the HTTP addresses (HOST:PORT) of some caches. One must be reachable during
@@ -105,23 +102,21 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 }
 
 func (c *Client) waitUntilReady(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, getTimeout(ctx))
-	defer cancel()
-	for {
-		var isReady bool
-		var routingError error
-		c.loop.Run(func() { isReady, routingError = c.core.IsReady(), c.core.GetRoutingError() })
-		switch {
-		case isReady:
+	results := make(chan bool, 1)
+	c.loop.Run(func() { c.core.AwaitReady(getTimeout(ctx), func(isReady bool) { results <- isReady }) })
+	select {
+	case isReady := <-results:
+		if isReady {
 			return nil
-		case ctx.Err() == nil:
-			time.Sleep(readinessPollInterval)
-		case routingError != nil:
-			return fmt.Errorf("load the routing map: %w (%w)", ctx.Err(), routingError)
-		default:
-			return fmt.Errorf("load the routing map: %w", ctx.Err())
 		}
+	case <-ctx.Done():
 	}
+	err := cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	var routingError error
+	if c.loop.Run(func() { routingError = c.core.GetRoutingError() }); routingError != nil {
+		return fmt.Errorf("load the routing map: %w (%w)", err, routingError)
+	}
+	return fmt.Errorf("load the routing map: %w", err)
 }
 
 // ReloadCertificates reads CertificateDirectory again, for the connections opened from now on.

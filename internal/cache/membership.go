@@ -16,9 +16,8 @@ import (
 const (
 	// A draining cache keeps serving until the controller has unlisted it, or for unlistTimeout,
 	// and then for drainGracePeriod, in which the change reaches the clients.
-	unlistTimeout     = 1500 * time.Millisecond
-	drainGracePeriod  = 250 * time.Millisecond
-	drainPollInterval = 20 * time.Millisecond
+	unlistTimeout    = 1500 * time.Millisecond
+	drainGracePeriod = 250 * time.Millisecond
 	// rateInterval is the shortest period over which a heartbeat reports rates.
 	rateInterval = time.Second
 )
@@ -33,6 +32,8 @@ type membership struct {
 	// registration is with the cache's own cell, on link. registrar has those with other cells.
 	registration *registration
 	registrar    *registrar
+	// routingChanged is signaled when the first worker has applied an update.
+	routingChanged *event.Condition
 
 	// routedWorkerCount counts the workers that have complete routing tables.
 	routedWorkerCount atomic.Int32
@@ -49,6 +50,7 @@ type membership struct {
 
 func newMembership(workers []*worker, config *Config) *membership {
 	m := &membership{loop: workers[0].loop, node: config.Node, logger: config.Logger, workers: workers}
+	m.routingChanged = event.NewCondition(m.loop)
 	m.registrar = &registrar{loop: m.loop, config: config, workers: workers}
 	m.registration = newRegistration(workers, member.LinkConfig{
 		Node:            config.Node,
@@ -98,6 +100,9 @@ func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 		w.loop.Post(func() {
 			wasComplete := w.router.feed.isComplete
 			w.router.applyUpdate(update)
+			if w == m.workers[0] {
+				m.routingChanged.Signal()
+			}
 			if !wasComplete && update.IsComplete && int(m.routedWorkerCount.Add(1)) == len(m.workers) {
 				m.logger.Info("cache has its routing tables", "range_count", w.router.routes.Len())
 				m.loop.Post(m.link.ScheduleHeartbeat)
@@ -109,14 +114,10 @@ func (m *membership) distributeUpdate(update *wire.RoutingUpdate) {
 func (m *membership) drain(done func()) {
 	m.isStopping.Store(true)
 	m.link.ScheduleHeartbeat()
-	deadline := m.loop.Now() + unlistTimeout
-	event.Every(m.loop, drainPollInterval, func() bool {
-		addresses := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()
-		if slices.Contains(addresses, m.node.Address) && m.loop.Now() < deadline {
-			return true
-		}
+	m.routingChanged.Wait(m.loop.Now()+unlistTimeout, func() bool {
+		return !slices.Contains(m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses(), m.node.Address)
+	}, func(bool) {
 		m.loop.After(drainGracePeriod, func() { m.drainWorkers(done) })
-		return false
 	})
 }
 

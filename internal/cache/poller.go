@@ -30,6 +30,7 @@ type poller struct {
 	isScheduled bool
 	// lateness is how long after its time the last tick ran.
 	lateness time.Duration
+	onEmpty  func()
 }
 
 type pollEntry struct {
@@ -99,5 +100,14 @@ func (p *poller) pollOperations() {
 	p.due = resetSlice(p.due)
 	if len(p.entries) > 0 {
 		p.scheduleTick()
+	} else if done := p.onEmpty; done != nil {
+		p.onEmpty = nil
+		done()
 	}
+}
+
+// awaitEmpty calls done at the first tick at which no operation is in flight.
+func (p *poller) awaitEmpty(done func()) {
+	p.onEmpty = done
+	p.scheduleTick()
 }

@@ -23,6 +23,7 @@ type registrar struct {
 	// registrations has at most one per cell. One that is ending stays until it has been released.
 	registrations []*registration
 	isClosed      bool
+	onReleased    func()
 }
 
 // register starts a registration with cell, unless there is one.
@@ -43,6 +44,7 @@ func (g *registrar) release(r *registration) {
 		r.release(func() {
 			r.link.Close()
 			g.registrations = slices.DeleteFunc(g.registrations, func(other *registration) bool { return other == r })
+			g.reportIfReleased()
 		})
 	}
 }
@@ -53,13 +55,15 @@ func (g *registrar) releaseAll(done func()) {
 	for _, r := range g.registrations {
 		g.release(r)
 	}
-	event.Every(g.loop, drainPollInterval, func() bool {
-		if len(g.registrations) > 0 {
-			return true
-		}
+	g.onReleased = done
+	g.reportIfReleased()
+}
+
+func (g *registrar) reportIfReleased() {
+	if done := g.onReleased; done != nil && len(g.registrations) == 0 {
+		g.onReleased = nil
 		done()
-		return false
-	})
+	}
 }
 
 // close leaves the registrations to expire.

@@ -165,13 +165,7 @@ func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) 
 // drain refuses new requests, and calls done once none is in flight.
 func (w *worker) drain(done func()) {
 	w.isStopping = true
-	event.Every(w.loop, drainPollInterval, func() bool {
-		if len(w.poller.entries) > 0 {
-			return true
-		}
-		done()
-		return false
-	})
+	w.poller.awaitEmpty(done)
 }
 
 func (w *worker) close() {

@@ -106,6 +106,11 @@ func New(loop event.Loop, config Config) *Client {
 // go to the configured caches, which forward them.
 func (c *Client) IsReady() bool { return c.watcher.isReady }
 
+// AwaitReady calls done once IsReady holds, or else after timeout.
+func (c *Client) AwaitReady(timeout time.Duration, done func(isReady bool)) {
+	c.watcher.readiness.Wait(c.loop.Now()+timeout, c.IsReady, done)
+}
+
 // GetRoutingError returns why the last connection for routing updates failed, or nil.
 func (c *Client) GetRoutingError() error { return c.watcher.lastError }
 

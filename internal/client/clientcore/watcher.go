@@ -40,7 +40,8 @@ type routingWatcher struct {
 	// isAtSeed is set if conn is to a seed, and isComplete once conn has delivered all cells.
 	isAtSeed, isComplete bool
 	// isReady is set once the router has the cells, and the first request for spans has ended.
-	isReady bool
+	isReady   bool
+	readiness *event.Condition
 	// hasReceived is set if a message has arrived on conn since the last check.
 	hasReceived bool
 	isPinging   bool
@@ -52,6 +53,7 @@ type routingWatcher struct {
 
 func startRoutingWatcher(loop event.Loop, router *router, rediscover func() ([]string, error), logger *slog.Logger) *routingWatcher {
 	w := &routingWatcher{loop: loop, router: router, rediscover: rediscover, logger: logger, hasFreshSeeds: true, nextIndex: loop.Rand().IntN(1 << 20)}
+	w.readiness = event.NewCondition(loop)
 	w.connect()
 	return w
 }
@@ -127,12 +129,14 @@ func (w *routingWatcher) HandleMessage(conn event.Conn, message *wire.Message) {
 		w.connect()
 	default:
 		w.isComplete, w.isReady, w.failureCount, w.lastError = true, true, 0, nil
+		w.readiness.Signal()
 	}
 }
 
 func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 	w.conn, w.lastError = nil, fmt.Errorf("watch routing at %s: %w", w.address, err)
 	w.isReady = w.isReady || len(w.router.cells.Cells()) > 0
+	w.readiness.Signal()
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
 	if w.failureCount++; w.failureCount%2 == 1 { // Every other attempt remains for the caches in the map.
 		w.refreshSeeds()

@@ -14,7 +14,6 @@ import (
 
 const (
 	pinCheckInterval = time.Second
-	splitRetryDelay  = 10 * time.Millisecond
 	exportRetryDelay = 100 * time.Millisecond
 )
 
@@ -85,10 +84,13 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 		case !bytes.Equal(d.StartKey, key) || d.FrozenFor != nil:
 			request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Split{Split: &wire.Split{Keys: [][]byte{key}}}}
 			c.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
-				if failure := reply.GetError(); failure != nil && r.deadline-c.loop.Now() < tickInterval {
+				switch failure := reply.GetError(); {
+				case failure != nil && r.deadline-c.loop.Now() < tickInterval:
 					r.fail(wire.Code_CODE_UNAVAILABLE, "split range %d: %s", d.RangeId, failure.Message)
-				} else {
-					c.loop.After(splitRetryDelay, attempt)
+				case c.ranges.routes.Find(key).GetRange().GetGeneration() != d.Generation: // The reply has a newer route.
+					attempt()
+				default:
+					c.loop.After(leaderRetryDelay, attempt)
 				}
 			})
 		case split.Cell == 0 || split.Cell == c.term.Cell:

@@ -13,7 +13,6 @@ const (
 	handshakeBytes = 32 << 10
 	// handshakeStallTimeout is above the round trip between any two machines of a cluster.
 	handshakeStallTimeout = 250 * time.Millisecond
-	admissionRetryDelay   = 2 * time.Millisecond
 	// maxUnsentBytes lets the kernel accept a full LIST page at once.
 	maxUnsentBytes = 256 << 10
 )
@@ -34,15 +33,28 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 	if err != nil {
 		return nil, nil, err
 	}
-	for ; ctx.Err() == nil; time.Sleep(admissionRetryDelay) {
+	for ctx.Err() == nil {
 		if lease, err := b.Open(handshakeBytes, func() { Interrupt(tcp) }); err == nil {
 			// A queue full of silent connections must not take a StallTimeout for each.
 			lease.RecordActivity(time.Now().Add(-getInitialSilence(tcp)))
 			return tcp, lease, nil
 		}
+		select {
+		case <-ctx.Done():
+		case <-b.leaseClosed:
+		case <-time.After(b.getEvictionDelay()):
+		}
 	}
 	_ = tcp.Close()
 	return nil, nil, net.ErrClosed
+}
+
+// getEvictionDelay returns the time after which a connection can first have stalled for long enough.
+func (b *Budget) getEvictionDelay() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	_, delay := b.findLongestStalled()
+	return delay
 }
 
 // FinishHandshake closes the lease of a handshake that a trusted sender has completed. For a while,

@@ -41,6 +41,8 @@ type Budget struct {
 	// usedBytes is the sum of the leases' fixed bytes, buffers and whole request units.
 	usedBytes                   atomic.Int64
 	refusalCount, evictionCount atomic.Int64
+	// leaseClosed wakes an Accept that waits for capacity.
+	leaseClosed chan struct{}
 
 	mutex sync.Mutex
 	// leases holds the open leases, including evicted ones whose owner has yet to close them.
@@ -53,7 +55,7 @@ type Budget struct {
 
 // New returns a budget without leases.
 func New(config Config) *Budget {
-	return &Budget{config: config, origin: time.Now().Add(-time.Hour), leases: map[*Lease]struct{}{}}
+	return &Budget{config: config, origin: time.Now().Add(-time.Hour), leases: map[*Lease]struct{}{}, leaseClosed: make(chan struct{}, 1)}
 }
 
 // Open admits a connection that needs fixedBytes for as long as it is open. If the budget has no
@@ -65,8 +67,8 @@ func (b *Budget) Open(fixedBytes int, evict func()) (*Lease, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.connectionCount >= b.config.MaxConnectionCount || b.fixedBytes+fixedBytes > b.config.CapacityBytes/4*3 {
-		victim := b.findLongestStalled()
-		if victim == nil {
+		victim, delay := b.findLongestStalled()
+		if victim == nil || delay > 0 {
 			b.refusalCount.Add(1)
 			return nil, fmt.Errorf("the node has reached its limit with %d active connections", b.connectionCount)
 		}
@@ -165,19 +167,17 @@ func (b *Budget) reclaimMemory() {
 	}
 }
 
-// findLongestStalled returns nil if no connection has been idle or blocked for StallTimeout.
-func (b *Budget) findLongestStalled() (victim *Lease) {
-	now, timeout := time.Since(b.origin), b.config.StallTimeout
-	if now < b.extensionEnd {
-		timeout = max(timeout, b.extendedTimeout)
-	}
-	earliest := now - timeout
+// findLongestStalled returns the connection that has been idle or blocked longest, and the time until
+// it may be evicted. Without such a connection, the delay is that of one which stalls now.
+func (b *Budget) findLongestStalled() (victim *Lease, delay time.Duration) {
+	now := time.Since(b.origin)
+	earliest := now
 	for l := range b.leases {
 		if stalledAt := l.getStallStart(); !l.isEvicted && stalledAt != 0 && stalledAt <= earliest {
 			victim, earliest = l, stalledAt
 		}
 	}
-	return victim
+	return victim, max(earliest+b.config.StallTimeout, min(earliest+b.extendedTimeout, b.extensionEnd)) - now
 }
 
 func (b *Budget) evict(l *Lease) {

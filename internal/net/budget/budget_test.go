@@ -3,6 +3,7 @@ package budget
 import (
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -176,4 +177,26 @@ func TestAcceptInterruptsASilentConnection(t *testing.T) {
 	_, err = accepted[0].Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, 1, handshakes.GetUsage().ConnectionCount)
+}
+
+func TestAcceptContinuesWhenALeaseCloses(t *testing.T) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	b := New(Config{CapacityBytes: testCapacityBytes, MaxConnectionCount: 1, StallTimeout: time.Hour})
+	occupant, err := b.Open(1, func() {})
+	require.NoError(t, err)
+	go func() {
+		for b.GetUsage().RefusalCount == 0 {
+			runtime.Gosched()
+		}
+		occupant.Close()
+	}()
+	tcp, _, err := b.Accept(t.Context(), listener)
+	require.NoError(t, err)
+	defer tcp.Close()
+	require.Equal(t, 1, b.GetUsage().RefusalCount)
 }

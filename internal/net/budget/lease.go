@@ -100,6 +100,10 @@ func (l *Lease) Close() {
 		return
 	}
 	delete(b.leases, l)
+	select {
+	case b.leaseClosed <- struct{}{}:
+	default:
+	}
 	if !l.isEvicted {
 		b.countLease(l, -1)
 	}
