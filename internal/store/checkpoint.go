@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
 )
 
@@ -54,7 +55,7 @@ func (c *checkpointer) tick() {
 			return c.log.file.ReleaseOldSegments()
 		}, func(err error) {
 			c.isRunning = false
-			if isDamage(err) {
+			if datadir.IsDamage(err) {
 				c.retire(fmt.Sprintf("the data is damaged: write a checkpoint: %v", err))
 			} else if err != nil {
 				c.logger.Error("a checkpoint failed, so the Raft log keeps growing", "error", err)

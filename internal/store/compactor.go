@@ -5,10 +5,9 @@ import (
 	"slices"
 	"time"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
-
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
 const (

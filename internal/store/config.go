@@ -5,18 +5,18 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
-	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/lsm"
-	"github.com/zephyrline/zephyr/internal/store/replica"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/splitpolicy"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const tickInterval = replica.TickInterval
@@ -99,4 +99,11 @@ func (c Config) applyDefaults() Config {
 		c.FS = vfs.Default
 	}
 	return c
+}
+
+func (c Config) getDataConfig() datadir.Config {
+	return datadir.Config{
+		Identity: c.Identity, FS: c.FS, Directory: c.Directory, Logger: c.Logger, MaxLogMemoryBytes: c.MaxLogMemoryBytes,
+		OpenEngine: c.OpenEngine, EngineOptions: storage.Options{MemoryBytes: c.EngineBytes, MemTableBytes: c.MemTableBytes, Metrics: c.Metrics},
+	}
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/store/apply"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -13,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
 // controllerHost runs a controller for each system range that this store leads.

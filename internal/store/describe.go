@@ -3,10 +3,9 @@ package store
 import (
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/storage"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 const describedReplicasPerPage = 1000

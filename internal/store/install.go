@@ -8,6 +8,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/snapshot"
 )
@@ -28,7 +30,7 @@ func (s *Store) newSnapshotReceiver() *snapshot.Receiver {
 		Machine: s.machine, Workers: s.workers,
 		CheckOffer: s.checkOffer, AwaitInstall: s.awaitInstall, Install: s.installSnapshot,
 		OnWriteFailure: func(err error) {
-			if isDamage(err) { // The store would wait for a full replication that needs this snapshot.
+			if datadir.IsDamage(err) { // The store would wait for a full replication that needs this snapshot.
 				s.handleWorkFailure(err)
 			}
 		},
@@ -66,7 +68,7 @@ func (s *Store) isImport(d *wire.Descriptor) bool {
 // checkInstall returns why a snapshot must not replace the local replicas that it overlaps, or nil.
 func (s *Store) checkInstall(offered *wire.RangeState) (err error) {
 	d := offered.Range
-	replicaID := getGroupID(d, s.self.Id).ReplicaID
+	replicaID := raftlog.GetGroupID(d, s.self.Id).ReplicaID
 	if replicaID <= s.replicas.tombstones[d.RangeId] {
 		return fmt.Errorf("replica %d of range %d does not belong on this store", replicaID, d.RangeId)
 	}
@@ -112,7 +114,7 @@ func (s *Store) installSnapshot(writer *apply.SnapshotWriter, done func()) {
 	for _, r := range replaced {
 		r.stop()
 		descriptors = append(descriptors, r.GetDescriptor())
-		if r.getGroupID() == getGroupID(d, s.self.Id) {
+		if r.getGroupID() == raftlog.GetGroupID(d, s.self.Id) {
 			previous = r
 		}
 	}

@@ -45,7 +45,7 @@ func (r *localReplica) hasWaitingRequests() bool {
 // that was recovered for it at boot. Unless fence admits it, it starts by collecting evidence.
 func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, fence recovery.Fence) *localReplica {
 	if previous == nil {
-		previous = s.replicas.claimRecoveredLog(getGroupID(state.Range, s.self.Id))
+		previous = s.replicas.claimRecoveredLog(raftlog.GetGroupID(state.Range, s.self.Id))
 	}
 	r := &localReplica{executor: s.executor}
 	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)

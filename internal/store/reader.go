@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/zephyrline/zephyr/internal/storage"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -13,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/listing"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // The unit of read cost is one point lookup.

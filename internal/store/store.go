@@ -1,16 +1,12 @@
 package store
 
 import (
-	"errors"
-	"fmt"
-
-	"github.com/zephyrline/zephyr/internal/storage"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/datadir"
 	"github.com/zephyrline/zephyr/internal/store/exporter"
 	"github.com/zephyrline/zephyr/internal/store/garbagemeter"
 	"github.com/zephyrline/zephyr/internal/store/liveness"
@@ -21,10 +17,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/worker"
 	"github.com/zephyrline/zephyr/internal/witness"
 )
-
-// ErrRetired means that the store can no longer use its ID. Its data is quarantined and its
-// identity is reset, so opening it again joins the cluster as a new store.
-var ErrRetired = errors.New("the store's ID is retired")
 
 // Store connects the components of a store. All methods must be called on its loop.
 type Store struct {
@@ -74,27 +66,27 @@ type Store struct {
 // descriptors are exhausted.
 func Open(loop event.Loop, config Config) (*Store, error) {
 	config = config.applyDefaults()
-	disk, err := openDisk(config, loop.WallTime())
+	data, err := datadir.Open(config.getDataConfig(), loop.WallTime())
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{resources: &resources{
 		loop: loop, config: config, logger: config.Logger, metrics: newMetrics(config.Metrics), self: &wire.Member{Address: config.Node.Address},
-		engine: disk.engine, machine: disk.machine, replicas: newReplicaSet(loop, disk.Tombstones, disk.groups),
+		engine: data.Engine, machine: data.Machine, replicas: newReplicaSet(loop, data.Tombstones, data.Groups),
 	}}
 	s.workers = worker.NewRunner(loop, s.logger, s.handleWorkFailure)
 	s.adoptIdentity()
-	s.createComponents(disk)
-	s.openReplicas(disk.Ranges)
+	s.createComponents(data)
+	s.openReplicas(data.Ranges)
 	s.scheduleTicks()
 	return s, nil
 }
 
 // createComponents creates each component after those that it calls.
-func (s *Store) createComponents(disk *disk) {
+func (s *Store) createComponents(data *datadir.Data) {
 	// Connections to other nodes.
 	s.calls = rpc.NewPool(s.loop)
-	s.peers = s.newPeerTracker(disk.log.GetPeerDurablePositions())
+	s.peers = s.newPeerTracker(data.Log.GetPeerDurablePositions())
 	s.announcer = witness.NewAnnouncer(s.loop, witness.AnnouncerConfig{
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
@@ -112,7 +104,7 @@ func (s *Store) createComponents(disk *disk) {
 	s.disk = newDiskMonitor(s.resources)
 	s.load = newLoadMonitor(s.resources, s.reporter)
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
-	s.log = newLogWriter(s.resources, s.peers, rounds, disk.log, disk.bootPosition)
+	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
 	})
@@ -131,7 +123,7 @@ func (s *Store) createComponents(disk *disk) {
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, confirmer: s.confirmer}
 
 	// What replicas need.
-	s.rangeIDs = newRangeIDAllocator(s.log, disk.log.GetRangeIDEpoch())
+	s.rangeIDs = newRangeIDAllocator(s.log, data.Log.GetRangeIDEpoch())
 	s.scheduler = &scheduler{awakeReplicas: s.metrics.awakeReplicas}
 	s.replicaEnvironment, s.executor = s.newReplicaEnvironment(), s.execute
 }
@@ -201,76 +193,5 @@ func (s *Store) ListDescriptors() (descriptors []*wire.Descriptor) {
 // isHealthy reports whether the disk makes progress. An unhealthy store takes no part in Raft.
 func (s *Store) isHealthy() bool { return !s.log.isStalled() && !s.applier.isStalled() }
 
-// Drain transfers leadership and calls done when no range that this store leads has a successor.
-func (s *Store) Drain(done func()) {
-	s.isStopping, s.onDrained = true, done
-	s.peers.AnnounceStop()
-	s.link.ScheduleHeartbeat()
-}
-
-func (s *Store) continueDrain() {
-	if s.transferLeaderships(func(l *leadership) *wire.Replica { return l.ChooseSuccessor(0) }) == 0 {
-		done := s.onDrained
-		s.onDrained = nil
-		done()
-	}
-}
-
-// Close stops the store, waits for its workers, closes its files and then calls done.
-func (s *Store) Close(done func()) {
-	isClean := !s.workers.IsHalted()
-	s.halt()
-	s.isClosed = true
-	s.workers.AwaitIdle(func() {
-		s.sender.Close()
-		s.receiver.Close()
-		s.uploads.Close()
-		var err error
-		s.loop.Go(func() {
-			if isClean {
-				err = s.engine.Flush(storage.Urgent) // only shortens the replay at the next start
-			}
-			err = errors.Join(err, s.engine.Close(), s.log.file.Close())
-		}, func() {
-			if err != nil {
-				s.logger.Error("closing the store's files failed", "error", err)
-			}
-			done()
-		})
-	})
-}
-
-func (s *Store) halt() {
-	if s.workers.IsHalted() {
-		return
-	}
-	s.workers.Halt()
-	for _, r := range s.replicas.list() {
-		r.stop()
-	}
-	s.replicas.changed.CancelWaiters()
-	s.link.Close()
-	s.exporter.Close()
-	s.announcer.Close()
-	s.calls.Close()
-	s.recovery.Close()
-	s.peers.Close()
-}
-
-// fail halts the store after an error that it cannot recover from while it runs.
-func (s *Store) fail(err error) {
-	if !s.workers.IsHalted() {
-		s.halt()
-		s.config.OnFatal(err)
-	}
-}
-
-// handleWorkFailure retires the store if err proves damage, because a restart would replay the same
-// work and fail again. Any other error is fatal.
-func (s *Store) handleWorkFailure(err error) {
-	if isDamage(err) {
-		s.retire(fmt.Sprintf("the data is damaged: %v", err))
-	} else {
-		s.fail(err)
-	}
-}
+// isCorrupt reports whether the engine has found a damaged file.
+func (s *Store) isCorrupt() bool { return len(s.engine.GetStatus().DamagedSpans) > 0 }

@@ -4,16 +4,16 @@ func init() { mutants = append(mutants, fileMutants...) }
 
 // fileMutants remove the rules by which a store tells damaged files from intact ones.
 var fileMutants = []mutant{
-	{"state-checkpoint-is-ignored", scenariosPackage, replace("store/damage.go", "!slices.Contains(checkpointIDs, d.CheckpointID)", "slices.Contains(checkpointIDs, 0)")},
+	{"state-checkpoint-is-ignored", scenariosPackage, replace("store/datadir/damage.go", "!slices.Contains(checkpointIDs, d.CheckpointID)", "slices.Contains(checkpointIDs, 0)")},
 	{"checkpoint-keeps-recovery-point", simulationPackage, replace("store/checkpoint.go", "checkpointIDs[len(checkpointIDs)-1]", "checkpointIDs[0]")},
 	{"log-omits-state-generation", scenariosPackage, replace("store/logwriter.go", "w.open.SetStateGeneration(generation)", "")},
 	{"install-keeps-generation", scenariosPackage, replace("store/logwriter.go", "generation > w.stateGeneration", "generation == 1 && w.stateGeneration == 0")},
 	{"recovery-keeps-generation", scenariosPackage, replace("store/recover.go", "s.machine.FlushGeneration()", "s.engine.Flush(0)")},
 	{"checkpoint-omits-state-generation", "internal/store/raftlog", replace("store/raftlog/store_state.go", "batch.SetStateGeneration(s.stateGeneration)", "")},
-	{"store-with-id-starts-without-log", scenariosPackage, replace("store/damage.go", "storeID != 0 && len(checkpointIDs) == 0", "false")},
-	{"identity-without-id-keeps-replicas", scenariosPackage, replace("store/damage.go", "storeID == 0 && (len(d.groups) > 0 || !d.IsEmpty())", "false")},
-	{"format-1-state-may-be-empty", scenariosPackage, replace("store/damage.go", "d.IsEmpty() && group.Base > routing.InitialPosition", "group == nil")},
-	{"old-identity-keeps-incarnation", scenariosPackage, replace("store/quarantine.go", "NodeId == 0 && len(names) > 0", "NodeId == 0 && len(names) < 0")},
+	{"store-with-id-starts-without-log", scenariosPackage, replace("store/datadir/damage.go", "storeID != 0 && len(checkpointIDs) == 0", "false")},
+	{"identity-without-id-keeps-replicas", scenariosPackage, replace("store/datadir/damage.go", "storeID == 0 && (len(d.Groups) > 0 || !d.IsEmpty())", "false")},
+	{"format-1-state-may-be-empty", scenariosPackage, replace("store/datadir/damage.go", "d.IsEmpty() && group.Base > routing.InitialPosition", "group == nil")},
+	{"old-identity-keeps-incarnation", scenariosPackage, replace("store/datadir/quarantine.go", "NodeId == 0 && len(names) > 0", "NodeId == 0 && len(names) < 0")},
 	{"damaged-state-is-opened-for-writing", "internal/store/apply", replace("store/apply/summary.go", "options.Metrics = true, nil", "options.Metrics = false, nil")},
 	{"access-failure-is-damage", "internal/store/upgrade", replace("storage/diskerror/diskerror.go", "hasErrno && errno != syscall.ENOENT", "hasErrno && errno == 0")},
 	{"lack-of-descriptors-is-fatal", scenariosPackage, replace("storage/diskerror/diskerror.go", "errors.Is(err, syscall.EMFILE) || ", "")},

@@ -48,6 +48,11 @@ type GroupID struct {
 	ReplicaID uint32
 }
 
+// GetGroupID returns the group of the replica that d has on storeID. Its ReplicaID is 0 if d has none.
+func GetGroupID(d *wire.Descriptor, storeID uint32) GroupID {
+	return GroupID{RangeID: d.RangeId, ReplicaID: routing.FindReplicaOnStore(d, storeID).GetId()}
+}
+
 // Batch is a list of changes that become durable atomically. It copies its arguments. The zero
 // value is an empty batch.
 type Batch struct {

@@ -1,4 +1,4 @@
-package store
+package datadir
 
 import (
 	"errors"
@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/zephyrline/zephyr/internal/control/member"
-	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/store/worker"
 )
 
 // quarantineSuffix marks the data directory of an earlier incarnation, so that an old copy of the
@@ -75,46 +73,14 @@ func quarantineDirectory(config Config, name string, existingNames []string) err
 	return config.FS.Rename(config.FS.PathJoin(config.Directory, name), config.FS.PathJoin(config.Directory, newName))
 }
 
-// retire halts the store and gives up its ID. A new incarnation has a new data directory, so
-// resetting the identity abandons the old one atomically.
-func (s *Store) retire(reason string) {
-	if !s.workers.IsHalted() {
-		s.halt()
-		s.resetIdentity(reason)
-	}
-}
-
-func (s *Store) resetIdentity(reason string) {
-	switch err := s.config.Identity.Reset(); {
-	case err == nil:
-		s.config.OnFatal(fmt.Errorf("%w: %s", ErrRetired, reason))
-	case diskerror.IsExhaustion(err):
-		s.logger.Error("waiting for disk space or file descriptors to reset the identity", "reason", reason, "error", err)
-		s.loop.After(worker.ExhaustionRetryDelay, func() {
-			if !s.isClosed {
-				s.resetIdentity(reason)
-			}
-		})
-	default:
-		s.config.OnFatal(fmt.Errorf("reset the identity after %s: %w", reason, err))
-	}
-}
-
-// removeQuarantinedData deletes the data directories of earlier incarnations.
-func (s *Store) removeQuarantinedData() {
-	fs := s.config.FS
-	s.workers.Run(func() error {
-		names, err := listDataDirectories(s.config)
-		for _, name := range names {
-			if strings.HasSuffix(name, quarantineSuffix) {
-				s.logger.Info("removing quarantined data, whose replicas have been replaced", "directory", name)
-				err = errors.Join(err, fs.RemoveAll(fs.PathJoin(s.config.Directory, name)))
-			}
+// RemoveQuarantined deletes the data directories of earlier incarnations.
+func RemoveQuarantined(config Config) error {
+	names, err := listDataDirectories(config)
+	for _, name := range names {
+		if strings.HasSuffix(name, quarantineSuffix) {
+			config.Logger.Info("removing quarantined data, whose replicas have been replaced", "directory", name)
+			err = errors.Join(err, config.FS.RemoveAll(config.FS.PathJoin(config.Directory, name)))
 		}
-		return errors.Join(err, syncDataDirectories(s.config))
-	}, func(err error) {
-		if err != nil {
-			s.logger.Warn("removing quarantined data failed", "error", err)
-		}
-	})
+	}
+	return errors.Join(err, syncDataDirectories(config))
 }

@@ -1,4 +1,4 @@
-package store
+package datadir
 
 import (
 	"errors"
@@ -9,17 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
-	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
-	"github.com/zephyrline/zephyr/internal/storage/lsm"
 )
 
 const testStoreID = 7
@@ -27,11 +24,9 @@ const testStoreID = 7
 func openTestConfig(fileSystem vfs.FS) (Config, error) {
 	node := &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: 1, Address: "store"}
 	identity, err := member.OpenIdentity(fileSystem, "/data", node, rand.New(rand.NewPCG(1, 1)))
-	openEngine := func(options storage.Options) (storage.Engine, error) {
-		options.IsDeterministic = true
-		return lsm.Open(options)
-	}
-	return Config{Node: node, Identity: identity, FS: fileSystem, Directory: "/data", OpenEngine: openEngine, MemTableBytes: 1 << 20, MemoryBytes: 4 << 20}.applyDefaults(), err
+	config := newTestConfig(fileSystem, identity)
+	config.EngineOptions.IsDeterministic = true
+	return config, err
 }
 
 // bootOnce opens and closes the data in fileSystem, without a retry, and returns the store's ID.
@@ -42,7 +37,7 @@ func bootOnce(fileSystem vfs.FS) (storeID uint32, err error) {
 	}
 	d, err := openOrReplaceIncarnation(config, time.UnixMilli(1))
 	if err == nil {
-		err = errors.Join(d.engine.Close(), d.log.Close())
+		err = errors.Join(d.Engine.Close(), d.Log.Close())
 	}
 	return config.Identity.Get().NodeId, errors.Join(err, config.Identity.Close())
 }
@@ -104,6 +99,6 @@ func TestPowerLossInFirstBootIsNoDamage(t *testing.T) {
 		require.NoError(t, err)
 		d, err := openIncarnation(config, time.UnixMilli(1))
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(d.engine.Close(), d.log.Close()))
+		require.NoError(t, errors.Join(d.Engine.Close(), d.Log.Close()))
 	}
 }

@@ -1,7 +1,8 @@
-package store
+package datadir
 
 import (
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -15,15 +16,24 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
 )
 
-func TestOpenDiskWaitsForSpace(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE} {
-		t.Run(errno.Error(), func(t *testing.T) { testOpenDiskWaits(t, errno) })
+func newTestConfig(fs vfs.FS, identity *member.IdentityFile) Config {
+	return Config{
+		Identity: identity, FS: fs, Directory: "/data", MaxLogMemoryBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler),
+		OpenEngine: lsm.Open, EngineOptions: storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 1 << 20},
 	}
 }
 
-func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
+func TestOpenWaitsForSpace(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE} {
+		t.Run(errno.Error(), func(t *testing.T) { testOpenWaits(t, errno) })
+	}
+}
+
+func testOpenWaits(t *testing.T, errno syscall.Errno) {
 	t.Parallel()
 	// Only the first boot writes to the state.
 	for pathInfix, bootCount := range map[string]int{"/log/": 2, "TREE-": 1, ".table": 1} {
@@ -41,15 +51,15 @@ func testOpenDiskWaits(t *testing.T, errno syscall.Errno) {
 			identity, err := member.OpenIdentity(fs, "/data", node, rand.New(rand.NewPCG(1, 1)))
 			require.NoError(t, err)
 			incarnation := identity.Get().Incarnation
-			config := Config{Node: node, Identity: identity, FS: fs, Directory: "/data", MemoryBytes: 4 << 20}.applyDefaults()
+			config := newTestConfig(fs, identity)
 
 			for range bootCount {
 				isFull.Store(true)
-				d, err := openDisk(config, time.UnixMilli(1))
+				d, err := Open(config, time.UnixMilli(1))
 				require.NoError(t, err)
 				require.False(t, isFull.Load(), "no operation failed")
-				require.True(t, d.log.HasReached(d.bootPosition))
-				require.NoError(t, errors.Join(d.engine.Close(), d.log.Close()))
+				require.True(t, d.Log.HasReached(d.BootPosition))
+				require.NoError(t, errors.Join(d.Engine.Close(), d.Log.Close()))
 			}
 			require.Equal(t, incarnation, identity.Get().Incarnation)
 		})
