@@ -82,7 +82,7 @@ func (r *reporter) measureShedRate() float64 {
 
 func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report := s.reporter.takeReport(isFirst)
-	report.IsStopping, report.IsRecovering = s.isStopping, !s.hasRecovered
+	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered, s.uploads.IsActive()
 	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
 	report.RefusesImports = !s.acceptsImports && !s.receiver.IsReceiving(s.isImport)
 	heartbeat.Store = report

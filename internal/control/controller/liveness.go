@@ -38,6 +38,7 @@ type node struct {
 	replicas                                 map[uint64]*wire.Descriptor
 	hasReportedAll, isStopping, isRecovering bool
 	capacityBytes, availableBytes            uint64
+	isBulkLoading                            bool
 	shedPerSecond                            float64
 	catchUpEndsAt                            time.Duration
 	// refusesImports means that no range of another cell can be added to replicas any more.
@@ -73,7 +74,7 @@ func (n *node) recordReport(report *wire.StoreReport) {
 	}
 	n.hasReportedAll = n.hasReportedAll || report.IsComplete
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
-	n.capacityBytes, n.availableBytes = report.DiskCapacityBytes, report.DiskAvailableBytes
+	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
 }
 
 func (m *membership) computeState(n *node) placement.State {
@@ -154,7 +155,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	for _, n := range m.nodes {
 		summary := placement.Node{
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.state,
-			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes,
+			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, IsBulkLoading: n.isBulkLoading,
 		}
 		if n.isStore() {
 			stores = append(stores, summary)

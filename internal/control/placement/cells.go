@@ -30,6 +30,7 @@ type cellUsage struct {
 	rangeCount    float64
 	reads, writes float64
 	sizeBytes     float64
+	isBulkLoading bool
 }
 
 func decodeUsage(u *wire.CellUsage) cellUsage {
@@ -43,6 +44,7 @@ func (u *cellUsage) encode(cell uint32) *wire.CellUsage {
 	return &wire.CellUsage{
 		Cell: cell, StoreCount: u.storeCount, CapacityBytes: u.capacityBytes, RangeCount: uint32(u.rangeCount),
 		ReadsPerSecond: max(0, u.reads), WritesPerSecond: max(0, u.writes), SizeBytes: uint64(max(0, u.sizeBytes)),
+		IsBulkLoading: u.isBulkLoading,
 	}
 }
 
@@ -78,6 +80,10 @@ func newFleet(total *wire.CellUsage, policy Policy) *fleet {
 	if max(f.meanLevel[leaderLoad], f.meanLevel[writeLoad], f.meanLevel[storedBytes]) > maxIdleLevel {
 		f.tolerance[replicaCount] = never
 	}
+	// An importer has chosen the cells of its ranges, and fills them at different times.
+	if total.GetIsBulkLoading() {
+		f.tolerance[replicaCount], f.tolerance[storedBytes] = never, never
+	}
 	return f
 }
 
@@ -103,6 +109,7 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 		total.ReadsPerSecond += cell.ReadsPerSecond
 		total.WritesPerSecond += cell.WritesPerSecond
 		total.SizeBytes += cell.SizeBytes
+		total.IsBulkLoading = total.IsBulkLoading || cell.IsBulkLoading
 	}
 	type cellBin struct {
 		bin

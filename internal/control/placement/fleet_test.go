@@ -46,6 +46,20 @@ func TestOneLargeRangeSpreadsOverEmptyCells(t *testing.T) {
 	requireFleetBalance(t, cells, 0.15)
 }
 
+func TestBytesStayInTheirCellsDuringABulkLoad(t *testing.T) {
+	cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3), newModelCell(3, 3, 3)}
+	for range 30 {
+		cells[0].addRange(Load{SizeBytes: 1 << 30}, 1, 2, 3)
+	}
+	cells[1].Stores[0].IsBulkLoading = true
+	runFleetUntilStable(t, cells, 20)
+	require.Len(t, cells[0].Ranges, 30)
+
+	cells[1].Stores[0].IsBulkLoading, cells[1].stableUsage = false, nil
+	runFleetUntilStable(t, cells, 100)
+	require.InDelta(t, 10, len(cells[0].Ranges), 1)
+}
+
 func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
 	cells := []*modelCell{newModelCell(1, 3, 3), newModelCell(2, 3, 3)}
 	for index := range 20 {

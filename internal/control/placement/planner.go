@@ -74,6 +74,7 @@ func newPlanner(summary *Summary) *planner {
 	}
 	for _, store := range p.stores {
 		p.usage.storeCount++
+		p.usage.isBulkLoading = p.usage.isBulkLoading || store.IsBulkLoading
 		p.usage.capacityBytes += store.getUsableBytes()
 	}
 	p.total = cmp.Or(p.Total, p.usage.encode(p.Cell))

@@ -32,6 +32,8 @@ type Node struct {
 	State         State
 	// CapacityBytes and AvailableBytes describe a store's disk. Both are 0 if unknown.
 	CapacityBytes, AvailableBytes uint64
+	// IsBulkLoading means that the store has recently received files from an importer.
+	IsBulkLoading bool
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.

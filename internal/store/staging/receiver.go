@@ -42,6 +42,8 @@ type Receiver struct {
 	machine *apply.StateMachine
 	workers *worker.Runner
 	uploads []*upload
+	// activeTime counts down from the last chunk.
+	activeTime time.Duration
 }
 
 type upload struct {
@@ -90,10 +92,14 @@ func (r *Receiver) HandleChunk(call rpc.IncomingCall, rangeID uint64, chunk *wir
 		return
 	}
 	u.queued, u.hasLastChunk, u.idleTime = append(u.queued, receivedChunk{call, chunk}), chunk.IsLast, 0
+	r.activeTime = IdleTimeout
 	if u.chunkCount++; !u.isWriting {
 		r.writeQueuedChunks(u)
 	}
 }
+
+// IsActive reports whether the store has accepted a chunk within IdleTimeout.
+func (r *Receiver) IsActive() bool { return r.activeTime > 0 }
 
 func (r *Receiver) findUpload(id uint64) *upload {
 	for _, u := range r.uploads {
@@ -159,6 +165,7 @@ func (r *Receiver) deleteUpload(u *upload, cause error) {
 
 // Tick deletes obsolete uploads, and advances the timeouts of the others by elapsed.
 func (r *Receiver) Tick(elapsed time.Duration) {
+	r.activeTime = max(0, r.activeTime-elapsed)
 	for _, u := range slices.Clone(r.uploads) {
 		u.idleTime += elapsed
 		switch d := r.host.FindDescriptor(u.RangeID); {

@@ -1264,6 +1264,8 @@ type StoreReport struct {
 	IsRecovering bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store takes no replica from another cell, and is not receiving one.
 	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
+	// The store has recently received files from an importer.
+	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
 	BlockingWitnessIds []uint32 `protobuf:"varint,20,rep,packed,name=blocking_witness_ids,json=blockingWitnessIds,proto3" json:"blocking_witness_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1373,6 +1375,13 @@ func (x *StoreReport) GetIsRecovering() bool {
 func (x *StoreReport) GetRefusesImports() bool {
 	if x != nil {
 		return x.RefusesImports
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsBulkLoading() bool {
+	if x != nil {
+		return x.IsBulkLoading
 	}
 	return false
 }
@@ -2129,7 +2138,9 @@ type CellUsage struct {
 	ReadsPerSecond  float64 `protobuf:"fixed64,5,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64 `protobuf:"fixed64,6,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// Of one replica of each range.
-	SizeBytes     uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	SizeBytes uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// A store reports is_bulk_loading.
+	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2222,13 @@ func (x *CellUsage) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
+}
+
+func (x *CellUsage) GetIsBulkLoading() bool {
+	if x != nil {
+		return x.IsBulkLoading
+	}
+	return false
 }
 
 // ImportRange asks a cell for stores and witnesses. The cell refuses with RESOURCE_EXHAUSTED if
@@ -2754,7 +2772,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"J\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\x84\x04\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xac\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2769,7 +2787,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"isStopping\x12#\n" +
 	"\ris_recovering\x18\n" +
 	" \x01(\bR\fisRecovering\x12'\n" +
-	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x120\n" +
+	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x12&\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\x120\n" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
@@ -2829,7 +2848,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12@\n" +
 	"\x0eexport_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\rexportTargets\x129\n" +
 	"\n" +
-	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xfd\x01\n" +
+	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xa5\x02\n" +
 	"\tCellUsage\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vstore_count\x18\x02 \x01(\rR\n" +
@@ -2840,7 +2859,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x05 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\a \x01(\x04R\tsizeBytes\"\xbd\x01\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12&\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xbd\x01\n" +
 	"\vImportRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
