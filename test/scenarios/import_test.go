@@ -105,10 +105,12 @@ func (s *scenario) writeUnrecorded(key string, isDelete bool) uint64 {
 	return s.applyWrites(key, []*wire.Write{write})[0].Version
 }
 
+func listFileLists(store *node) []string {
+	return slices.DeleteFunc(store.ListFiles(), func(path string) bool { return !strings.HasSuffix(path, ".staged") })
+}
+
 func (s *scenario) countStagingStores() int {
-	return len(s.selectStores(func(store *node) bool {
-		return slices.ContainsFunc(store.ListFiles(), func(path string) bool { return strings.HasSuffix(path, ".staged") })
-	}))
+	return len(s.selectStores(func(store *node) bool { return len(listFileLists(store)) > 0 }))
 }
 
 func (s *scenario) observeAllSnapshotOffers() *interceptor {
@@ -148,17 +150,28 @@ func TestImportKeepsAKeyThatWasWrittenDuringIt(t *testing.T) {
 			version := s.writeUnrecorded(importedKeys[1], false)
 			request.deliverHeld()
 			s.waitForImport(i)
-
-			// The refused entry is replayed after its files have been deleted.
-			s.waitUntil("no store has staged files", func() bool { return s.countStagingStores() == 0 })
-			for _, store := range s.GetNodes(1, simulation.RoleStore) {
-				store.Kill()
-			}
-			s.StartAll()
 			s.requireImported(firstImportedKey, lastImportedKey)
 			require.Equal(t, version, s.getStoredObject(importedKeys[1]).Version)
 		})
 	}
+}
+
+func TestRefusedImportIsReplayedWithoutItsFiles(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	i, request := s.startHeldImport(asFiles)
+	i.Close()
+	s.writeUnrecorded(importedKeys[1], false)
+	s.requireError(s.startLeaderRequest(leftKey, request.packets[0].Message.GetStoreRequest()), wire.Code_CODE_FAILED_PRECONDITION)
+	s.RunFor(settleDelay)
+	require.Zero(t, s.countStagingStores())
+	for _, store := range s.GetNodes(1, simulation.RoleStore) {
+		store.Kill() // The simulated disk undoes deletions that were not synced.
+		for _, path := range listFileLists(store) {
+			store.DamageFile(path, simulation.LoseFile)
+		}
+	}
+	s.StartAll()
+	require.Zero(t, s.getStoredObject(firstImportedKey).Version)
 }
 
 func TestUploadWithOvertakenVersionsIsRepeated(t *testing.T) {

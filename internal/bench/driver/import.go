@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -76,12 +77,14 @@ func importSlices(ctx context.Context, clients *ImportClients, slices []keyspace
 }
 
 func newPreloadSource(slice keyspace.Slice) importer.Source {
-	return func(_ []byte, visit func(key, value []byte) error) error {
+	return func(start []byte, visit func(key, value []byte) error) error {
 		var bodies keyspace.BodyEncoder
 		var storageKey, value []byte
 		now := time.Now().UnixNano()
 		for key := range slice.ListKeys {
-			storageKey = key.AppendText(keys.Append(storageKey[:0], key.GetBucket(), ""))
+			if storageKey = key.AppendText(keys.Append(storageKey[:0], key.GetBucket(), "")); bytes.Compare(storageKey, start) < 0 {
+				continue
+			}
 			value = keys.AppendValue(value[:0], 1+rand.Uint64N(importedVersionRange), now-int64(rand.N(importedAge)), bodies.Encode(key.GetPreloadWrite()))
 			if err := visit(storageKey, value); err != nil {
 				return err

@@ -93,8 +93,7 @@ func (p *inputParser) readBlocks(ctx context.Context, inputIndex int) error {
 }
 
 func (p *inputParser) parseBlocks() (err error) {
-	var records []byte
-	parser := newLineParser()
+	records, parser := make([]byte, 0, runBytes+maxLineBytes), newLineParser()
 	for b := range p.blocks {
 		if records, err = p.appendRecords(records, parser, b); err != nil {
 			return err

@@ -53,15 +53,22 @@ type sortedRuns struct {
 
 // addRun sorts and stores encoded records, of which there is at least one.
 func (s *sortedRuns) addRun(records []byte) error {
+	// The prefix of a key saves most comparisons a CPU cache miss.
 	type entry struct {
-		key    []byte
-		offset int
+		prefix [28]byte
+		offset uint32
 	}
 	var entries []entry
 	for offset := 0; offset < len(records); offset += getEncodedSize(records[offset:]) {
-		entries = append(entries, entry{getEncodedKey(records[offset:]), offset})
+		entries = append(entries, entry{offset: uint32(offset)})
+		copy(entries[len(entries)-1].prefix[:], getEncodedKey(records[offset:]))
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(entries, func(a, b entry) int {
+		if order := bytes.Compare(a.prefix[:], b.prefix[:]); order != 0 {
+			return order
+		}
+		return bytes.Compare(getEncodedKey(records[a.offset:]), getEncodedKey(records[b.offset:]))
+	})
 	return s.writeRun(0, func(write func(encoded []byte) error) error {
 		for _, e := range entries {
 			if err := write(records[e.offset:][:getEncodedSize(records[e.offset:])]); err != nil {

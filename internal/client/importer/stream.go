@@ -37,6 +37,7 @@ type Stream struct {
 // can take effect any more. Concurrent streams should have different ranges, or they repeat work.
 func (l *Loader) Load(ctx context.Context, stream Stream) error {
 	s := &streamLoader{Loader: l, Stream: stream, uploadBytes: l.getMaxUploadBytes()}
+	s.records = make([]byte, 0, l.getMinUploadBytes()+keys.MaxObjectBytes)
 	return l.retry(ctx, &s.resumeKey, func() error {
 		err := stream.Source(s.resumeKey, func(key, value []byte) error { return s.addRecord(ctx, key, value) })
 		if err == nil {

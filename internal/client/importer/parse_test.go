@@ -1,0 +1,93 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+// A line without modified_at is also a PutRequest, so protojson is the oracle.
+func FuzzLineMeansWhatItDoesToTheAPI(f *testing.F) {
+	for _, fields := range []string{
+		``, `,"size":7`, `,"size":"18446744073709551615"`, `,"size":1e3`, `,"size":12.0`, `,"size":null,"checksum":null,"user_metadata":null`,
+		`,"checksum":"+/8=","location":"-_8"`, `,"userMetadata":{"b":"\u00e9\n\ud83d\ude00","a":"","":"\""}`,
+	} {
+		f.Add(`{"bucket":"b","key":"a\/é"` + fields + `}`)
+	}
+	parser := newLineParser()
+	f.Fuzz(func(t *testing.T, line string) {
+		put := &zephyrv1.PutRequest{}
+		if line = strings.TrimSpace(line); protojson.Unmarshal([]byte(line), put) != nil || keys.ValidatePut(put) != nil {
+			_, _ = parser.parseLine([]byte(line)) // It must not panic, or affect the next line.
+			return
+		}
+		parsed, err := parser.parseLine([]byte(line))
+		if err != nil {
+			require.ErrorContains(t, err, "unknown field") // one that only a put has
+			return
+		}
+		require.Equal(t, keys.Encode(put.Bucket, put.Key), parsed.key)
+		require.Equal(t, string(keys.AppendBody(nil, put)), string(parsed.body))
+	})
+}
+
+func TestBadLineNamesItsCause(t *testing.T) {
+	const start = `{"bucket":"b","key":"k",`
+	for line, expected := range map[string]string{
+		`bucket,key`:                 "the line is not a JSON object",
+		`[{"bucket":"b","key":"k"}]`: `the line starts with "["`,
+		`{`:                          "expected one whole object per line",
+		`{"bucket":"b","key":"k"},`:  `"," follows the object`,
+		`{"bucket":"b","key":5}`:     "key is 5, expected a string",
+		`{"bucket":"b","key":"caf` + "\xe9" + `"}`:     "invalid UTF-8",
+		`{"bucket":"b","key":"\ud800"}`:                "invalid surrogate pair",
+		start + `"key":"k"}`:                           "duplicate object member name",
+		start + `"size":-1}`:                           "size is -1",
+		start + `"size":1.5}`:                          "size is 1.5",
+		start + `"size":1e999999999}`:                  "size is 1e999999999",
+		start + `"size":"18446744073709551616"}`:       "expected an integer from 0",
+		start + `"checksum":"a b"}`:                    `checksum is "a b", expected base64`,
+		start + `"user_metadata":{"n":null}}`:          `"n" in user_metadata is null`,
+		start + `"modified_at":"2024-05-06 07:08:09"}`: "expected an RFC 3339 time",
+		start + `"modified_at":1715000000}`:            "modified_at is 1715000000, expected a string",
+	} {
+		_, err := newLineParser().parseLine([]byte(line))
+		require.ErrorContains(t, err, expected, line)
+	}
+}
+
+func parseTexts(t *testing.T, texts ...string) (*sortedRuns, []Input, int64, error) {
+	sorted := &sortedRuns{directory: t.TempDir(), mergeWidth: defaultMergeWidth}
+	t.Cleanup(sorted.close)
+	var inputs []Input
+	for index, text := range texts {
+		inputs = append(inputs, Input{Name: fmt.Sprint("input ", index), Reader: strings.NewReader(text)})
+	}
+	var count atomic.Int64
+	err := parseInputs(t.Context(), inputs, sorted, &count)
+	return sorted, inputs, count.Load(), err
+}
+
+func TestFirstBadLineIsNamedAcrossBlocks(t *testing.T) {
+	const goodLineCount = 50_000
+	good := strings.Repeat(`{"bucket":"b","key":"k"}`+"\r\n", goodLineCount)
+	_, _, _, err := parseTexts(t, good, good+"\n"+strings.Repeat("bad\n", 1<<20))
+	require.ErrorContains(t, err, fmt.Sprintf("input 1, line %d: ", goodLineCount+2))
+}
+
+func TestByteOrderMarksAndBlankLinesAreSkipped(t *testing.T) {
+	const line = "\ufeff" + `{"bucket":"b","key":"é"}`
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(line)
+	require.NoError(t, err)
+	_, _, count, err := parseTexts(t, line+"\n \n"+line, "", wide)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, count)
+}
