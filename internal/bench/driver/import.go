@@ -39,18 +39,11 @@ func (d *Driver) importKeys(ctx context.Context, clients *ImportClients) error {
 		return err
 	}
 	streamCount, generator := d.config.PreloadStreamCount, d.config.Share
-	streams, keyCount := make([][]keyspace.Slice, streamCount), uint64(0)
-	for index := range streams {
-		stream := keyspace.Share{Index: generator.Index*streamCount + index, Count: generator.Count * streamCount}
-		streams[index] = d.config.Dataset.GetSlicesByCell(len(cells), stream)
-		for _, slice := range streams[index] {
-			keyCount += slice.End - slice.Start
-		}
-	}
-	return importer.ReportProgress(d.config.Progress, "preload: imported", int64(keyCount), func(count *atomic.Int64) error {
+	return importer.ReportProgress(d.config.Progress, "preload: imported", 0, func(count *atomic.Int64) error {
 		group, ctx := errgroup.WithContext(ctx)
-		for _, stream := range streams {
-			group.Go(func() error { return importSlices(ctx, clients, stream, count) })
+		for index := range streamCount {
+			stream := generator.Subdivide(keyspace.Share{Index: index, Count: streamCount})
+			group.Go(func() error { return importSlices(ctx, clients, d.config.Dataset.GetSlicesByCell(len(cells), stream), count) })
 		}
 		return group.Wait()
 	})

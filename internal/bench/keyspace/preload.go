@@ -32,9 +32,8 @@ func (s *Space) GetSlice(share Share) Slice {
 // GetPreloadedKeys returns the keys that one stream of one generator preloads by puts. They are
 // contiguous and ascend within each space, which a log-structured store ingests with little compaction.
 func (d Dataset) GetPreloadedKeys(generator, stream Share) iter.Seq[Key] {
-	stream = Share{Index: generator.Index*stream.Count + stream.Index, Count: generator.Count * stream.Count}
 	return func(yield func(Key) bool) {
-		for _, slice := range d.GetSlicesByCell(1, stream) {
+		for _, slice := range d.GetSlicesByCell(1, generator.Subdivide(stream)) {
 			for key := range slice.ListKeys {
 				if !yield(key) {
 					return

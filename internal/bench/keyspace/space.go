@@ -196,6 +196,11 @@ func (s Share) getBounds(start, end uint64) (uint64, uint64) {
 	return start + (end-start)*index/count, start + (end-start)*(index+1)/count
 }
 
+// Subdivide returns the share of the whole that is part of s.
+func (s Share) Subdivide(part Share) Share {
+	return Share{Index: s.Index*part.Count + part.Index, Count: s.Count * part.Count}
+}
+
 // GetSize returns the share's part of total.
 func (s Share) GetSize(total int) int {
 	start, end := s.getBounds(0, uint64(total))
