@@ -46,6 +46,22 @@ func (a *alphabet) setRanges(ranges []span) {
 
 func getCodeWidth(symbolCount int) int { return bits.Len(uint(symbolCount-1) | 1) }
 
+// contains reports whether any code decodes to symbol. That includes the unused codes after the last range.
+func (a *alphabet) contains(symbol byte) bool {
+	if a.width == binaryWidth {
+		return true
+	}
+	code := int(symbol) - int(byte(a.lowest))
+	for _, g := range a.gaps[:a.gapCount] {
+		if firstCode := asciiSymbols - int(byte(g.codeBias)); code >= firstCode {
+			if code -= int(g.length); code < firstCode {
+				return false
+			}
+		}
+	}
+	return code >= 0 && code < 1<<a.width
+}
+
 // parse reads an alphabet. previous is that of the preceding column, or nil.
 func (a *alphabet) parse(in *input, previous *alphabet) {
 	rangeCount := in.readParameter(previousAlphabet)

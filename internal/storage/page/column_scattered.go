@@ -77,3 +77,15 @@ func (d *scatteredDecoder) parse(in *input) int {
 	d.constantsOffset = in.takeHeader(d.constantCount)
 	return d.extent - d.constantCount
 }
+
+// findLastConstant returns the last position at which every row has symbol as a constant, or -1.
+func (d *scatteredDecoder) findLastConstant(page []byte, symbol byte) int {
+	found, positions := -1, d.isConstant
+	for _, constant := range page[d.constantsOffset:][:d.constantCount] {
+		if constant == symbol {
+			found = bits.TrailingZeros64(uint64(positions))
+		}
+		positions &= positions - 1
+	}
+	return found
+}

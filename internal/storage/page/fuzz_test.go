@@ -46,6 +46,8 @@ func readEverything(t *testing.T, reader *page.Reader, encoded, key []byte) uint
 	if reader.Err() == nil {
 		require.Equal(t, reader.Len(), count)
 	}
+	reader.MayKeysContain('/', len(key))
+	reader.SeekLast()
 	reader.SeekGE(key)
 	reader.IsDelete()
 	return xxh3.HashSeed(reader.AppendValue(value), digest)

@@ -12,7 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
 
-// requireRecords checks iteration, SeekGE and Find on a page that must hold expected.
+// requireRecords checks iteration, seeks and searches on a page that must hold expected.
 func requireRecords(t require.TestingT, reader *page.Reader, encoded []byte, expected []record) {
 	require.NoError(t, reader.Reset(encoded))
 	require.Equal(t, len(expected), reader.Len())
@@ -28,6 +28,17 @@ func requireRecords(t require.TestingT, reader *page.Reader, encoded []byte, exp
 	require.False(t, reader.Next())
 	require.Equal(t, decodedBytes, reader.GetDecodedBytes())
 	require.NoError(t, reader.Err())
+	require.Equal(t, len(expected) > 0, reader.SeekLast())
+	if len(expected) > 0 {
+		require.Equal(t, string(expected[len(expected)-1].key), string(reader.Key()))
+	}
+	for _, r := range expected {
+		for offset, symbol := range r.key {
+			if !reader.MayKeysContain(symbol, offset) {
+				require.Failf(t, "MayKeysContain excludes a symbol", "key %q has it at offset %d", r.key, offset)
+			}
+		}
+	}
 
 	for _, r := range expected {
 		for _, key := range [][]byte{r.key, r.key[:len(r.key)/2], append(slices.Clone(r.key), 0)} {

@@ -134,6 +134,16 @@ func (r *Reader) SeekGE(key []byte) bool {
 	return false
 }
 
+// SeekLast moves to the last record, and reports whether there is one.
+func (r *Reader) SeekLast() bool {
+	last := r.recordCount - 1
+	hasRecord := r.moveTo(last - last%r.keys.getRestartInterval())
+	for hasRecord && r.index < last {
+		hasRecord = r.Next()
+	}
+	return hasRecord
+}
+
 // Next moves to the next record. It returns false at the end of the page or after an error.
 func (r *Reader) Next() bool { return r.moveTo(r.index + 1) }
 

@@ -141,16 +141,27 @@ func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
 		s.itemCount+records.Len() > maxItems || s.decodedBytes+records.GetDecodedBytes() > maxPageBytes {
 		return false
 	}
-	for range records.Len() {
-		if !records.Next() || findCommonPrefix(records.Key(), s.scan) != nil {
-			return false
-		}
+	if !s.passObjects(records) {
+		return false
 	}
 	s.writer.AddPage(encodedPage)
 	s.itemCount += records.Len()
 	s.copiedObjectCount += records.Len()
 	s.decodedBytes += records.GetDecodedBytes()
 	s.nextKey = append(append(s.nextKey[:0], records.Key()...), 0)
+	return true
+}
+
+// passObjects moves records from their start to the last one, unless any belongs to a common prefix.
+func (s *scanner) passObjects(records *page.Reader) bool {
+	if delimiter := s.scan.Delimiter; len(delimiter) == 0 || !records.MayKeysContain(delimiter[0], len(s.scan.Prefix)) {
+		return records.SeekLast()
+	}
+	for range records.Len() {
+		if !records.Next() || findCommonPrefix(records.Key(), s.scan) != nil {
+			return false
+		}
+	}
 	return true
 }
 
