@@ -68,7 +68,7 @@ func (s *Store) handleApplyDamage(r *localReplica, damage *storage.SpanError) {
 	case !damage.Span.Overlaps(apply.GetSpan(r.GetDescriptor())):
 		s.applier.schedule(r)
 	case s.repairer.stopped != nil:
-		s.loop.After(tickInterval, func() { s.applier.schedule(r) })
+		s.repairer.runAfterAttempt(func() { s.applier.schedule(r) })
 	case s.repairer.needsRebuild() || !s.repairer.tryRepair(r):
 		s.retire(fmt.Sprintf("the data is damaged: apply committed entries: %v", damage))
 	}

@@ -139,30 +139,6 @@ func (a *applier) schedule(r *localReplica) {
 	}
 }
 
-func (a *applier) tick() {
-	if a.jobCount > 0 {
-		a.stallTicks++
-	}
-	a.unblock()
-}
-
-// isDeadlocked reports whether a merge waits for a right replica that nothing is about to advance.
-// Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
-func (a *applier) isDeadlocked() bool {
-	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
-		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.log.syncedNumber }) &&
-		!slices.ContainsFunc(a.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
-}
-
-func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }
-
-func (a *applier) unblock() {
-	for _, r := range a.blocked {
-		a.schedule(r)
-	}
-	a.blocked = nil
-}
-
 func (a *applier) startJobs() {
 	takenCount := 0
 	for takenCount < len(a.queue) && a.jobCount < min(a.config.WorkerCount, maxApplyJobs) {
@@ -187,30 +163,6 @@ func (a *applier) startJobs() {
 		})
 	}
 	a.queue = slices.Delete(a.queue, 0, takenCount)
-}
-
-// startInstall applies an entry with imported files. That waits for a flush, so it has a job of its own,
-// beside those of the other ranges.
-func (a *applier) startInstall(task applyTask, entry jobEntry) {
-	r, isUploadMissing := task.replica, false
-	task.entryCount, task.byteCount, r.apply.phase = 1, countEntryBytes([]raft.Entry{entry.Entry}), applyRunning
-	r.apply.byteCount -= task.byteCount
-	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
-	a.installCount++
-	a.workers.MustRun("install imported files", func() error {
-		err := job.run(a.machine)
-		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
-			return nil
-		}
-		return job.recordDamage(err)
-	}, func() {
-		if a.installCount--; isUploadMissing {
-			r.apply.phase = applyEnded
-			a.handlers.onUploadMissing(r)
-		} else {
-			a.finishJob(job)
-		}
-	})
 }
 
 func (a *applier) takeJob() (job *applyJob) {
@@ -290,3 +242,51 @@ func (a *applier) finishJob(job *applyJob) {
 		a.trigger.Schedule()
 	}
 }
+
+// startInstall applies an entry with imported files. That waits for a flush, so it has a job of its own,
+// beside those of the other ranges.
+func (a *applier) startInstall(task applyTask, entry jobEntry) {
+	r, isUploadMissing := task.replica, false
+	task.entryCount, task.byteCount, r.apply.phase = 1, countEntryBytes([]raft.Entry{entry.Entry}), applyRunning
+	r.apply.byteCount -= task.byteCount
+	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
+	a.installCount++
+	a.workers.MustRun("install imported files", func() error {
+		err := job.run(a.machine)
+		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
+			return nil
+		}
+		return job.recordDamage(err)
+	}, func() {
+		if a.installCount--; isUploadMissing {
+			r.apply.phase = applyEnded
+			a.handlers.onUploadMissing(r)
+		} else {
+			a.finishJob(job)
+		}
+	})
+}
+
+func (a *applier) unblock() {
+	for _, r := range a.blocked {
+		a.schedule(r)
+	}
+	a.blocked = nil
+}
+
+func (a *applier) tick() {
+	if a.jobCount > 0 {
+		a.stallTicks++
+	}
+	a.unblock()
+}
+
+// isDeadlocked reports whether a merge waits for a right replica that nothing is about to advance.
+// Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
+func (a *applier) isDeadlocked() bool {
+	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
+		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.log.syncedNumber }) &&
+		!slices.ContainsFunc(a.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
+}
+
+func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }

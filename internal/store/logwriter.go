@@ -76,43 +76,10 @@ func (w *logWriter) saveEntries(r *localReplica, entries []raft.Entry) {
 	w.markWritten(r)
 }
 
-// reset records that the log of r starts anew after base.
-func (w *logWriter) reset(r *localReplica, base routing.Position) { w.open.Reset(r.getGroupID(), base) }
-
-// startSegment calls done once a new segment is durable that holds all that the replicas need
-// beyond their applied state.
-func (w *logWriter) startSegment(done func()) {
-	w.onSegmentStarted = done
-	w.runAfterSync(func() {})
-}
-
-// saveSegmentHeader must fill an empty batch: an earlier record could continue entries that only
-// an older segment has.
-func (w *logWriter) saveSegmentHeader() {
-	w.open.startsSegment = true
-	for _, r := range w.replicas.list() {
-		if r.GetID() == 0 {
-			continue
-		}
-		w.open.Rebase(r.getGroupID(), r.GetApplied())
-		w.open.Append(r.getGroupID(), r.GetLog().GetEntriesAfter(r.GetApplied().Index()))
-		w.saveHardState(r, r.GetLog().HardState, false)
-	}
-	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
-}
-
 func (w *logWriter) saveHardState(r *localReplica, state raft.HardState, mustSync bool) {
 	w.open.SetHardState(r.getGroupID(), state)
 	if mustSync {
 		w.markWritten(r)
-	}
-}
-
-// saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
-func (w *logWriter) saveStateGeneration() {
-	if generation := w.machine.GetGeneration(); generation > w.stateGeneration {
-		w.open.SetStateGeneration(generation)
-		w.stateGeneration = generation
 	}
 }
 
@@ -133,27 +100,11 @@ func (w *logWriter) awaitBatch(number uint64) *logBatch {
 	return w.open
 }
 
-// runAfterSync calls callback once all that has been saved is durable.
-func (w *logWriter) runAfterSync(callback func()) {
-	batch := w.awaitBatch(w.open.number)
-	batch.callbacks = append(batch.callbacks, callback)
-}
-
 // deliverAfterSync delivers message once r.lastWrite, which is not durable yet, is.
 func (w *logWriter) deliverAfterSync(r *localReplica, message *raft.Message) {
 	batch := w.awaitBatch(r.lastWrite)
 	batch.messages = append(batch.messages, waitingMessage{r, *message})
 }
-
-func (w *logWriter) tick() {
-	if w.isWriting {
-		w.writeTicks++
-	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedDurablePositions()) {
-		w.scheduleWrite()
-	}
-}
-
-func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
 
 func (w *logWriter) scheduleWrite() {
 	w.trigger.ScheduleAfter(w.rounds.GetSyncDelay(w.loop.WallTime()))
@@ -213,4 +164,53 @@ func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLo
 	if w.open.isAwaited() {
 		w.scheduleWrite()
 	}
+}
+
+// runAfterSync calls callback once all that has been saved is durable.
+func (w *logWriter) runAfterSync(callback func()) {
+	batch := w.awaitBatch(w.open.number)
+	batch.callbacks = append(batch.callbacks, callback)
+}
+
+func (w *logWriter) tick() {
+	if w.isWriting {
+		w.writeTicks++
+	} else if w.tickCount%lazyWriteTicks == 0 && (w.open.Len() > 0 || w.peers.HasUnsavedDurablePositions()) {
+		w.scheduleWrite()
+	}
+}
+
+func (w *logWriter) isStalled() bool { return w.writeTicks >= logStallTicks }
+
+// reset records that the log of r starts anew after base.
+func (w *logWriter) reset(r *localReplica, base routing.Position) { w.open.Reset(r.getGroupID(), base) }
+
+// saveStateGeneration makes a batch vouch for the snapshots that its records may continue.
+func (w *logWriter) saveStateGeneration() {
+	if generation := w.machine.GetGeneration(); generation > w.stateGeneration {
+		w.open.SetStateGeneration(generation)
+		w.stateGeneration = generation
+	}
+}
+
+// startSegment calls done once a new segment is durable that holds all that the replicas need
+// beyond their applied state.
+func (w *logWriter) startSegment(done func()) {
+	w.onSegmentStarted = done
+	w.runAfterSync(func() {})
+}
+
+// saveSegmentHeader must fill an empty batch: an earlier record could continue entries that only
+// an older segment has.
+func (w *logWriter) saveSegmentHeader() {
+	w.open.startsSegment = true
+	for _, r := range w.replicas.list() {
+		if r.GetID() == 0 {
+			continue
+		}
+		w.open.Rebase(r.getGroupID(), r.GetApplied())
+		w.open.Append(r.getGroupID(), r.GetLog().GetEntriesAfter(r.GetApplied().Index()))
+		w.saveHardState(r, r.GetLog().HardState, false)
+	}
+	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
 }

@@ -24,17 +24,6 @@ func (s *Store) confirmGeneration(l *leadership, action replica.ConfirmGeneratio
 	})
 }
 
-// handleInspectReplica answers with the applied state of a replica, once that has reached minGeneration.
-func (s *Store) handleInspectReplica(c call, r *localReplica, minGeneration uint64) {
-	s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetDescriptor().Generation >= minGeneration }, func(bool) {
-		if r.IsStopped() {
-			s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID())
-		} else {
-			c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.GetState()}})
-		}
-	})
-}
-
 // findAbsorbed returns the right replica if change is a merge that will take effect on left. It is not
 // ready while that replica is still applying, as it may be during replay after a boot.
 func (s *replicaSet) findAbsorbed(left *localReplica, change *wire.Change) (absorbed *localReplica, isReady bool) {

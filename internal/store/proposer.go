@@ -2,15 +2,12 @@ package store
 
 import (
 	"slices"
-	"time"
-	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/intmap"
-	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
@@ -21,9 +18,6 @@ const writeCapacity = 64 << 10
 // entryCost is what an entry costs apart from its writes, on its leader's loop. With many ranges
 // most writes have an entry to themselves.
 const entryCost = 3
-
-// maxRangesPerIteration lets reads and heartbeats pass between the parts of a large round.
-const maxRangesPerIteration = 512
 
 // delayCapacity bounds the cost of the writes that wait for their account's share of the throttle.
 // One account can use 1,024 of it, so that as many sequential callers slow down without errors.
@@ -37,7 +31,7 @@ type delayedRequest struct {
 	cost int
 }
 
-// proposer admits writes and starts the rounds in which every led range proposes its queue.
+// proposer takes a write from its admission, in this file, through writeround.go to writereply.go.
 type proposer struct {
 	*resources
 	disk      *diskMonitor
@@ -77,16 +71,6 @@ func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, rounds
 	return p
 }
 
-func (p *proposer) tick() {
-	p.rounds.UpdateInterval(p.loop.Now())
-	p.throttle.tick(p.machine.GetRequestSizes())
-	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
-}
-
-func getWriteCost(write *wire.Write) int {
-	return admission.GetWriteCost(len(write.Key) + len(write.Body))
-}
-
 // handleRequest delays a request that has only throttled writes. In any other they are refused,
 // because all writes of a request share its reply. It retains no part of request.
 func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
@@ -105,22 +89,6 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 		}
 	}
 	p.admitWrites(batch, request.RangeId)
-}
-
-// resumeRequest admits request if its first account has a share again, or refuses it at its deadline.
-// It reports whether it did either.
-func (p *proposer) resumeRequest(request delayedRequest) bool {
-	account := request.writes[0].Account
-	switch {
-	case request.call.Deadline <= p.loop.Now():
-		request.call.Shed("the account has used up its share of the deduplication records")
-	case p.throttle.isThrottled(request.writes[0]):
-		return false
-	default:
-		p.admitWrites(request.writeBatch, request.rangeID)
-	}
-	p.delayLimiter.Release(account, request.cost)
-	return true
 }
 
 func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
@@ -165,105 +133,29 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	p.enqueueWrites(r.leader, batch)
 }
 
-// getCost returns the capacity that write holds as element index of admitted.
-func (b *writeBatch) getCost(write *wire.Write, index int) int {
-	if index == 0 {
-		return b.entryCost + getWriteCost(write)
-	}
-	return getWriteCost(write)
+func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {
+	l.writes.pending = append(l.writes.pending, batch)
+	p.schedule(l)
 }
 
-// reply answers batch with its results, and releases it.
-func (p *proposer) reply(batch *writeBatch, witnessEpoch uint32, position routing.Position) {
-	response := p.response.GetWriteResponse()
-	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
-	batch.call.Reply(&p.response)
-	p.release(batch)
+func (p *proposer) tick() {
+	p.rounds.UpdateInterval(p.loop.Now())
+	p.throttle.tick(p.machine.GetRequestSizes())
+	p.delayed = slices.DeleteFunc(p.delayed, p.resumeRequest)
 }
 
-// release returns the capacity of a batch that has been answered.
-func (p *proposer) release(batch *writeBatch) {
-	for index, write := range batch.admitted {
-		p.limiter.Release(write.Account, batch.getCost(write, index))
+// resumeRequest admits request if its first account has a share again, or refuses it at its deadline.
+// It reports whether it did either.
+func (p *proposer) resumeRequest(request delayedRequest) bool {
+	account := request.writes[0].Account
+	switch {
+	case request.call.Deadline <= p.loop.Now():
+		request.call.Shed("the account has used up its share of the deduplication records")
+	case p.throttle.isThrottled(request.writes[0]):
+		return false
+	default:
+		p.admitWrites(request.writeBatch, request.rangeID)
 	}
-}
-
-// schedule includes l in the next round if it has queued writes.
-func (p *proposer) schedule(l *leadership) {
-	if len(l.writes.pending) > 0 && !l.writes.isScheduled {
-		l.writes.isScheduled = true
-		p.queue = append(p.queue, l)
-		p.trigger.ScheduleAfter(p.getRemainingPause())
-	}
-}
-
-func (p *proposer) getRemainingPause() time.Duration {
-	return p.rounds.GetNextStart() - p.loop.Now()
-}
-
-func (p *proposer) runRound() {
-	if remaining := p.getRemainingPause(); remaining > 0 {
-		p.trigger.ScheduleAfter(remaining)
-		return
-	}
-	p.rounds.StartRound(p.loop.Now(), p.loop.WallTime())
-	isRunning := len(p.round) > 0
-	p.round = append(p.round, p.queue...)
-	clear(p.queue)
-	if p.queue = p.queue[:0]; !isRunning {
-		p.continueRound()
-	}
-}
-
-func (p *proposer) continueRound() {
-	if p.workers.IsHalted() {
-		return
-	}
-	count := min(len(p.round), maxRangesPerIteration)
-	for group := range slices.Chunk(p.round[:count], prefetchGroupSize) {
-		p.prefetchWrites(group)
-		for _, l := range group {
-			l.writes.isScheduled = false
-			p.proposeWrites(l)
-		}
-	}
-	if p.round = slices.Delete(p.round, 0, count); len(p.round) > 0 {
-		p.loop.Post(p.continueRound)
-	}
-}
-
-// prefetchWrites overlaps the cache misses of leaders and of their first writes, which have left the
-// CPU's cache while they waited for the round.
-func (p *proposer) prefetchWrites(leaders []*leadership) {
-	const maxWriteCount = 256
-	for _, l := range leaders {
-		prefetch.ForWrite(l)
-	}
-	for _, l := range leaders {
-		l.replica.prefetch()
-		prefetch.ForWrite(l.gate)
-		for _, batch := range l.writes.pending[:min(len(l.writes.pending), maxWriteCount/len(leaders))] {
-			prefetch.ForWrite(batch)
-		}
-	}
-	writes := p.prefetched[:0]
-	for _, l := range leaders {
-		l.replica.PrefetchIndirect()
-		for _, batch := range l.writes.pending {
-			if len(writes) < maxWriteCount {
-				writes = append(writes, batch.writes...)
-				prefetch.BytesForRead(unsafe.SliceData(batch.data), min(len(batch.data), maxPooledBytes))
-			}
-		}
-	}
-	p.machine.PrefetchRequests(writes)
-	p.prefetched = writes
-}
-
-func getWriteKeys(writes []*wire.Write) [][]byte {
-	storageKeys := make([][]byte, len(writes))
-	for index, write := range writes {
-		storageKeys[index] = write.Key
-	}
-	return storageKeys
+	p.delayLimiter.Release(account, request.cost)
+	return true
 }

@@ -37,6 +37,8 @@ type repairer struct {
 
 	// stopped is the replica under repair, or nil.
 	stopped *localReplica
+	// waiters run when the current attempt ends.
+	waiters []func()
 	// waitTicks counts down to the end of the current attempt, or else to the next.
 	waitTicks    int
 	failureCount int
@@ -125,12 +127,24 @@ func (p *repairer) watchAttempt() {
 	switch {
 	case p.replicas.get(r.GetRangeID()) != r:
 		p.logger.Info("replaced a replica's damaged data", "range", r.GetRangeID())
-		p.stopped, p.waitTicks, p.failureCount = nil, 0, 0
+		p.failureCount = 0
+		p.endAttempt(0)
 	case p.replicas.isReserved(r.GetDescriptor()):
 	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !p.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }):
 		p.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
-		p.stopped, p.waitTicks = nil, repairRetryTicks
 		p.failureCount++
 		p.restartReplica(r)
+		p.endAttempt(repairRetryTicks)
+	}
+}
+
+// runAfterAttempt requires that an attempt is running.
+func (p *repairer) runAfterAttempt(callback func()) { p.waiters = append(p.waiters, callback) }
+
+func (p *repairer) endAttempt(waitTicks int) {
+	waiters := p.waiters
+	p.stopped, p.waitTicks, p.waiters = nil, waitTicks, nil
+	for _, callback := range waiters {
+		callback()
 	}
 }

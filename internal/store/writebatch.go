@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
@@ -106,4 +107,24 @@ func (p *proposal) recycle() {
 	clear(p.batches)
 	p.command.Writes, p.batches = p.command.Writes[:0], p.batches[:0]
 	proposalPool.Put(p)
+}
+
+func getWriteCost(write *wire.Write) int {
+	return admission.GetWriteCost(len(write.Key) + len(write.Body))
+}
+
+// getCost returns the capacity that write holds as element index of admitted.
+func (b *writeBatch) getCost(write *wire.Write, index int) int {
+	if index == 0 {
+		return b.entryCost + getWriteCost(write)
+	}
+	return getWriteCost(write)
+}
+
+func getWriteKeys(writes []*wire.Write) [][]byte {
+	storageKeys := make([][]byte, len(writes))
+	for index, write := range writes {
+		storageKeys[index] = write.Key
+	}
+	return storageKeys
 }

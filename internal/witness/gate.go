@@ -48,7 +48,7 @@ func (g *Gate) Append(index uint64, announcement *wire.Announcement, witnesses [
 	g.appendEntry(index, announcement, witnesses)
 }
 
-// Witnessed returns the highest index that may commit.
+// GetWitnessedIndex returns the highest index that may commit.
 func (g *Gate) GetWitnessedIndex() uint64 { return g.witnessed }
 
 // Close ends the term. Later acknowledgements are ignored.

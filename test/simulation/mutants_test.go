@@ -63,7 +63,7 @@ var mutants = []mutant{
 		"s.log.runAfterSync(func() {})\nr.HandleSynced(&action.Message)")},
 	{"vote-request-before-sync", simulationPackage, replace("store/raft/election.go", "n.host.SendAfterSync(request)", "n.host.Send(request)")},
 	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := c.engine.Flush(storage.Background); err != nil", "err := error(nil); storage.Background < 0")},
-	{"no-deduplication", simulationPackage, replace("store/writequeue.go", "p.machine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
+	{"no-deduplication", simulationPackage, replace("store/writeround.go", "p.machine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
 	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.log.syncedNumber {", "if false {")},
 
 	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(
@@ -101,7 +101,7 @@ var mutants = []mutant{
 		"item.response.Position = uint64(item.replica.GetApplied())\nitem.call.Reply(&r.response)")},
 	{"unfreeze-keeps-epoch", scenariosPackage, replace("store/replica/merge.go", "next.WitnessEpoch++\n\tnext.FrozenFor = nil", "next.FrozenFor = nil")},
 	{"frozen-range-takes-writes", scenariosPackage, slices.Concat(
-		replace("store/writequeue.go", "d.FrozenFor != nil || ", ""), replace("store/apply/apply.go", " d.FrozenFor != nil ||", ""))},
+		replace("store/writeround.go", "d.FrozenFor != nil || ", ""), replace("store/apply/apply.go", " d.FrozenFor != nil ||", ""))},
 	{"announcement-ignores-epoch", scenariosPackage, replace("store/replica/leader.go", "r.log.findWitnesses(r.GetDescriptor(), epoch)", "r.GetDescriptor().Witnesses")},
 	{"gate-of-new-term-starts-at-log-end", scenariosPackage, replace("store/replica/leader.go", "witnessedIndex: r.log.Commit", "witnessedIndex: r.log.GetLastIndex() - 1")},
 	{"blocked-leader-stays", scenariosPackage, replace("store/replica/leader.go", "\tl.transferIfGateIsBlocked()\n", "")},

@@ -9,7 +9,7 @@ import (
 
 func TestReaderFailsOnEveryTruncation(t *testing.T) {
 	record := protowire.AppendBytes(protowire.AppendFixed64(protowire.AppendVarint(nil, 300), 7), []byte("key"))
-	for length := range len(record) {
+	for length := range record {
 		r := Reader{Remaining: record[:length]}
 		r.ReadVarint()
 		r.ReadFixed64()

@@ -13,10 +13,6 @@ func (s *Store) newCall(conn event.Conn, request *wire.Message) call {
 	return rpc.NewIncomingCall(conn, request, s.loop.Now())
 }
 
-func replyWithRoute(c call, r *localReplica) {
-	c.Reply(&wire.Message{Body: &wire.Message_Route{Route: r.GetRoute()}})
-}
-
 // handleStoreRequest dispatches the calls of controllers, other stores and "zephyr init".
 func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	switch operation := request.Operation.(type) {
@@ -58,22 +54,24 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 	case *wire.StoreRequest_Recover:
 		s.handleRecover(c, r, operation.Recover)
 	default:
-		l := r.leader
-		if l == nil {
-			s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
-			return
-		}
-		s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), func() bool { return l.HasEnded() || l.CanPropose() }, func(bool) {
-			switch {
-			case l.HasEnded():
-				s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, request.RangeId)
-			case l.CanPropose():
-				s.handleLeaderRequest(c, l, request)
-			default:
-				c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", request.RangeId)
-			}
-		})
+		s.awaitLeader(c, r, func(l *leadership) { s.handleLeaderRequest(c, l, request) })
 	}
+}
+
+// awaitLeader calls done once the current leadership of r can propose, or else fails c.
+func (s *Store) awaitLeader(c call, r *localReplica, done func(l *leadership)) {
+	l := r.leader
+	isDecided := func() bool { return l == nil || l.HasEnded() || l.CanPropose() }
+	s.replicas.changed.Wait(min(c.Deadline, s.loop.Now()+busyReplicaTimeout), isDecided, func(isDecided bool) {
+		switch {
+		case !isDecided:
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", r.GetRangeID())
+		case l == nil || l.HasEnded():
+			s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
+		default:
+			done(l)
+		}
+	})
 }
 
 // handleLeaderRequest requires l.CanPropose.
@@ -106,4 +104,15 @@ func (s *Store) handleLeaderRequest(c call, l *leadership, request *wire.StoreRe
 
 func wrapStoreRequest(request *wire.StoreRequest) *wire.Message {
 	return &wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}
+}
+
+// handleInspectReplica answers with the applied state of a replica, once that has reached minGeneration.
+func (s *Store) handleInspectReplica(c call, r *localReplica, minGeneration uint64) {
+	s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetDescriptor().Generation >= minGeneration }, func(bool) {
+		if r.IsStopped() {
+			s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, r.GetRangeID())
+		} else {
+			c.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: r.GetState()}})
+		}
+	})
 }

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+)
+
+// This file is the last stage of a write: its reply, after it has been applied or has failed.
+
+// finishWrites answers the oldest proposal, which has been applied at position.
+func (p *proposer) finishWrites(l *leadership, position routing.Position, outcome *apply.Outcome) {
+	if outcome.IsRejected {
+		panic(fmt.Sprintf("range %d rejected entry %s, although nothing is proposed behind a change", l.replica.GetRangeID(), position))
+	}
+	results := outcome.Results
+	q := &l.writes
+	entry := q.proposals[0]
+	q.proposals = slices.Delete(q.proposals, 0, 1)
+	for index, write := range entry.command.Writes {
+		p.inFlight.Set(write.RequestHashLow, false)
+		p.throttle.correctCharge(write, results[index])
+	}
+	p.metrics.writes.Add(float64(len(results)))
+	for _, batch := range entry.batches {
+		for index := range batch.results {
+			if batch.results[index] == nil {
+				batch.results[index], results = results[0], results[1:]
+			}
+		}
+		p.reply(batch, entry.command.WitnessEpoch, position)
+		if batch.onApplied != nil {
+			batch.onApplied()
+		}
+	}
+	entry.recycle()
+}
+
+// reply answers batch with its results, and releases it.
+func (p *proposer) reply(batch *writeBatch, witnessEpoch uint32, position routing.Position) {
+	response := p.response.GetWriteResponse()
+	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
+	batch.call.Reply(&p.response)
+	p.release(batch)
+}
+
+// release returns the capacity of a batch that has been answered.
+func (p *proposer) release(batch *writeBatch) {
+	for index, write := range batch.admitted {
+		p.limiter.Release(write.Account, batch.getCost(write, index))
+	}
+}
+
+// redirectWrites refuses a batch that is in no entry.
+func (p *proposer) redirectWrites(l *leadership, batch *writeBatch, code wire.Code) {
+	p.replicas.redirect(batch.call, code, l.replica.GetRangeID(), getWriteKeys(batch.writes)...)
+	p.release(batch)
+}
+
+// expireWrites drops the queued batches whose callers no longer wait.
+func (p *proposer) expireWrites(l *leadership) {
+	l.writes.pending = slices.DeleteFunc(l.writes.pending, func(batch *writeBatch) bool {
+		isExpired := batch.onApplied == nil && batch.call.Deadline <= p.loop.Now()
+		if isExpired {
+			batch.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
+			p.release(batch)
+		}
+		return isExpired
+	})
+}
+
+func (p *proposer) failWrites(l *leadership) {
+	for _, entry := range l.writes.proposals {
+		for _, write := range entry.command.Writes {
+			p.inFlight.Set(write.RequestHashLow, false)
+		}
+		for _, batch := range entry.batches {
+			batch.call.Fail(wire.Code_CODE_UNAVAILABLE, "the range lost its leader while the write was in flight")
+			p.release(batch)
+		}
+	}
+	for _, batch := range l.writes.pending {
+		p.redirectWrites(l, batch, wire.Code_CODE_NOT_LEADER)
+	}
+	l.writes = writeQueue{}
+}
