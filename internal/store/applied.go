@@ -43,6 +43,9 @@ func (s *Store) finishAdminEntry(r *localReplica, command *wire.Command, outcome
 	if command.ComputesChecksum {
 		s.computeChecksum(r)
 	}
+	if r.leader != nil { // The next admin entry would otherwise take the turn of the waiting writes.
+		s.proposer.proposeWrites(r.leader)
+	}
 }
 
 // adoptChange brings the store in line with a descriptor change that r has applied and has yet to learn of.
