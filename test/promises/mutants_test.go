@@ -24,7 +24,7 @@ var mutants = []struct {
 		Replacement: "	if r.scan == nil && r.candidate.position != 0 { barrier = 1 }\n",
 	}},
 	{"requests are not looked up", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/store/dedup/table.go", Original: "findRecord(hash); exists {", Replacement: "findRecord(hash); exists && false {",
+		File: "internal/store/dedup/table.go", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
 		File: "internal/store/apply/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
