@@ -111,8 +111,14 @@ func (c *compactor) compact() {
 	})
 }
 
-func (c compaction) run(engine storage.Engine, machine *apply.StateMachine) error {
-	span := apply.GetSpan(c.span)
+func (c compaction) run(engine storage.Engine, machine *apply.StateMachine) (err error) {
+	for _, span := range apply.GetSpans(c.span) {
+		err = errors.Join(err, c.compactSpan(engine, machine, span))
+	}
+	return err
+}
+
+func (c compaction) compactSpan(engine storage.Engine, machine *apply.StateMachine, span storage.Span) error {
 	if c.maxKeyCount == 0 {
 		return engine.Compact(span)
 	}

@@ -21,9 +21,6 @@ func FormatBoundary(storageKey []byte) string {
 	if bucket, key, hasSeparator := bytes.Cut(storageKey, []byte{separator}); hasSeparator && !IsSystem(storageKey) {
 		return string(bucket) + "/" + string(key)
 	}
-	if bucket, isAfter := bytes.CutSuffix(storageKey, []byte{afterBucket}); isAfter && !IsSystem(storageKey) {
-		return "(after " + string(bucket) + ")"
-	}
 	return Format(storageKey)
 }
 

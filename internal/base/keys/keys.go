@@ -92,6 +92,8 @@ func Format(storageKey []byte) string {
 		return "(garbage) " + Format(DecodeGarbageKey(storageKey))
 	case IsSystem(storageKey) && len(storageKey) >= 5:
 		return "(system " + strconv.Itoa(int(GetSystemCell(storageKey))) + ")"
+	case !bytes.Contains(storageKey, []byte{separator}) && bytes.HasSuffix(storageKey, []byte{afterBucket}):
+		return "(after " + Format(storageKey[:len(storageKey)-1]) + ")"
 	}
 	quoted := strconv.Quote(string(bytes.Replace(storageKey, []byte{separator}, []byte("/"), 1)))
 	return quoted[1 : len(quoted)-1]

@@ -53,6 +53,8 @@ func TestFormat(t *testing.T) {
 	systemKey, _ := keys.GetSystemSpan(3)
 	require.Equal(t, `clips/a\x00b`, keys.Format(keys.Encode("clips", "a\x00b")))
 	require.Equal(t, "(system 3)", keys.Format(systemKey))
+	require.Equal(t, "(after clips)", keys.Format(keys.GetPrefixEnd(keys.Encode("clips", ""))))
+	require.Equal(t, "(garbage) clips/a", keys.Format(keys.AppendGarbageKey(nil, keys.Encode("clips", "a"), 1)))
 	require.Equal(t, "(end)", keys.Format([]byte(keys.UserEnd)))
 }
 

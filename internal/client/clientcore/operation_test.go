@@ -26,13 +26,13 @@ func TestEveryFieldIsSent(t *testing.T) {
 	get := &zephyrv1.GetRequest{Bucket: "b", Key: "k", Account: "a"}
 	put := &zephyrv1.PutRequest{
 		Bucket: "b", Key: "k", Account: "a", Size: 1, Checksum: []byte{2}, Location: []byte{3},
-		UserMetadata: map[string]string{"n": "v"}, IfVersion: new(uint64(4)), ReturnPrevious: true, RequestId: "r", FirstSentAt: now,
+		UserMetadata: map[string]string{"n": "v"}, IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
 	create := &zephyrv1.PutRequest{Bucket: "b", Key: "k", IfAbsent: true, RequestId: "r", FirstSentAt: now}
 	remove := &zephyrv1.DeleteRequest{
-		Bucket: "b", Key: "k", Account: "a", IfVersion: new(uint64(4)), ReturnPrevious: true, RequestId: "r", FirstSentAt: now,
+		Bucket: "b", Key: "k", Account: "a", IfVersion: new(uint64(4)), ReturnPrevious: true, EnqueuePrevious: true, RequestId: "r", FirstSentAt: now,
 	}
-	for request, fieldCount := range map[proto.Message]int{get: 3, put: 12, remove: 7} {
+	for request, fieldCount := range map[proto.Message]int{get: 3, put: 13, remove: 8} {
 		require.Equal(t, fieldCount, request.ProtoReflect().Descriptor().Fields().Len())
 	}
 	f.client.Get(get, 0, recordResult[wire.GetReply](f))

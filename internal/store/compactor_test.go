@@ -1,0 +1,39 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/lsm"
+	"github.com/zephyrline/zephyr/internal/store/apply"
+)
+
+func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
+	engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: "state", IsDeterministic: true})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	machine, err := apply.New(engine)
+	require.NoError(t, err)
+	for _, isDelete := range []bool{false, true} {
+		var batch storage.Batch
+		for version := range uint64(minDeleteCount) {
+			batch.Writes = append(batch.Writes, storage.Write{Key: keys.AppendGarbageKey(nil, keys.Encode("bucket", "key"), version), IsDelete: isDelete})
+		}
+		require.NoError(t, engine.Commit(batch))
+		require.NoError(t, engine.Flush(storage.Urgent))
+	}
+	d := &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}
+	estimateSize := func() uint64 {
+		byteCount, err := machine.EstimateSize(d)
+		require.NoError(t, err)
+		return byteCount
+	}
+	require.Positive(t, estimateSize())
+	require.NoError(t, compaction{d, minDeleteCount}.run(engine, machine))
+	require.Zero(t, estimateSize())
+}
