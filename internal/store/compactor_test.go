@@ -24,8 +24,8 @@ func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
 		for version := range uint64(minDeleteCount) {
 			batch.Writes = append(batch.Writes, storage.Write{Key: keys.AppendGarbageKey(nil, keys.Encode("bucket", "key"), version), IsDelete: isDelete})
 		}
+		require.NoError(t, engine.Flush(storage.Urgent)) // The deletes stay in the memtable.
 		require.NoError(t, engine.Commit(batch))
-		require.NoError(t, engine.Flush(storage.Urgent))
 	}
 	d := &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}
 	estimateSize := func() uint64 {
