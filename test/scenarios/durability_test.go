@@ -69,6 +69,7 @@ func TestPowerLossOfAllReplicasAfterTruncation(t *testing.T) {
 	leader := s.getLeader(leftKey)
 	truncated := s.putValue(leftKey)
 	truncatedPosition := s.getAppliedPosition(leader, leftKey)
+	s.RunFor(settleDelay) // The followers must apply it before their last checkpoint.
 	s.putValue(splitKey)
 	s.RunFor(settleDelay)
 	unflushed := s.putValue(rightKey)

@@ -16,6 +16,7 @@ func TestAbsorbedRangeServesNoReadWhereMergeIsUnapplied(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.splitRange(splitKey)
 	_, lagging, _ := s.getReplicas(leftKey)
+	s.RunFor(settleDelay) // The successor must have acknowledged the new range's first entry.
 	s.transferLeadership(s.getRoute(rightKey), lagging)
 	s.putValue(rightKey)
 	s.getValue(rightKey)

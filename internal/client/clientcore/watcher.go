@@ -138,7 +138,9 @@ func (w *routingWatcher) HandleClose(_ event.Conn, err error) {
 	w.isReady = w.isReady || len(w.router.cells.Cells()) > 0
 	w.readiness.Signal()
 	w.logger.Debug("lost the routing connection", "address", w.address, "error", err)
-	if w.failureCount++; w.failureCount%2 == 1 { // Every other attempt remains for the caches in the map.
+	// Every other attempt remains for the caches in the map. That includes the first, because discovery
+	// costs each endpoint a handshake just when it takes over the failed cache's load.
+	if w.failureCount++; w.failureCount%2 == 0 {
 		w.refreshSeeds()
 	}
 	w.loop.After(addJitter(w.loop, getBackoff(w.failureCount)), w.connect)

@@ -1,6 +1,9 @@
 package rpc
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 const (
 	// latencySmoothing is the inverse weight of a new sample in the moving averages.
@@ -11,6 +14,8 @@ const (
 	// Each reply takes 1/penaltyDecay off the next penalty, and each penalty doubles it. So
 	// penalties grow only for a node that loses more than about one call in twelve.
 	penaltyDecay = 16
+
+	minFailurePenalty, maxFailurePenalty = 250 * time.Millisecond, 1500 * time.Millisecond
 )
 
 // HedgePolicy says when a call is overdue, so that a copy of it should go to a second node.
@@ -78,7 +83,7 @@ func NewHealthTracker(peer *Peer, policy *HedgePolicy) HealthTracker {
 
 // IsHealthy reports whether the node is responsive and has no penalty.
 func (h *HealthTracker) IsHealthy(now time.Duration) bool {
-	return now >= h.penaltyEnd && h.peer.IsResponsive()
+	return now >= max(h.penaltyEnd, h.peer.failurePenaltyEnd) && h.peer.IsResponsive()
 }
 
 // RecordReply adds a sample to Latency.
@@ -95,4 +100,10 @@ func (h *HealthTracker) Penalize(sentAt, now time.Duration) {
 		h.penalty = min(max(2*h.penalty, minPenaltyFactor*h.Latency.policy.MinDelay), maxPenalty)
 		h.penaltyEnd = now + h.penalty
 	}
+}
+
+// drawFailurePenalty returns the penalty for a failed connection. It is random, so that a node that
+// returns gets its callers' handshakes and calls gradually.
+func drawFailurePenalty(random *rand.Rand) time.Duration {
+	return minFailurePenalty + time.Duration(random.Int64N(int64(maxFailurePenalty-minFailurePenalty)))
 }

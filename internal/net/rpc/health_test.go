@@ -1,11 +1,13 @@
 package rpc_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -45,4 +47,24 @@ func TestPenaltyDoublesPerIncidentAndDecaysWithReplies(t *testing.T) {
 		health.RecordReply(now, now+time.Millisecond)
 	}
 	require.Equal(t, 40*time.Millisecond, measurePenalty())
+}
+
+func TestCallersReturnToARestartedNodeGradually(t *testing.T) {
+	const callerCount, step = 200, 100 * time.Millisecond
+	f := newFixture()
+	f.server.Crash(true)
+	var trackers []rpc.HealthTracker
+	for range callerCount {
+		peer := rpc.NewPeer(f.client, "server")
+		peer.Send(&wire.Message{})
+		trackers = append(trackers, rpc.NewHealthTracker(peer, &testPolicy))
+	}
+	f.After(3*time.Second, f.startServer)
+	for range 55 {
+		f.RunFor(step)
+		previousCount := len(trackers)
+		trackers = slices.DeleteFunc(trackers, func(health rpc.HealthTracker) bool { return health.IsHealthy(f.client.Now()) })
+		require.Less(t, previousCount-len(trackers), callerCount/5)
+	}
+	require.Empty(t, trackers)
 }

@@ -51,6 +51,8 @@ type Peer struct {
 	// lastError is why the last connection ended. It is nil once a message has arrived since.
 	lastError error
 	redialAt  time.Duration
+	// failurePenaltyEnd is when a HealthTracker stops avoiding the peer after a failed connection.
+	failurePenaltyEnd time.Duration
 
 	calls   callTable
 	sweeper *event.Trigger
@@ -199,6 +201,7 @@ func (p *Peer) finishCall(id uint64, reply *wire.Message) {
 }
 
 func (p *Peer) disconnect(err error) {
+	p.failurePenaltyEnd = p.loop.Now() + drawFailurePenalty(p.loop.Rand())
 	p.detachConnection(err)()
 	if p.OnDisconnect != nil {
 		p.OnDisconnect(err)
