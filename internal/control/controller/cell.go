@@ -108,8 +108,8 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 // handleOperation handles the requests that need a complete view of the cell.
 func (c *cellController) handleOperation(r request, control *wire.Control) {
 	switch body := control.Body.(type) {
-	case *wire.Control_ImportRange:
-		c.scheduler.handleImport(r, body.ImportRange)
+	case *wire.Control_OfferRange:
+		c.scheduler.handleOffer(r, body.OfferRange)
 	case *wire.Control_GetStatus:
 		c.scheduler.runAfterAssessment(func() { handleGetStatus(c, r) })
 	case *wire.Control_ListRanges:

@@ -8,7 +8,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
 
-// A draining cell exports its user ranges, and the root range if it has it. It then publishes itself
+// A draining cell migrates its user ranges, and the root range if it has it. It then publishes itself
 // as removed. Its own system range stays behind, so its caches forward requests for as long as they run.
 
 func isInService(state wire.CellState) bool { return state == wire.CellState_CELL_STATE_UNSPECIFIED }
@@ -44,7 +44,7 @@ func (c *cellController) countRemainingRanges() int {
 	return count
 }
 
-// findDrainBlocker returns what the drain waits for apart from the exports, or "".
+// findDrainBlocker returns what the drain waits for apart from the migrations, or "".
 func (c *cellController) findDrainBlocker() string {
 	if c.countRemainingRanges() > 0 {
 		if c.uplink.total.GetStoreCount() == 0 {
@@ -57,7 +57,7 @@ func (c *cellController) findDrainBlocker() string {
 		case !n.isStore():
 		case !n.isWorking():
 			return fmt.Sprintf(`%s is down; start it or run "zephyr remove %[1]s"`, n.getName())
-		case !n.refusesImports:
+		case !n.refusesMigrations:
 			return fmt.Sprintf("%s has not confirmed that it refuses ranges", n.getName())
 		case len(n.replicas) > 1 || len(n.replicas) == 1 && n.replicas[c.term.Range.GetDescriptor().RangeId] == nil:
 			return fmt.Sprintf("%s still has replicas of other cells' ranges", n.getName())
@@ -97,7 +97,7 @@ func (t cellTarget) setDraining(isDraining bool) {
 	if isDraining {
 		c.members.record.CellState = wire.CellState_CELL_STATE_DRAINING
 	}
-	c.uplink.exportTargets = nil // They were chosen for the other state.
+	c.uplink.migrationTargets = nil // They were chosen for the other state.
 }
 
 // getProgress never reports the end, because that is the root's record of the removal.

@@ -48,8 +48,8 @@ type Config struct {
 	// VerifyInterval is the time in which every range's checksums are compared once. A negative
 	// value disables it. Default: 24 h.
 	VerifyInterval time.Duration
-	// ImportCooldown keeps a range in its new cell until the caches are warm. Default: 10 s.
-	ImportCooldown time.Duration
+	// MigrationCooldown keeps a range in its new cell until the caches are warm. Default: 10 s.
+	MigrationCooldown time.Duration
 	// SplitPinDuration is how long a manual split is exempt from merges. Default: 1 h.
 	SplitPinDuration time.Duration
 	// MergeMaxRate is the most operations per second of a range that may be merged. Default: 20.
@@ -67,7 +67,7 @@ func NewStarter(loop event.Loop, config Config) systemrange.StartFunc {
 	config.SuspectTimeout = cmp.Or(config.SuspectTimeout, 3*time.Second)
 	config.DeadTimeout = cmp.Or(config.DeadTimeout, member.DefaultDeadTimeout)
 	config.LeaseDuration = cmp.Or(config.LeaseDuration, DefaultLeaseDuration)
-	config.ImportCooldown = cmp.Or(config.ImportCooldown, 10*time.Second)
+	config.MigrationCooldown = cmp.Or(config.MigrationCooldown, 10*time.Second)
 	config.SplitPinDuration = cmp.Or(config.SplitPinDuration, time.Hour)
 	config.MergeMaxRate = cmp.Or(config.MergeMaxRate, defaultMergeMaxRate)
 	config.VerifyInterval = cmp.Or(config.VerifyInterval, 24*time.Hour)

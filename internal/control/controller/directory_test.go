@@ -76,7 +76,7 @@ func TestRecordsRebuildTheDirectory(t *testing.T) {
 	})
 }
 
-func TestCellCatchesUpByExportAndThenByChanges(t *testing.T) {
+func TestCellCatchesUpByListingAndThenByChanges(t *testing.T) {
 	target := &memoryRange{values: map[string][]byte{}}
 	root, generation := startTestRoot(t, target), uint64(0)
 	moveSpan := func(index int) {
@@ -91,11 +91,11 @@ func TestCellCatchesUpByExportAndThenByChanges(t *testing.T) {
 	poll := func() *wire.RoutingUpdate {
 		response := root.getMissingChanges(report)
 		copied.Apply(response.Update)
-		report.DirectoryVersion, report.ExportKey = response.DirectoryVersion, response.ExportKey
+		report.DirectoryVersion, report.ListingKey = response.DirectoryVersion, response.ListingKey
 		return response.Update
 	}
 	require.Len(t, poll().Spans, routing.SpansPerUpdate)
-	moveSpan(0) // behind the export's cursor
+	moveSpan(0) // behind the migration's cursor
 	root = startTestRoot(t, target)
 	for pollCount := 0; !poll().IsComplete; pollCount++ {
 		require.Less(t, pollCount, 10)

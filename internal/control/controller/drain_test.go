@@ -163,8 +163,8 @@ func TestLastCellIsNotDrainedAndADrainCanBeCancelled(t *testing.T) {
 func TestRemovedCellRefusesAMoveThatItGrantedEarlier(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2})
 	route := f.listUserRanges()[0]
-	offer := &wire.ImportRange{Load: &wire.RangeLoad{RangeId: route.Range.RangeId}, IsManual: true}
-	grant := f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_ImportRange{ImportRange: offer}}).GetImportRange()
+	offer := &wire.OfferRange{Load: &wire.RangeLoad{RangeId: route.Range.RangeId}, IsManual: true}
+	grant := f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_OfferRange{OfferRange: offer}}).GetOfferRange()
 	require.Nil(t, f.sendDrain(2, &zephyrv1.DrainRequest{Cell: 2}).GetError())
 	f.waitUntil("the removal", func() bool { return len(f.listCells()) == 1 })
 

@@ -41,8 +41,8 @@ type node struct {
 	isBulkLoading                            bool
 	shedPerSecond                            float64
 	catchUpEndsAt                            time.Duration
-	// refusesImports means that no range of another cell can be added to replicas any more.
-	refusesImports bool
+	// refusesMigrations means that no range of another cell can be added to replicas any more.
+	refusesMigrations bool
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }

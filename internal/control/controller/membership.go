@@ -196,7 +196,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	n.recordHeartbeat(r.conn, c.uptime)
 	n.recordReport(report)
-	n.refusesImports = report.RefusesImports && report.IsComplete && !c.isInService()
+	n.refusesMigrations = report.RefusesMigrations && report.IsComplete && !c.isInService()
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
@@ -205,8 +205,8 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
-		RefusesImports:   !c.isInService(),
-		WitnessAddresses: m.listWitnessAddresses(),
+		RefusesMigrations: !c.isInService(),
+		WitnessAddresses:  m.listWitnessAddresses(),
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime

@@ -72,10 +72,10 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		})
 	case placement.Merge:
 		o.startMerge(record)
-	case placement.Export:
-		offer := &wire.ImportRange{Source: action.Source, Total: total, IsManual: action.Reason == placement.ForDrain}
-		o.startExport(record, action.Cell, offer, cmp.Or(action.Imbalance, string(action.Reason)))
-	case placement.Import:
+	case placement.MigrateOut:
+		offer := &wire.OfferRange{Source: action.Source, Total: total, IsManual: action.Reason == placement.ForDrain}
+		o.startMigration(record, action.Cell, offer, cmp.Or(action.Imbalance, string(action.Reason)))
+	case placement.MigrateIn:
 	}
 }
 
@@ -202,27 +202,27 @@ func (o *operator) formatDifference(members, others []*wire.Member) string {
 	return strings.Join(names, ", ")
 }
 
-// startManualExport moves the range to cell, unless the range is busy or cell refuses.
-func (o *operator) startManualExport(record *rangeRecord, cell uint32) {
+// startManualMigration moves the range to cell, unless the range is busy or cell refuses.
+func (o *operator) startManualMigration(record *rangeRecord, cell uint32) {
 	c := o.cell
 	if !c.ranges.getSummary(record).IsBusy && o.runningCount < maxOperations {
-		o.startExport(record, cell, &wire.ImportRange{IsManual: true}, "manual")
+		o.startMigration(record, cell, &wire.OfferRange{IsManual: true}, "manual")
 	}
 }
 
-// startExport adds the range's load to offer, obtains a placement from cell and moves the range there.
-func (o *operator) startExport(record *rangeRecord, cell uint32, offer *wire.ImportRange, reason string) {
+// startMigration adds the range's load to offer, obtains a placement from cell and moves the range there.
+func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.OfferRange, reason string) {
 	c, generation := o.cell, record.route.Range.Generation
 	load := c.ranges.getSummary(record).Load
 	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
 	o.beginOperation(record, placement.Placement{}, true)
 	c.uplink.caller.Call(&wire.Control{
-		Cell: cell, Body: &wire.Control_ImportRange{ImportRange: offer},
+		Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer},
 	}, offerTimeout, func(reply *wire.Message) {
-		change := reply.GetControlResponse().GetImportRange()
+		change := reply.GetControlResponse().GetOfferRange()
 		if change == nil {
 			// A refusal says nothing about the range, so the target waits and the range does not.
-			c.uplink.dropExportTarget(cell)
+			c.uplink.dropMigrationTarget(cell)
 			o.runningCount--
 			o.setOperation(record, nil)
 			return
@@ -239,9 +239,9 @@ func (o *operator) startExport(record *rangeRecord, cell uint32, offer *wire.Imp
 	})
 }
 
-// reserveImport counts a range of another cell at its granted placement, until it arrives or its
+// reserveInboundMigration counts a range of another cell at its granted placement, until it arrives or its
 // copy must have timed out. It returns that placement, or nil if it is no longer possible.
-func (o *operator) reserveImport(action placement.Action) *wire.Reconfigure {
+func (o *operator) reserveInboundMigration(action placement.Action) *wire.Reconfigure {
 	c, target := o.cell, action.Target
 	grant := &wire.Reconfigure{
 		Cell: c.term.Cell, LeaderStoreId: target.Leader,
@@ -261,10 +261,10 @@ func (o *operator) reserveImport(action placement.Action) *wire.Reconfigure {
 	return grant
 }
 
-// finishImport starts the cooldown of a reserved range that has arrived.
-func (o *operator) finishImport(record *rangeRecord) {
+// finishInboundMigration starts the cooldown of a reserved range that has arrived.
+func (o *operator) finishInboundMigration(record *rangeRecord) {
 	o.cell.events.add("import", record.id, "from another cell")
-	record.exportableAt = o.cell.loop.Now() + o.cell.config.ImportCooldown
+	record.exportableAt = o.cell.loop.Now() + o.cell.config.MigrationCooldown
 	record.operation = &operation{target: record.operation.target}
 	o.clearOperationAfter(record, balanceCooldown)
 }

@@ -145,7 +145,7 @@ func (t *rangeTable) reviewRoute(route *wire.Route) {
 		record = t.add(d.RangeId)
 	case record.route == nil:
 		t.holdLoad(record)
-		c.operator.finishImport(record)
+		c.operator.finishInboundMigration(record)
 	case !bytes.Equal(record.route.Range.EndKey, d.EndKey):
 		record.load.release()
 	case record.route.LeaderStoreId != route.LeaderStoreId:
@@ -185,7 +185,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	if record.index < 0 {
 		return
 	}
-	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, ExportableAt: record.exportableAt}
+	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())
 	if record.route != nil {
 		d := record.route.Range

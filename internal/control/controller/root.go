@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxRetainedChanges is how far a cell can lag and still catch up without a full export.
+	// maxRetainedChanges is how far a cell can lag and still catch up without a full listing.
 	// The changes are persistent, so a new root controller does not resend the map to every cell.
 	maxRetainedChanges = 8192
 	// usageTimeout is how long a cell's summary counts, and how long a new root controller waits
@@ -31,12 +31,12 @@ type rootController struct {
 	// founders identifies the cell that first reported each cell number.
 	founders map[uint32]uint64
 
-	startedAt     time.Duration
-	summaries     map[uint32]cellSummary
-	pairedAt      time.Duration
-	total         *wire.CellUsage
-	exportTargets map[uint32][]*wire.CellUsage
-	exportGate    exportGate
+	startedAt        time.Duration
+	summaries        map[uint32]cellSummary
+	pairedAt         time.Duration
+	total            *wire.CellUsage
+	migrationTargets map[uint32][]*wire.CellUsage
+	migrationGate    migrationGate
 	// drainTargets holds the cells to which a draining one offers its ranges.
 	drainTargets []*wire.CellUsage
 }
@@ -106,10 +106,10 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	c.pairCells()
 
 	response := c.getMissingChanges(report)
-	response.RootAddresses, response.Total, response.ExportTargets = c.getAddresses(), c.total, c.exportTargets[cell]
+	response.RootAddresses, response.Total, response.MigrationTargets = c.getAddresses(), c.total, c.migrationTargets[cell]
 	response.RootRange = c.term.Range.GetDescriptor()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
-		response.ExportTargets = c.drainTargets
+		response.MigrationTargets = c.drainTargets
 	}
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_CellReport{CellReport: response}})
@@ -147,11 +147,11 @@ func (c *rootController) getMissingChanges(report *wire.CellReport) *wire.CellRe
 	version := c.directory.header.Version
 	missingCount := version - report.DirectoryVersion
 	switch {
-	case len(report.ExportKey) > 0:
-		update.Spans, response.ExportKey = c.directory.ExportSpans(report.ExportKey)
+	case len(report.ListingKey) > 0:
+		update.Spans, response.ListingKey = c.directory.ExportSpans(report.ListingKey)
 	case missingCount > uint64(len(c.changes)):
 		update.Cells, response.DirectoryVersion = c.directory.Cells(), version
-		update.Spans, response.ExportKey = c.directory.ExportSpans(nil)
+		update.Spans, response.ListingKey = c.directory.ExportSpans(nil)
 	default:
 		for _, change := range c.changes[len(c.changes)-int(missingCount):] {
 			if len(update.Spans)+len(update.Cells) >= routing.SpansPerUpdate {
@@ -161,7 +161,7 @@ func (c *rootController) getMissingChanges(report *wire.CellReport) *wire.CellRe
 			response.DirectoryVersion++
 		}
 	}
-	update.IsComplete = response.ExportKey == nil && response.DirectoryVersion == version
+	update.IsComplete = response.ListingKey == nil && response.DirectoryVersion == version
 	return response
 }
 
@@ -177,9 +177,9 @@ func (c *rootController) pairCells() {
 		}
 	}
 	c.pairedAt = now
-	c.total, c.exportTargets = placement.PairCells(usages, c.config.Policy)
+	c.total, c.migrationTargets = placement.PairCells(usages, c.config.Policy)
 	c.drainTargets = placement.PickDrainTargets(usages, c.total, c.config.Policy)
-	c.exportGate.filterTargets(c.exportTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
+	c.migrationGate.filterTargets(c.migrationTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
 }
 
 func (c *rootController) publishMetrics() {

@@ -17,7 +17,7 @@ const (
 	planIntervalPerRange = 10 * time.Microsecond
 	idlePlanFactor       = 40
 
-	maxPendingImports = 256
+	maxPendingOffers = 256
 )
 
 // scheduler runs placement off the loop whenever the cell has changed, and starts its actions.
@@ -27,7 +27,7 @@ type scheduler struct {
 	// isOutdated means that something has changed since the last summary was taken.
 	isOutdated, isRunning bool
 	lastFinishedAt        time.Duration
-	imports               []pendingImport
+	offers                []pendingOffer
 	waiters               []func()
 
 	// assessment is from the last summary. It is nil before the first.
@@ -36,9 +36,9 @@ type scheduler struct {
 	assessedMembershipVersion uint64
 }
 
-type pendingImport struct {
+type pendingOffer struct {
 	request request
-	offer   *wire.ImportRange
+	offer   *wire.OfferRange
 }
 
 func newScheduler(c *cellController) *scheduler {
@@ -88,23 +88,23 @@ func (s *scheduler) getTotalUsage() *wire.CellUsage {
 	return s.assessment.Usage
 }
 
-func (s *scheduler) handleImport(r request, offer *wire.ImportRange) {
+func (s *scheduler) handleOffer(r request, offer *wire.OfferRange) {
 	ranges := s.cell.ranges
 	record := ranges.records[offer.GetLoad().GetRangeId()]
 	switch {
 	case offer.GetLoad() == nil || !offer.IsManual && (offer.Source == nil || offer.Total == nil):
-		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an ImportRange needs load, and either is_manual or source and total")
+		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "an OfferRange needs load, and either is_manual or source and total")
 	case record != nil && record.route != nil:
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d is in cell %d already", record.id, s.cell.term.Cell)
 	case !s.cell.isInService():
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "cell %d is draining", s.cell.term.Cell)
-	case len(s.imports) == maxPendingImports:
-		r.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d has %d offers to decide", s.cell.term.Cell, len(s.imports))
+	case len(s.offers) == maxPendingOffers:
+		r.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d has %d offers to decide", s.cell.term.Cell, len(s.offers))
 	default:
 		if record != nil {
 			ranges.remove(record) // the reservation of an attempt that failed
 		}
-		s.imports = append(s.imports, pendingImport{r, offer})
+		s.offers = append(s.offers, pendingOffer{r, offer})
 		s.requestPlan()
 	}
 }
@@ -113,30 +113,30 @@ func (s *scheduler) startPlan() {
 	c := s.cell
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
-		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, ExportTargets: c.uplink.exportTargets,
+		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
 		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
 	}
 	summary.Stores, summary.Witnesses = c.members.summarize()
-	imports, waiters := s.imports, s.waiters
-	for _, pending := range imports {
-		summary.Imports = append(summary.Imports, pending.offer)
+	offers, waiters := s.offers, s.waiters
+	for _, pending := range offers {
+		summary.Offers = append(summary.Offers, pending.offer)
 	}
 	var membershipVersion uint64
 	if c.coverage.isComplete() {
 		membershipVersion = c.members.record.Version
 	}
-	s.isOutdated, s.isRunning, s.imports, s.waiters = false, true, nil, nil
+	s.isOutdated, s.isRunning, s.offers, s.waiters = false, true, nil, nil
 
 	var actions []placement.Action
 	var assessment *placement.Assessment
 	c.loop.Go(func() { actions, assessment = placement.Plan(summary), placement.Assess(summary) }, func() {
 		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
 		for _, action := range actions {
-			if action.Kind != placement.Import {
+			if action.Kind != placement.MigrateIn {
 				c.operator.startAction(action, summary.Total)
 			}
 		}
-		s.answerImports(imports, actions)
+		s.answerOffers(offers, actions)
 		publishMetrics(c)
 		for _, waiter := range waiters {
 			waiter()
@@ -147,19 +147,19 @@ func (s *scheduler) startPlan() {
 	})
 }
 
-func (s *scheduler) answerImports(imports []pendingImport, actions []placement.Action) {
-	for _, pending := range imports {
+func (s *scheduler) answerOffers(offers []pendingOffer, actions []placement.Action) {
+	for _, pending := range offers {
 		index := slices.IndexFunc(actions, func(action placement.Action) bool {
-			return action.Kind == placement.Import && action.Range.ID == pending.offer.Load.RangeId
+			return action.Kind == placement.MigrateIn && action.Range.ID == pending.offer.Load.RangeId
 		})
 		var grant *wire.Reconfigure
 		if index >= 0 {
-			grant = s.cell.operator.reserveImport(actions[index])
+			grant = s.cell.operator.reserveInboundMigration(actions[index])
 		}
 		if grant == nil {
 			pending.request.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d is busy or has its share", s.cell.term.Cell)
 		} else {
-			pending.request.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ImportRange{ImportRange: grant}})
+			pending.request.reply(&wire.ControlResponse{Body: &wire.ControlResponse_OfferRange{OfferRange: grant}})
 		}
 	}
 }

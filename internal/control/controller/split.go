@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	pinCheckInterval = time.Second
-	exportRetryDelay = 100 * time.Millisecond
+	pinCheckInterval    = time.Second
+	migrationRetryDelay = 100 * time.Millisecond
 )
 
 // pinSet holds the boundaries that an operator has asked for, by key. It is persistent.
@@ -62,7 +62,7 @@ func (p *pinSet) refreshRange(key []byte) {
 }
 
 // handleSplit replies once the table has a range that starts at the requested key. If the request
-// names another cell, it exports that range and answers RANGE_MISMATCH once the range has left, so
+// names another cell, it migrates that range and answers RANGE_MISMATCH once the range has left, so
 // that the caller repeats the request at the new cell, which pins the boundary.
 func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 	key := keys.GetSplitKey(split)
@@ -98,8 +98,8 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 		case r.deadline-c.loop.Now() < tickInterval:
 			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", d.RangeId, split.Cell)
 		default:
-			c.operator.startManualExport(c.ranges.find(d.RangeId), split.Cell)
-			c.loop.After(exportRetryDelay, attempt)
+			c.operator.startManualMigration(c.ranges.find(d.RangeId), split.Cell)
+			c.loop.After(migrationRetryDelay, attempt)
 		}
 	}
 	attempt()

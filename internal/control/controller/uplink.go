@@ -33,12 +33,12 @@ type uplink struct {
 	// unconfirmedSpans holds ranges whose cell has changed without the directory knowing. They
 	// are derived from descriptors, so a new controller finds them again.
 	unconfirmedSpans []*wire.Span
-	// exportVersion and exportKey continue a full export, while exportKey is not empty.
-	exportVersion uint64
-	exportKey     []byte
-	// total and exportTargets are from the last response, and empty while the root is down.
-	total         *wire.CellUsage
-	exportTargets []*wire.CellUsage
+	// listingVersion and listingKey continue a full listing, while listingKey is not empty.
+	listingVersion uint64
+	listingKey     []byte
+	// total and migrationTargets are from the last response, and empty while the root is down.
+	total            *wire.CellUsage
+	migrationTargets []*wire.CellUsage
 
 	lastChangeAt time.Duration
 	lastFailure  string
@@ -107,14 +107,14 @@ func (u *uplink) sendReport() {
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
 	}
-	if len(u.exportKey) > 0 {
-		report.DirectoryVersion, report.ExportKey = u.exportVersion, u.exportKey
+	if len(u.listingKey) > 0 {
+		report.DirectoryVersion, report.ListingKey = u.listingVersion, u.listingKey
 	}
 	u.caller.Call(&wire.Control{
 		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
-		u.total, u.exportTargets = response.GetTotal(), response.GetExportTargets()
+		u.total, u.migrationTargets = response.GetTotal(), response.GetMigrationTargets()
 		if response != nil {
 			u.handleResponse(response)
 		} else if failure := reply.GetError(); failure.GetMessage() != u.lastFailure {
@@ -142,7 +142,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c := u.cell
 	u.lastFailure = ""
 	header := &wire.DirectoryRecord{Version: response.DirectoryVersion, RootAddresses: response.RootAddresses}
-	if u.exportVersion, u.exportKey = response.DirectoryVersion, response.ExportKey; len(u.exportKey) > 0 {
+	if u.listingVersion, u.listingKey = response.DirectoryVersion, response.ListingKey; len(u.listingKey) > 0 {
 		header.Version = c.directory.header.Version
 	}
 	var records []systemrange.Record
@@ -154,7 +154,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c.ranges.updateRoute(&wire.Route{Range: response.RootRange.CloneVT()})
 	u.isExpedited = u.isExpedited || !response.Update.GetIsComplete()
 	c.checkReports()
-	if len(u.exportTargets) > 0 {
+	if len(u.migrationTargets) > 0 {
 		c.scheduler.requestPlan()
 	}
 }
@@ -197,9 +197,9 @@ func (u *uplink) reportMove(d *wire.Descriptor) {
 	u.scheduleUrgentReport()
 }
 
-// dropExportTarget stops offers to a cell until the root names it again.
-func (u *uplink) dropExportTarget(cell uint32) {
-	u.exportTargets = slices.DeleteFunc(slices.Clone(u.exportTargets), func(target *wire.CellUsage) bool { return target.Cell == cell })
+// dropMigrationTarget stops offers to a cell until the root names it again.
+func (u *uplink) dropMigrationTarget(cell uint32) {
+	u.migrationTargets = slices.DeleteFunc(slices.Clone(u.migrationTargets), func(target *wire.CellUsage) bool { return target.Cell == cell })
 }
 
 // lookUpRange adds another cell's route for a key to the table.

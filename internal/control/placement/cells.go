@@ -9,12 +9,12 @@ import (
 )
 
 // A move between cells takes three decisions. The root pairs cells from their summaries
-// (PairCells). The source picks ranges for its targets (planExports). The target checks each offer
-// against its own current figures (planImports), so stale summaries and several sources at once
+// (PairCells). The source picks ranges for its targets (planOutboundMigrations). The target checks each offer
+// against its own current figures (planInboundMigrations), so stale summaries and several sources at once
 // cannot overfill it.
 
 const (
-	maxExportTargets = 8
+	maxMigrationTargets = 8
 	// overloadExcess is the excess over the mean that noise and drift do not explain.
 	overloadExcess = 0.5
 	// maxIdleLevel is the part of the policy's minimum means up to which a fleet is idle and empty.
@@ -73,9 +73,9 @@ type fleet struct {
 }
 
 func newFleet(total *wire.CellUsage, policy Policy) *fleet {
-	f := &fleet{total: decodeUsage(total), tolerance: exportTolerance}
+	f := &fleet{total: decodeUsage(total), tolerance: migrationTolerance}
 	f.scale = newScale(f.newBin(&f.total), policy)
-	// An export invalidates the range's cached entries. So counts matter only in an idle and empty
+	// A migration invalidates the range's cached entries. So counts matter only in an idle and empty
 	// fleet, where they spread the ranges that were split ahead of a bulk load.
 	if max(f.meanLevel[leaderLoad], f.meanLevel[writeLoad], f.meanLevel[storedBytes]) > maxIdleLevel {
 		f.tolerance[replicaCount] = never
@@ -132,7 +132,7 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 		for index := range max(sourceCount, targetCount) {
 			from, to := bins[index%sourceCount], bins[len(bins)-1-index%targetCount]
 			list := targets[from.summary.Cell]
-			if len(list) < maxExportTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &f.tolerance) {
+			if len(list) < maxMigrationTargets && !slices.Contains(list, to.summary) && f.isImbalanced(&from.bin, &to.bin, d, &f.tolerance) {
 				targets[from.summary.Cell] = append(list, to.summary)
 			}
 		}
@@ -141,7 +141,7 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 }
 
 // FindOverloadedCells returns the cells that are more than overloadExcess above the mean in a
-// dimension that can cause an export. total is from PairCells.
+// dimension that can cause a migration. total is from PairCells.
 func FindOverloadedCells(cells []*wire.CellUsage, total *wire.CellUsage, policy Policy) map[uint32]bool {
 	f, isOverloaded := newFleet(total, policy.applyDefaults()), map[uint32]bool{}
 	for _, cell := range cells {
@@ -156,8 +156,8 @@ func FindOverloadedCells(cells []*wire.CellUsage, total *wire.CellUsage, policy 
 	return isOverloaded
 }
 
-// exportTarget is a cell that this one offers ranges to.
-type exportTarget struct {
+// migrationTarget is a cell that this one offers ranges to.
+type migrationTarget struct {
 	bin
 	cell uint32
 	// copyBudget is what the cell could still accept if it received nothing else.
@@ -165,15 +165,15 @@ type exportTarget struct {
 	minScore   float64
 }
 
-func newExportTarget(f *fleet, summary *wire.CellUsage) *exportTarget {
+func newMigrationTarget(f *fleet, summary *wire.CellUsage) *migrationTarget {
 	usage := decodeUsage(summary)
-	return &exportTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
+	return &migrationTarget{bin: f.newBin(&usage), cell: summary.Cell, copyBudget: int(usage.storeCount) * copyBudget / nominalReplicationFactor}
 }
 
-// planExports offers ranges to the export targets in turn, until none is good enough or the copy
+// planOutboundMigrations offers ranges to the migration targets in turn, until none is good enough or the copy
 // budgets are used up. If no whole range suits a target, not even after a wait, it splits one.
-func (p *planner) planExports() {
-	if len(p.ExportTargets) == 0 {
+func (p *planner) planOutboundMigrations() {
+	if len(p.MigrationTargets) == 0 {
 		return
 	}
 	f := newFleet(p.Total, p.policy)
@@ -184,33 +184,33 @@ func (p *planner) planExports() {
 	isSplittable := func(r *Range) bool {
 		return p.isSplittable(r, &f.scale, float64(p.usage.storeCount)/nominalReplicationFactor)
 	}
-	var targets []*exportTarget
-	for _, summary := range p.ExportTargets {
-		target := newExportTarget(f, summary)
-		if best := p.findExport(f.getGradient(&source, &target.bin, &f.tolerance), 1, remainsInCell); best.r != nil {
+	var targets []*migrationTarget
+	for _, summary := range p.MigrationTargets {
+		target := newMigrationTarget(f, summary)
+		if best := p.findMigration(f.getGradient(&source, &target.bin, &f.tolerance), 1, remainsInCell); best.r != nil {
 			target.minScore, targets = best.score*minScoreRatio, append(targets, target)
-		} else if best = p.findExport(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
+		} else if best = p.findMigration(f.getGradient(&source, &target.bin, &tolerance), splitFraction, isSplittable); best.r != nil {
 			p.addSplit(best)
 		}
 	}
 	for len(targets) > 0 {
 		target := targets[0]
-		if targets = targets[1:]; p.addExport(f, &source, target) {
+		if targets = targets[1:]; p.addMigration(f, &source, target) {
 			targets = append(targets, target)
 		}
 	}
 }
 
-// addExport offers target one more range, or returns false.
-func (p *planner) addExport(f *fleet, source *bin, target *exportTarget) bool {
-	best := p.findExport(f.getGradient(source, &target.bin, &f.tolerance), 1, func(r *Range) bool {
-		return p.Now >= r.ExportableAt && r.getCopyCost() <= target.copyBudget &&
+// addMigration offers target one more range, or returns false.
+func (p *planner) addMigration(f *fleet, source *bin, target *migrationTarget) bool {
+	best := p.findMigration(f.getGradient(source, &target.bin, &f.tolerance), 1, func(r *Range) bool {
+		return p.Now >= r.MigratableAt && r.getCopyCost() <= target.copyBudget &&
 			p.isMovable(r) && p.getNode(r.Leader).canCopy(r, copyBudget)
 	})
 	if best.score < target.minScore {
 		return false
 	}
-	action := p.addAction(Export, ForBalance, best.r, Placement{})
+	action := p.addAction(MigrateOut, ForBalance, best.r, Placement{})
 	action.Cell, action.Source, action.Imbalance = target.cell, p.usage.encode(p.Cell), best.cause.String()
 	p.usage.addRange(best.r.Load, -1)
 	source.shiftUsage(&target.bin, getCellDelta(best.r.Load, 1))
@@ -218,7 +218,7 @@ func (p *planner) addExport(f *fleet, source *bin, target *exportTarget) bool {
 	return true
 }
 
-func (p *planner) findExport(g *gradient, fraction float64, isEligible func(*Range) bool) (best shift) {
+func (p *planner) findMigration(g *gradient, fraction float64, isEligible func(*Range) bool) (best shift) {
 	for _, r := range p.Ranges {
 		delta := getCellDelta(r.Load, fraction)
 		gain, cause := g.getGain(&delta)
@@ -229,20 +229,20 @@ func (p *planner) findExport(g *gradient, fraction float64, isEligible func(*Ran
 	return best
 }
 
-func (p *planner) planImports() {
-	for _, request := range p.Imports {
+func (p *planner) planInboundMigrations() {
+	for _, request := range p.Offers {
 		r := &Range{ID: request.Load.GetRangeId(), Load: DecodeLoad(request.Load)}
-		if p.reserved[r.ID] || !request.IsManual && !p.isImportUseful(request, r.Load) {
+		if p.reserved[r.ID] || !request.IsManual && !p.isOfferUseful(request, r.Load) {
 			continue
 		}
 		if placement, ok := p.placeNewRange(r); ok {
-			p.addAction(Import, ForBalance, r, placement)
+			p.addAction(MigrateIn, ForBalance, r, placement)
 			p.usage.addRange(r.Load, 1)
 		}
 	}
 }
 
-func (p *planner) isImportUseful(request *wire.ImportRange, load Load) bool {
+func (p *planner) isOfferUseful(request *wire.OfferRange, load Load) bool {
 	f, sourceUsage := newFleet(request.Total, p.policy), decodeUsage(request.Source)
 	source, target, delta := f.newBin(&sourceUsage), f.newBin(&p.usage), getCellDelta(load, 1)
 	gain, _ := f.getGradient(&source, &target, &f.tolerance).getGain(&delta)

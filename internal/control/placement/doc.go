@@ -7,7 +7,7 @@
 //     replicas. Then separate replicas that share a machine, or else a zone. System ranges take part
 //     in this step only.
 //  2. Complete each witness set, and replace dead and draining witnesses.
-//  3. Import and export ranges between cells.
+//  3. Migrate ranges between cells.
 //  4. Merge small, cold neighbours. Those that are not nearly empty wait longer, because a store does
 //     not see the reads that hit a cache. Neighbours in different cells do not merge.
 //  5. Transfer leaders, singly or in pairs, and then move replicas.

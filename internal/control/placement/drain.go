@@ -20,30 +20,30 @@ func PickDrainTargets(cells []*wire.CellUsage, total *wire.CellUsage, policy Pol
 	}
 	targets := slices.Clone(cells)
 	slices.SortStableFunc(targets, func(a, b *wire.CellUsage) int { return cmp.Compare(getCost(a), getCost(b)) })
-	return targets[:min(len(targets), maxExportTargets)]
+	return targets[:min(len(targets), maxMigrationTargets)]
 }
 
 // planCellDrain offers each range to the target that it burdens least, as far as the copy budgets
-// allow. Unlike an export for balance, it needs only a majority of the range's stores.
+// allow. Unlike a migration for balance, it needs only a majority of the range's stores.
 func (p *planner) planCellDrain() {
 	f := newFleet(p.Total, p.policy)
-	var targets []*exportTarget
-	for _, summary := range p.ExportTargets {
-		targets = append(targets, newExportTarget(f, summary))
+	var targets []*migrationTarget
+	for _, summary := range p.MigrationTargets {
+		targets = append(targets, newMigrationTarget(f, summary))
 	}
 	for _, r := range p.Ranges {
 		if r.IsSystem && !r.IsRoot || !p.isAvailable(r) || !p.hasQuorum(r) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
 			continue
 		}
-		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *exportTarget) bool { return target.copyBudget < r.getCopyCost() })
+		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *migrationTarget) bool { return target.copyBudget < r.getCopyCost() })
 		if len(candidates) == 0 {
 			continue
 		}
 		delta := getCellDelta(r.Load, 1)
-		target := slices.MinFunc(candidates, func(a, b *exportTarget) int {
+		target := slices.MinFunc(candidates, func(a, b *migrationTarget) int {
 			return cmp.Compare(f.getAdditionCost(&a.bin, delta), f.getAdditionCost(&b.bin, delta))
 		})
-		p.addAction(Export, ForDrain, r, Placement{}).Cell = target.cell
+		p.addAction(MigrateOut, ForDrain, r, Placement{}).Cell = target.cell
 		target.usage.add(delta, 1)
 		target.copyBudget -= r.getCopyCost()
 	}

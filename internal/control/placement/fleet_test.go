@@ -67,7 +67,7 @@ func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
 	}
 	flooded := cells[0].addRange(Load{Writes: 200_000}, 1, 2, 3)
 	runFleetUntilStable(t, cells, 20)
-	require.Zero(t, cells[1].actionCounts[Import], "nothing moves before the split")
+	require.Zero(t, cells[1].actionCounts[MigrateIn], "nothing moves before the split")
 
 	cells[0].removeRange(flooded.ID)
 	for range 8 {
@@ -75,8 +75,8 @@ func TestFloodSendsItsOwnRangesToTheOtherCell(t *testing.T) {
 	}
 	cells[0].stableUsage = nil
 	runFleetUntilStable(t, cells, 20)
-	require.Equal(t, 4, cells[1].actionCounts[Import])
-	require.Zero(t, cells[0].actionCounts[Import])
+	require.Equal(t, 4, cells[1].actionCounts[MigrateIn])
+	require.Zero(t, cells[0].actionCounts[MigrateIn])
 	requireFleetBalance(t, cells, 0.01)
 }
 
@@ -109,5 +109,5 @@ func TestFleetOf5000StoresAbsorbsNewCellsAndFailures(t *testing.T) {
 		c.requireDistinctZones(t)
 	}
 	t.Logf("actions %v", actionCounts)
-	require.Less(t, actionCounts[Import], cellCount*rangesPerCell/10, "the empty cells need a twenty-fifth of the ranges")
+	require.Less(t, actionCounts[MigrateIn], cellCount*rangesPerCell/10, "the empty cells need a twenty-fifth of the ranges")
 }

@@ -75,7 +75,7 @@ func (c *modelCell) getPlan() []Action {
 	return actions
 }
 
-// runPlan applies one plan, except for its exports, and returns it.
+// runPlan applies one plan, except for its migrations, and returns it.
 func (c *modelCell) runPlan(t testing.TB) []Action {
 	actions := c.getPlan()
 	c.Now += time.Second
@@ -85,11 +85,11 @@ func (c *modelCell) runPlan(t testing.TB) []Action {
 		require.False(t, isInvolved[r.ID] || r.IsBusy, "range %d is not available", r.ID)
 		isInvolved[r.ID] = true
 		switch action.Kind {
-		case Transfer, Move, ChangeWitnesses, Import:
+		case Transfer, Move, ChangeWitnesses, MigrateIn:
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(action.Target.Stores))), c.ReplicationFactor)
 			require.Contains(t, action.Target.Stores, action.Target.Leader)
 			r.Placement = action.Target
-			if action.Kind == Import {
+			if action.Kind == MigrateIn {
 				c.Ranges = append(c.Ranges, r)
 			}
 		case Split:
@@ -102,7 +102,7 @@ func (c *modelCell) runPlan(t testing.TB) []Action {
 			right := c.removeRange(r.NextID)
 			require.True(t, isColocated(r, right))
 			r.NextID, r.SizeBytes = right.NextID, r.SizeBytes+right.SizeBytes
-		case Export:
+		case MigrateOut:
 		}
 	}
 	return actions
@@ -148,7 +148,7 @@ func (c *modelCell) requireDistinctZones(t testing.TB) {
 	}
 }
 
-// runFleetRound pairs the cells, numbered from 1, runs a plan in each and carries out the exports
+// runFleetRound pairs the cells, numbered from 1, runs a plan in each and carries out the migrations
 // that their targets accept. It returns the number of actions.
 func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 	var usages []*wire.CellUsage
@@ -161,12 +161,12 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 	}
 	total, targets := PairCells(usages, cells[0].Policy)
 	for _, c := range cells {
-		c.Total, c.ExportTargets = total, targets[c.Cell]
-		if c.stableUsage != nil && len(c.ExportTargets)+len(c.Imports) == 0 {
+		c.Total, c.MigrationTargets = total, targets[c.Cell]
+		if c.stableUsage != nil && len(c.MigrationTargets)+len(c.Offers) == 0 {
 			continue
 		}
 		sources := map[uint64]*modelCell{}
-		for _, offer := range c.Imports {
+		for _, offer := range c.Offers {
 			sources[offer.Load.RangeId] = cells[offer.Source.Cell-1]
 		}
 		actions := c.runPlan(t)
@@ -176,20 +176,20 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 		for _, action := range actions {
 			r := action.Range
 			switch action.Kind {
-			case Export:
+			case MigrateOut:
 				r.IsBusy, r.Target = true, &Placement{}
 				target := cells[action.Cell-1]
-				target.Imports = append(target.Imports, &wire.ImportRange{
+				target.Offers = append(target.Offers, &wire.OfferRange{
 					Load:   &wire.RangeLoad{RangeId: r.ID, ReadsPerSecond: r.Reads, WritesPerSecond: r.Writes, SizeBytes: r.SizeBytes},
 					Source: action.Source, Total: total,
 				})
-			case Import:
+			case MigrateIn:
 				sources[r.ID].removeRange(r.ID)
 			default:
 			}
 			actionCount++
 		}
-		for _, offer := range c.Imports {
+		for _, offer := range c.Offers {
 			source := sources[offer.Load.RangeId]
 			source.stableUsage = nil
 			for _, r := range source.Ranges {
@@ -198,7 +198,7 @@ func runFleetRound(t testing.TB, cells []*modelCell) (actionCount int) {
 				}
 			}
 		}
-		c.Imports = nil
+		c.Offers = nil
 	}
 	return actionCount
 }

@@ -54,7 +54,7 @@ type planner struct {
 	// stores and witnesses hold the live nodes, in the order of the summary.
 	stores, witnesses []*node
 	scale             scale
-	// usage is the cell's total, after the imports and exports planned so far.
+	// usage is the cell's total, after the migrations planned so far.
 	usage cellUsage
 	// total is Total, or without it the cell's usage at the start of the plan.
 	total *wire.CellUsage
@@ -158,7 +158,7 @@ func (p *planner) addUsage(r *Range, placement Placement, factor float64) {
 
 // addAction adds an action for r, and its effects to the model.
 func (p *planner) addAction(kind Kind, reason Reason, r *Range, target Placement) *Action {
-	if kind == Move || kind == Export || kind == Import {
+	if kind == Move || kind == MigrateOut || kind == MigrateIn {
 		p.chargeCopy(r, target.Stores)
 	}
 	p.addUsage(r, r.Placement, -1)

@@ -87,9 +87,9 @@ type Range struct {
 	ColdSince time.Duration
 	// IsPinned forbids a merge into the left neighbour.
 	IsPinned bool
-	// MovableAt and ExportableAt are the earliest times at which balancing may move the range
+	// MovableAt and MigratableAt are the earliest times at which balancing may move the range
 	// within the cell and out of it.
-	MovableAt, ExportableAt time.Duration
+	MovableAt, MigratableAt time.Duration
 	// IsAboutToSplit means that the range has just become hot. Balancing leaves it alone, because
 	// a move would block its leader's split, and a transfer would discard the leader's samples.
 	IsAboutToSplit bool
@@ -137,14 +137,14 @@ type Summary struct {
 	// IsSettled means that nothing but transfers has run for SettlePeriod. Balancing then resumes
 	// only at wider tolerances, so that noise and drift do not keep it going.
 	IsSettled bool
-	// IsDraining means that all ranges go to ExportTargets, and that nothing is balanced or imported.
+	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.
 	IsDraining bool
 
-	// Total and ExportTargets come from the root controller, and are empty without it.
-	Total         *wire.CellUsage
-	ExportTargets []*wire.CellUsage
-	// Imports are requests of other cells. Each gets an Import action or is refused by omission.
-	Imports []*wire.ImportRange
+	// Total and MigrationTargets come from the root controller, and are empty without it.
+	Total            *wire.CellUsage
+	MigrationTargets []*wire.CellUsage
+	// Offers are requests of other cells. Each gets a MigrateIn action or is refused by omission.
+	Offers []*wire.OfferRange
 }
 
 // Kind is the operation of an action.
@@ -162,10 +162,10 @@ const (
 	Split
 	// Merge makes the range absorb its right neighbour, which has the same stores.
 	Merge
-	// Export offers the range to Cell.
-	Export
-	// Import grants Target to a range of another cell.
-	Import
+	// MigrateOut offers the range to Cell.
+	MigrateOut
+	// MigrateIn grants Target to a range of another cell.
+	MigrateIn
 )
 
 func (k Kind) String() string {
@@ -188,17 +188,17 @@ const (
 type Action struct {
 	Kind   Kind
 	Reason Reason
-	// Imbalance names what a transfer, move or export for balance corrects most, such as "bytes".
+	// Imbalance names what a transfer, move or migration for balance corrects most, such as "bytes".
 	Imbalance string
-	// Range is from the summary. For an Import it has only an ID and a load.
+	// Range is from the summary. For a MigrateIn it has only an ID and a load.
 	Range *Range
 	// Target is the whole placement after the action, unchanged parts included.
 	Target Placement
 	// IsByLoad makes a Split halve the range's load and not its bytes.
 	IsByLoad bool
-	// Cell is the destination of an Export.
+	// Cell is the destination of a MigrateOut.
 	Cell uint32
-	// Source is this cell's usage just before an Export.
+	// Source is this cell's usage just before a MigrateOut.
 	Source *wire.CellUsage
 }
 
@@ -212,8 +212,8 @@ func Plan(summary *Summary) []Action {
 		p.planCellDrain()
 		return p.actions
 	}
-	p.planImports()
-	p.planExports()
+	p.planInboundMigrations()
+	p.planOutboundMigrations()
 	p.planMerges()
 	if isStable := p.balanceStores(); isStable && p.isIdle() {
 		p.balanceWitnesses()

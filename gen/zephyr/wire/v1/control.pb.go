@@ -91,7 +91,7 @@ type Control struct {
 	//	*Control_Verify
 	//	*Control_Recover
 	//	*Control_CellReport
-	//	*Control_ImportRange
+	//	*Control_OfferRange
 	//	*Control_LookupRange
 	//	*Control_RetireNode
 	//	*Control_LookupSpans
@@ -225,10 +225,10 @@ func (x *Control) GetCellReport() *CellReport {
 	return nil
 }
 
-func (x *Control) GetImportRange() *ImportRange {
+func (x *Control) GetOfferRange() *OfferRange {
 	if x != nil {
-		if x, ok := x.Body.(*Control_ImportRange); ok {
-			return x.ImportRange
+		if x, ok := x.Body.(*Control_OfferRange); ok {
+			return x.OfferRange
 		}
 	}
 	return nil
@@ -302,8 +302,8 @@ type Control_CellReport struct {
 	CellReport *CellReport `protobuf:"bytes,10,opt,name=cell_report,json=cellReport,proto3,oneof"`
 }
 
-type Control_ImportRange struct {
-	ImportRange *ImportRange `protobuf:"bytes,11,opt,name=import_range,json=importRange,proto3,oneof"`
+type Control_OfferRange struct {
+	OfferRange *OfferRange `protobuf:"bytes,11,opt,name=offer_range,json=offerRange,proto3,oneof"`
 }
 
 type Control_LookupRange struct {
@@ -337,7 +337,7 @@ func (*Control_Recover) isControl_Body() {}
 
 func (*Control_CellReport) isControl_Body() {}
 
-func (*Control_ImportRange) isControl_Body() {}
+func (*Control_OfferRange) isControl_Body() {}
 
 func (*Control_LookupRange) isControl_Body() {}
 
@@ -358,7 +358,7 @@ type ControlResponse struct {
 	//	*ControlResponse_Verify
 	//	*ControlResponse_Recover
 	//	*ControlResponse_CellReport
-	//	*ControlResponse_ImportRange
+	//	*ControlResponse_OfferRange
 	//	*ControlResponse_LookupRange
 	//	*ControlResponse_RosterChange
 	//	*ControlResponse_LookupSpans
@@ -485,10 +485,10 @@ func (x *ControlResponse) GetCellReport() *CellReportResponse {
 	return nil
 }
 
-func (x *ControlResponse) GetImportRange() *Reconfigure {
+func (x *ControlResponse) GetOfferRange() *Reconfigure {
 	if x != nil {
-		if x, ok := x.Body.(*ControlResponse_ImportRange); ok {
-			return x.ImportRange
+		if x, ok := x.Body.(*ControlResponse_OfferRange); ok {
+			return x.OfferRange
 		}
 	}
 	return nil
@@ -561,9 +561,9 @@ type ControlResponse_CellReport struct {
 	CellReport *CellReportResponse `protobuf:"bytes,9,opt,name=cell_report,json=cellReport,proto3,oneof"`
 }
 
-type ControlResponse_ImportRange struct {
+type ControlResponse_OfferRange struct {
 	// The target placement, without a generation.
-	ImportRange *Reconfigure `protobuf:"bytes,10,opt,name=import_range,json=importRange,proto3,oneof"`
+	OfferRange *Reconfigure `protobuf:"bytes,10,opt,name=offer_range,json=offerRange,proto3,oneof"`
 }
 
 type ControlResponse_LookupRange struct {
@@ -596,7 +596,7 @@ func (*ControlResponse_Recover) isControlResponse_Body() {}
 
 func (*ControlResponse_CellReport) isControlResponse_Body() {}
 
-func (*ControlResponse_ImportRange) isControlResponse_Body() {}
+func (*ControlResponse_OfferRange) isControlResponse_Body() {}
 
 func (*ControlResponse_LookupRange) isControlResponse_Body() {}
 
@@ -1057,7 +1057,7 @@ type HeartbeatResponse struct {
 	// For a store: the usage of the cluster, or of the cell while the root is down. Unset if unknown.
 	Total *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
 	// For a store: the cell is draining or removed.
-	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
+	RefusesMigrations bool `protobuf:"varint,30,opt,name=refuses_migrations,json=refusesMigrations,proto3" json:"refuses_migrations,omitempty"`
 	// For a cache: the ID that its checks carry.
 	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// For a witness.
@@ -1161,9 +1161,9 @@ func (x *HeartbeatResponse) GetTotal() *CellUsage {
 	return nil
 }
 
-func (x *HeartbeatResponse) GetRefusesImports() bool {
+func (x *HeartbeatResponse) GetRefusesMigrations() bool {
 	if x != nil {
-		return x.RefusesImports
+		return x.RefusesMigrations
 	}
 	return false
 }
@@ -1263,7 +1263,7 @@ type StoreReport struct {
 	// The store has booted and does not count in the quorums of all its ranges yet.
 	IsRecovering bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store takes no replica from another cell, and is not receiving one.
-	RefusesImports bool `protobuf:"varint,30,opt,name=refuses_imports,json=refusesImports,proto3" json:"refuses_imports,omitempty"`
+	RefusesMigrations bool `protobuf:"varint,30,opt,name=refuses_migrations,json=refusesMigrations,proto3" json:"refuses_migrations,omitempty"`
 	// The store has recently received files from an importer.
 	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
@@ -1372,9 +1372,9 @@ func (x *StoreReport) GetIsRecovering() bool {
 	return false
 }
 
-func (x *StoreReport) GetRefusesImports() bool {
+func (x *StoreReport) GetRefusesMigrations() bool {
 	if x != nil {
-		return x.RefusesImports
+		return x.RefusesMigrations
 	}
 	return false
 }
@@ -1945,8 +1945,8 @@ type CellReport struct {
 	Spans []*Span `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The cell has every change of the directory up to this version.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Continues a full export. directory_version is then the version at which the export began.
-	ExportKey     []byte `protobuf:"bytes,7,opt,name=export_key,json=exportKey,proto3" json:"export_key,omitempty"`
+	// Continues a full listing. directory_version is then the version at which the listing began.
+	ListingKey    []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,24 +2023,24 @@ func (x *CellReport) GetDirectoryVersion() uint64 {
 	return 0
 }
 
-func (x *CellReport) GetExportKey() []byte {
+func (x *CellReport) GetListingKey() []byte {
 	if x != nil {
-		return x.ExportKey
+		return x.ListingKey
 	}
 	return nil
 }
 
 type CellReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Changes after the reported version, or one page of a full export.
+	// Changes after the reported version, or one page of a full listing.
 	Update *RoutingUpdate `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	// The values for the next report.
 	DirectoryVersion uint64   `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	ExportKey        []byte   `protobuf:"bytes,3,opt,name=export_key,json=exportKey,proto3" json:"export_key,omitempty"`
+	ListingKey       []byte   `protobuf:"bytes,3,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
 	RootAddresses    []string `protobuf:"bytes,4,rep,name=root_addresses,json=rootAddresses,proto3" json:"root_addresses,omitempty"`
 	// The sum over all cells, and the cells to which this one should offer ranges.
-	Total         *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
-	ExportTargets []*CellUsage `protobuf:"bytes,6,rep,name=export_targets,json=exportTargets,proto3" json:"export_targets,omitempty"`
+	Total            *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
+	MigrationTargets []*CellUsage `protobuf:"bytes,6,rep,name=migration_targets,json=migrationTargets,proto3" json:"migration_targets,omitempty"`
 	// No span tells a cell that the root range has left it, so this does.
 	RootRange     *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2091,9 +2091,9 @@ func (x *CellReportResponse) GetDirectoryVersion() uint64 {
 	return 0
 }
 
-func (x *CellReportResponse) GetExportKey() []byte {
+func (x *CellReportResponse) GetListingKey() []byte {
 	if x != nil {
-		return x.ExportKey
+		return x.ListingKey
 	}
 	return nil
 }
@@ -2112,9 +2112,9 @@ func (x *CellReportResponse) GetTotal() *CellUsage {
 	return nil
 }
 
-func (x *CellReportResponse) GetExportTargets() []*CellUsage {
+func (x *CellReportResponse) GetMigrationTargets() []*CellUsage {
 	if x != nil {
-		return x.ExportTargets
+		return x.MigrationTargets
 	}
 	return nil
 }
@@ -2231,9 +2231,9 @@ func (x *CellUsage) GetIsBulkLoading() bool {
 	return false
 }
 
-// ImportRange asks a cell for stores and witnesses. The cell refuses with RESOURCE_EXHAUSTED if
+// OfferRange asks a cell for stores and witnesses. The cell refuses with RESOURCE_EXHAUSTED if
 // it is busy, or if by its current figures the move would not improve the balance.
-type ImportRange struct {
+type OfferRange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Load   *RangeLoad             `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
 	Source *CellUsage             `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
@@ -2244,20 +2244,20 @@ type ImportRange struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ImportRange) Reset() {
-	*x = ImportRange{}
+func (x *OfferRange) Reset() {
+	*x = OfferRange{}
 	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ImportRange) String() string {
+func (x *OfferRange) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ImportRange) ProtoMessage() {}
+func (*OfferRange) ProtoMessage() {}
 
-func (x *ImportRange) ProtoReflect() protoreflect.Message {
+func (x *OfferRange) ProtoReflect() protoreflect.Message {
 	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2269,33 +2269,33 @@ func (x *ImportRange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ImportRange.ProtoReflect.Descriptor instead.
-func (*ImportRange) Descriptor() ([]byte, []int) {
+// Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
+func (*OfferRange) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *ImportRange) GetLoad() *RangeLoad {
+func (x *OfferRange) GetLoad() *RangeLoad {
 	if x != nil {
 		return x.Load
 	}
 	return nil
 }
 
-func (x *ImportRange) GetSource() *CellUsage {
+func (x *OfferRange) GetSource() *CellUsage {
 	if x != nil {
 		return x.Source
 	}
 	return nil
 }
 
-func (x *ImportRange) GetTotal() *CellUsage {
+func (x *OfferRange) GetTotal() *CellUsage {
 	if x != nil {
 		return x.Total
 	}
 	return nil
 }
 
-func (x *ImportRange) GetIsManual() bool {
+func (x *OfferRange) GetIsManual() bool {
 	if x != nil {
 		return x.IsManual
 	}
@@ -2672,7 +2672,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xaa\x06\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa7\x06\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -2688,13 +2688,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\arecover\x18\t \x01(\v2\x19.zephyr.v1.RecoverRequestH\x00R\arecover\x12=\n" +
 	"\vcell_report\x18\n" +
 	" \x01(\v2\x1a.zephyr.wire.v1.CellReportH\x00R\n" +
-	"cellReport\x12@\n" +
-	"\fimport_range\x18\v \x01(\v2\x1b.zephyr.wire.v1.ImportRangeH\x00R\vimportRange\x12@\n" +
+	"cellReport\x12=\n" +
+	"\voffer_range\x18\v \x01(\v2\x1a.zephyr.wire.v1.OfferRangeH\x00R\n" +
+	"offerRange\x12@\n" +
 	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRange\x12=\n" +
 	"\vretire_node\x18\r \x01(\v2\x1a.zephyr.wire.v1.RetireNodeH\x00R\n" +
 	"retireNode\x12@\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpansB\x06\n" +
-	"\x04body\"\xc5\x06\n" +
+	"\x04body\"\xc3\x06\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -2708,9 +2709,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06verify\x18\a \x01(\v2\x19.zephyr.v1.VerifyResponseH\x00R\x06verify\x126\n" +
 	"\arecover\x18\b \x01(\v2\x1a.zephyr.v1.RecoverResponseH\x00R\arecover\x12E\n" +
 	"\vcell_report\x18\t \x01(\v2\".zephyr.wire.v1.CellReportResponseH\x00R\n" +
-	"cellReport\x12@\n" +
-	"\fimport_range\x18\n" +
-	" \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\vimportRange\x12:\n" +
+	"cellReport\x12>\n" +
+	"\voffer_range\x18\n" +
+	" \x01(\v2\x1b.zephyr.wire.v1.ReconfigureH\x00R\n" +
+	"offerRange\x12:\n" +
 	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRange\x12C\n" +
 	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChange\x12B\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpansB\x06\n" +
@@ -2752,7 +2754,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\"\x0e\n" +
-	"\fRosterChange\"\xd9\x04\n" +
+	"\fRosterChange\"\xdf\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2764,15 +2766,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
 	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\x12/\n" +
-	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12'\n" +
-	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x12'\n" +
+	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12-\n" +
+	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
 	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"J\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xac\x04\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb2\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2786,8 +2788,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vis_stopping\x18\t \x01(\bR\n" +
 	"isStopping\x12#\n" +
 	"\ris_recovering\x18\n" +
-	" \x01(\bR\fisRecovering\x12'\n" +
-	"\x0frefuses_imports\x18\x1e \x01(\bR\x0erefusesImports\x12&\n" +
+	" \x01(\bR\fisRecovering\x12-\n" +
+	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12&\n" +
 	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\x120\n" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
@@ -2827,7 +2829,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_before\x18\x02 \x01(\bR\bisBefore\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xaf\x02\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xb1\x02\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -2836,17 +2838,17 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04cell\x18\x03 \x01(\v2\x14.zephyr.wire.v1.CellR\x04cell\x12/\n" +
 	"\x05usage\x18\x04 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05usage\x12*\n" +
 	"\x05spans\x18\x05 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12+\n" +
-	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
-	"\n" +
-	"export_key\x18\a \x01(\fR\texportKey\"\xec\x02\n" +
+	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
+	"\vlisting_key\x18\a \x01(\fR\n" +
+	"listingKey\"\xf4\x02\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
-	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1d\n" +
-	"\n" +
-	"export_key\x18\x03 \x01(\fR\texportKey\x12%\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
+	"\vlisting_key\x18\x03 \x01(\fR\n" +
+	"listingKey\x12%\n" +
 	"\x0eroot_addresses\x18\x04 \x03(\tR\rrootAddresses\x12/\n" +
-	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12@\n" +
-	"\x0eexport_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\rexportTargets\x129\n" +
+	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12F\n" +
+	"\x11migration_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\x10migrationTargets\x129\n" +
 	"\n" +
 	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xa5\x02\n" +
 	"\tCellUsage\x12\x12\n" +
@@ -2860,8 +2862,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12&\n" +
-	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xbd\x01\n" +
-	"\vImportRange\x12-\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xbc\x01\n" +
+	"\n" +
+	"OfferRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
@@ -2944,7 +2947,7 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*CellReport)(nil),           // 20: zephyr.wire.v1.CellReport
 	(*CellReportResponse)(nil),   // 21: zephyr.wire.v1.CellReportResponse
 	(*CellUsage)(nil),            // 22: zephyr.wire.v1.CellUsage
-	(*ImportRange)(nil),          // 23: zephyr.wire.v1.ImportRange
+	(*OfferRange)(nil),           // 23: zephyr.wire.v1.OfferRange
 	(*MembershipRecord)(nil),     // 24: zephyr.wire.v1.MembershipRecord
 	(*DrainOrder)(nil),           // 25: zephyr.wire.v1.DrainOrder
 	(*RegistrationRecord)(nil),   // 26: zephyr.wire.v1.RegistrationRecord
@@ -2983,7 +2986,7 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	32, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
 	33, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	23, // 9: zephyr.wire.v1.Control.import_range:type_name -> zephyr.wire.v1.ImportRange
+	23, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
 	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
 	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
@@ -2996,7 +2999,7 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	37, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
 	38, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
 	21, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	39, // 22: zephyr.wire.v1.ControlResponse.import_range:type_name -> zephyr.wire.v1.Reconfigure
+	39, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
 	40, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
 	7,  // 24: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
 	41, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
@@ -3022,11 +3025,11 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	48, // 45: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
 	41, // 46: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
 	22, // 47: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	22, // 48: zephyr.wire.v1.CellReportResponse.export_targets:type_name -> zephyr.wire.v1.CellUsage
+	22, // 48: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
 	49, // 49: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 50: zephyr.wire.v1.ImportRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	22, // 51: zephyr.wire.v1.ImportRange.source:type_name -> zephyr.wire.v1.CellUsage
-	22, // 52: zephyr.wire.v1.ImportRange.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 50: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	22, // 51: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	22, // 52: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
 	27, // 53: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
 	26, // 54: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
 	25, // 55: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
@@ -3057,7 +3060,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_Verify)(nil),
 		(*Control_Recover)(nil),
 		(*Control_CellReport)(nil),
-		(*Control_ImportRange)(nil),
+		(*Control_OfferRange)(nil),
 		(*Control_LookupRange)(nil),
 		(*Control_RetireNode)(nil),
 		(*Control_LookupSpans)(nil),
@@ -3072,7 +3075,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_Verify)(nil),
 		(*ControlResponse_Recover)(nil),
 		(*ControlResponse_CellReport)(nil),
-		(*ControlResponse_ImportRange)(nil),
+		(*ControlResponse_OfferRange)(nil),
 		(*ControlResponse_LookupRange)(nil),
 		(*ControlResponse_RosterChange)(nil),
 		(*ControlResponse_LookupSpans)(nil),

@@ -10,21 +10,21 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-func TestOnlyLastingOrLargeImbalancesCauseExports(t *testing.T) {
-	var gate exportGate
+func TestOnlyLastingOrLargeImbalancesCauseMigrations(t *testing.T) {
+	var gate migrationGate
 	for index, step := range []struct {
 		now             time.Duration
 		writesPerSecond float64 // of cell 1, where three other cells have 10,000
-		isExporting     bool
+		isListing       bool
 	}{
 		{0, 13_000, false},
-		{exportDelay - 1, 10_000, false},
-		{exportDelay, 13_000, false},
-		{2*exportDelay - 1, 13_000, false},
-		{2 * exportDelay, 13_000, true},
-		{2*exportDelay + 1, 10_000, false},
-		{2*exportDelay + 2, 50_000, true},
-		{2*exportDelay + 3, 13_000, true},
+		{migrationDelay - 1, 10_000, false},
+		{migrationDelay, 13_000, false},
+		{2*migrationDelay - 1, 13_000, false},
+		{2 * migrationDelay, 13_000, true},
+		{2*migrationDelay + 1, 10_000, false},
+		{2*migrationDelay + 2, 50_000, true},
+		{2*migrationDelay + 3, 13_000, true},
 	} {
 		var cells []*wire.CellUsage
 		for cell := range uint32(4) {
@@ -33,6 +33,6 @@ func TestOnlyLastingOrLargeImbalancesCauseExports(t *testing.T) {
 		cells[0].WritesPerSecond = step.writesPerSecond
 		total, targets := placement.PairCells(cells, placement.Policy{})
 		gate.filterTargets(targets, placement.FindOverloadedCells(cells, total, placement.Policy{}), step.now)
-		require.Equal(t, step.isExporting, len(targets) > 0, "step %d", index)
+		require.Equal(t, step.isListing, len(targets) > 0, "step %d", index)
 	}
 }
