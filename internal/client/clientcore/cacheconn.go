@@ -47,9 +47,9 @@ type attemptState struct {
 	// operation is nil while the attempt is free, and after its twin has ended the operation.
 	operation *Operation
 	// twin is the operation's other attempt in flight, or nil. One of the two is a hedge.
-	twin               *attempt
-	sentAt             time.Duration
-	mayBeLost, isHedge bool
+	twin                      *attempt
+	sentAt                    time.Duration
+	isGet, mayBeLost, isHedge bool
 }
 
 func newCacheConn(loop event.Loop, address string, onReply func(*attemptState, *wire.Message)) *cacheConn {
@@ -76,7 +76,6 @@ func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
 func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 	if now := c.loop.Now(); o.getAllocation != nil {
 		c.health.RecordReply(sentAt, now)
-		c.congestion.recordLatency(now-sentAt, now)
 	} else {
 		c.getLatency(o).Record(now - sentAt)
 	}
@@ -136,7 +135,7 @@ func (c *cacheConn) callPeer(o *Operation) {
 
 func (c *cacheConn) startAttempt(o *Operation, mayBeLost bool) *attempt {
 	now, a := c.loop.Now(), c.allocateAttempt()
-	a.attemptState = attemptState{cache: c, operation: o, sentAt: now, mayBeLost: mayBeLost}
+	a.attemptState = attemptState{cache: c, operation: o, sentAt: now, isGet: o.getAllocation != nil, mayBeLost: mayBeLost}
 	o.sentAt, o.message.MayBeLost = now, mayBeLost
 	c.inFlightCount++
 	timeout := maxAttemptTimeout
@@ -155,6 +154,10 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
+		// A cache that has collapsed returns only refusals and timeouts. UNAVAILABLE has other causes than a queue.
+		if now := c.loop.Now(); a.isGet && reply.GetError().GetCode() != wire.Code_CODE_UNAVAILABLE {
+			c.congestion.recordLatency(now-a.sentAt, now)
+		}
 		if a.operation != nil {
 			c.countEndedAttempt()
 			c.onReply(&a.attemptState, reply)
