@@ -72,6 +72,12 @@ func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
 	}
 }
 
+// getHedgeDelay is at least that of gets. In a large fleet a connection carries less than one LIST per
+// second, whose own estimate would lag behind a queue, and every page would then be fetched twice.
+func (c *cacheConn) getHedgeDelay(o *Operation) time.Duration {
+	return max(c.getLatency(o).GetHedgeDelay(), c.health.Latency.GetHedgeDelay())
+}
+
 // recordLatency records the success of an attempt of o.
 func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 	if now := c.loop.Now(); o.getAllocation != nil {

@@ -43,7 +43,7 @@ func (c *Client) hedgeIfOverdue(first *attempt) {
 	order := o.cacheOrder
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
-	if now-o.sentAt < next.getLatency(o).GetHedgeDelay() || next == first.cache && !first.mayBeLost ||
+	if now-o.sentAt < next.getHedgeDelay(o) || next == first.cache && !first.mayBeLost ||
 		!next.peer.IsResponsive() || !c.getRetryBudget(o.cell).tryAcquire(now) {
 		return
 	}
@@ -57,7 +57,7 @@ func (c *Client) hedgeIfOverdue(first *attempt) {
 func (c *Client) recordSuccess(winner *attemptState) {
 	o, now, tokens := winner.operation, c.loop.Now(), retryTokensPerSuccess
 	// A late success proves nothing: an election, for example, delays a write at every cache.
-	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getLatency(o).GetHedgeDelay() {
+	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getHedgeDelay(o) {
 		if o.skippedCache != winner.cache {
 			o.skippedCache.health.Penalize(o.skippedSentAt, now)
 		}
