@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// An operation older than stallAge needs a share of the worker's stallLimiter.
-	stallAge = 100 * time.Millisecond
+	// An operation older than stallAge needs a share of the worker's stallLimiter. The time for which the
+	// loop has delayed it does not count, or a saturated loop would shed the work that it has nearly finished.
+	stallAge               = 100 * time.Millisecond
+	iterationsPerOperation = 4
 	// An operation fails at maxAge, unless it waits for a leader. Then only its deadline ends it.
 	maxAge = time.Second
 	// maxImmediateRetries attempts may follow a redirect without any backoff.
@@ -84,7 +86,7 @@ func (o *operation) poll(now time.Duration) {
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
 	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.hasResponsiveMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
-	case age >= stallAge && !o.acquireStallShare():
+	case age >= stallAge+iterationsPerOperation*o.worker.poller.lateness && !o.acquireStallShare():
 		o.shedAfterStall()
 	case o.isRetryDue:
 		o.isRetryDue = false

@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -42,4 +44,35 @@ func TestRequestsForOtherThanDirectCellsGoToTheHomeCell(t *testing.T) {
 		require.Equal(t, isHomeInCell2, request.cache == "d")
 		require.Equal(t, isHomeInCell2 == (request.message.GetGet().Bucket == "clips"), request.message.IsIndirect)
 	}
+}
+
+func TestRoutingStateOfFortyTrillionObjectsStaysUnder50MB(t *testing.T) {
+	const cellCount, spanCount = 350, 400_000
+	readHeapBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	formatKey := func(index int) []byte {
+		return fmt.Appendf(nil, "bucket-%07d\x00events/2027/01/08/part-%016d", index, index)
+	}
+	initialBytes, peakBytes := readHeapBytes(), 0
+	router := newFixture(t, Config{}).client.router
+	for id := range uint32(cellCount) {
+		cell := &wire.Cell{Id: id + 1, Version: 2}
+		for zone := range 3 {
+			cell.CacheAddresses = append(cell.CacheAddresses, fmt.Sprintf("cache-%d.zone-%d.example.com:7401", id, zone))
+		}
+		router.applyUpdate(&wire.RoutingUpdate{Cells: []*wire.Cell{cell}})
+	}
+	for index := range spanCount {
+		span := &wire.Span{StartKey: formatKey(index), EndKey: formatKey(index + 1), Cell: uint32(1 + index%cellCount), Generation: 2}
+		router.applyUpdate(&wire.RoutingUpdate{Spans: []*wire.Span{span}})
+		if index%10_000 == 0 {
+			peakBytes = max(peakBytes, readHeapBytes()-initialBytes)
+		}
+	}
+	t.Logf("the peak is %d MB", peakBytes/1e6)
+	require.Less(t, peakBytes, 50_000_000)
 }

@@ -1,0 +1,106 @@
+package fleet
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+)
+
+var (
+	seed        = flag.Uint64("seed", 1, "the seed of the simulation")
+	cellCount   = flag.Int("cells", 10, "the cells of TestColdStartZoneLossAndOverload")
+	clientCount = flag.Int("clients", 40, "its clients")
+	arrivalRate = flag.Int("rate", 2000, "its arrivals per second")
+	floodRate   = flag.Int("flood-rate", 0, "its further arrivals per second at one cell during the overload; 0 skips that")
+)
+
+const (
+	// rangesPerCell gives 350 cells the 400,000 ranges of 40 trillion objects.
+	rangesPerCell = 1143
+	// recoverySeconds is how long errors may outlast their cause.
+	recoverySeconds = 5
+)
+
+// assertRecovery asserts that all arrivals succeed from recoverySeconds on, and returns the period that shows it.
+func (f *fleet) assertRecovery(cause string) period {
+	const checkedSeconds = 2
+	for second := range recoverySeconds {
+		f.runPeriod(fmt.Sprintf("%d s after %s", second, cause), time.Second)
+	}
+	p := f.runPeriod("recovered from "+cause, checkedSeconds*time.Second)
+	assert.Zero(f.t, p.failureCount, cause)
+	assert.InEpsilon(f.t, checkedSeconds*f.rate, p.successCount, 0.06, cause)
+	return p
+}
+
+// Every range is a span, and a client connects to 128 of 350 cells.
+func TestColdStartZoneLossAndOverload(t *testing.T) {
+	t.Parallel()
+	const maxLatency = 50 * time.Millisecond
+	f := newFleet(t, fleetConfig{
+		cellCount: *cellCount, clientCount: *clientCount, rangeCount: *cellCount * rangesPerCell,
+		machine: fourCoreMachine, maxDirectCells: *cellCount * 128 / 350,
+	})
+	f.rate = *arrivalRate
+	f.startClients(fourCoreMachine)
+	assert.Less(t, f.assertRecovery("the cold start").getPercentile(99), maxLatency)
+	var firstSuccessAt time.Duration
+	var connectionCount int
+	for _, c := range f.clients {
+		assert.NotZero(t, c.firstSuccessAt)
+		firstSuccessAt, connectionCount = max(firstSuccessAt, c.firstSuccessAt), max(connectionCount, c.process.CountConnections())
+	}
+	t.Logf("every client has a success after %v, and at most %d connections; a cache has %d",
+		firstSuccessAt, connectionCount, f.caches[len(f.caches)-1].CountConnections())
+	assert.Less(t, firstSuccessAt, time.Second)
+	assert.LessOrEqual(t, connectionCount, zoneCount*f.maxDirectCells+1)
+
+	if f.floodRate = *floodRate; f.floodRate > 0 {
+		f.runPeriod("overload", 2*time.Second)
+		f.floodRate = 0
+		assert.Less(t, f.assertRecovery("the overload").getPercentile(99), maxLatency)
+	}
+	f.loseZone(0)
+	assert.Less(t, f.assertRecovery("the loss of a zone").getPercentile(99), maxLatency)
+}
+
+// newOneCoreCell returns one cell with the clients of the first release's run on 984 machines. Each
+// connection has the same load as there, at the same rate per cell.
+func newOneCoreCell(t *testing.T, rate int) *fleet {
+	t.Parallel()
+	f := newFleet(t, fleetConfig{cellCount: 1, clientCount: 492, rangeCount: 12, machine: oneCoreMachine})
+	f.rate = rate
+	return f
+}
+
+func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T) {
+	const capacity = 90_000 // The highest rate without failures.
+	f := newOneCoreCell(t, 40_000)
+	f.startClients(oneCoreMachine)
+	f.assertRecovery("the cold start")
+	// Goodput is below the capacity, because a simulated refusal costs as much as an answer.
+	f.floodRate = 2*capacity - f.rate
+	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 60_000)
+	f.floodRate += capacity
+	f.runPeriod("three times the capacity", time.Second)
+	f.floodRate = 0
+	f.assertRecovery("the overload")
+}
+
+func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {
+	f := newOneCoreCell(t, 15_000)
+	clientMachine, slowMachine := oneCoreMachine, oneCoreMachine
+	clientMachine.DialDelay = simloop.Interval{Max: 2 * time.Second}
+	slowMachine.PacketTime *= 2
+	slowMachine.MessageTime *= 2
+	f.caches[1].SetMachine(slowMachine)
+	f.startClients(clientMachine)
+	f.assertRecovery("the cold start")
+	f.loseZone(0)
+	f.assertRecovery("the loss of a zone")
+}
