@@ -45,7 +45,9 @@ func (c *SpanCache) AddSpans(spans []*wire.Span) {
 			if bytes.Compare(overlap.start, span.EndKey) >= 0 {
 				return false
 			}
-			c.addRecent(overlap)
+			if overlap.value.generation > span.Generation {
+				c.addRecent(overlap)
+			}
 			return true
 		})
 		bounds, startLength := slices.Concat(span.StartKey, span.EndKey), len(span.StartKey)
