@@ -5,7 +5,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -16,10 +15,10 @@ const (
 	maxSpanHintDelay = 50 * time.Millisecond
 )
 
-// nextHop is where a request goes on its way to another cell: to peer or, if that is nil, to the
+// nextHop is where a request goes on its way to another cell: to cache or, if that is nil, to the
 // worker at workerIndex.
 type nextHop struct {
-	peer        *rpc.Peer
+	cache       *remoteCache
 	workerIndex int
 }
 
@@ -62,8 +61,8 @@ func (w *worker) findNextHop(cell *wire.Cell, keyHash uint64) (hop nextHop, isFo
 	if index := w.relay.findForwarder(cell.Id, len(w.router.cells.Cells())); index != w.relay.ownIndex {
 		return nextHop{workerIndex: index}, true
 	}
-	hop.peer = w.router.pickCache(cell, keyHash)
-	return hop, hop.peer != nil
+	hop.cache = w.router.pickCache(cell, keyHash)
+	return hop, hop.cache != nil
 }
 
 // sendSpanHint tells a native client where to send its next requests for the keys of span.
@@ -78,7 +77,7 @@ func (o *operation) sendSpanHint(span *wire.Span) {
 // forwardMessage sends message to hop, and calls done with a reply that is not worth a retry.
 func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func(reply *wire.Message)) {
 	// The other cache enforces maxAge, and only it knows whether the range is electing.
-	o.isForwarded, o.forwardPeer, o.isWaitingForLeader = true, hop.peer, true
+	o.isForwarded, o.forwardCache, o.isWaitingForLeader = true, hop.cache, true
 	attempt := o.attempt
 	handleReply := func(reply *wire.Message) {
 		if o.attempt != attempt {
@@ -93,10 +92,10 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 			done(reply)
 		}
 	}
-	if timeout := o.deadline - o.worker.loop.Now(); hop.peer != nil {
+	if timeout := o.deadline - o.worker.loop.Now(); hop.cache != nil {
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1
-		hop.peer.Call(message, timeout, handleReply)
+		hop.cache.forwardRequest(message, timeout, handleReply)
 	} else {
 		message.HopCount = max(o.hopCount, 1) // This worker has counted the request as a client's.
 		o.worker.relay.callWorker(hop.workerIndex, message, timeout, handleReply)
@@ -104,8 +103,8 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 }
 
 func (o *operation) pollForward() {
-	if o.forwardPeer != nil && !o.forwardPeer.IsResponsive() {
-		o.abandonForward("cache " + o.forwardPeer.Address() + " is unresponsive")
+	if o.forwardCache != nil && !o.forwardCache.peer.IsResponsive() {
+		o.abandonForward("cache " + o.forwardCache.peer.Address() + " is unresponsive")
 	}
 }
 

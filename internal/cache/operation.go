@@ -5,7 +5,6 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 const (
@@ -56,8 +55,8 @@ type operationState struct {
 	// target is the range of the latest attempt, or nil. It comes from routesVersion of the routing table.
 	target        *rangeState
 	routesVersion uint64
-	// forwardPeer has the current attempt if isForwarded. It is nil if another worker has it.
-	forwardPeer *rpc.Peer
+	// forwardCache has the current attempt if isForwarded. It is nil if another worker has it.
+	forwardCache *remoteCache
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
 	retryCount  int

@@ -35,6 +35,7 @@ type router struct {
 	sweeper *event.Trigger
 
 	peers     *rpc.Pool
+	caches    map[string]*remoteCache
 	stores    map[uint32]*storeClient
 	witnesses map[uint32]*witnessClient
 	grants    *grantTable
@@ -48,6 +49,7 @@ func newRouter(loop event.Loop, node *wire.Node, spans *sharedSpans, grants *gra
 		spans:     spans,
 		ranges:    map[routing.Tag]*rangeState{},
 		peers:     rpc.NewPool(loop),
+		caches:    map[string]*remoteCache{},
 		stores:    map[uint32]*storeClient{},
 		witnesses: map[uint32]*witnessClient{},
 		grants:    grants,
@@ -116,10 +118,10 @@ func (r *router) isLocal(key []byte) bool {
 }
 
 // pickCache returns the responsive cache of cell that ranks highest for keyHash, or nil.
-func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *rpc.Peer {
+func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *remoteCache {
 	for rank := range cell.CacheAddresses {
-		if peer := r.peers.Get(cell.CacheAddresses[routing.PickCache(keyHash, cell.CacheAddresses, rank)]); peer.IsResponsive() {
-			return peer
+		if cache := r.getCache(cell.CacheAddresses[routing.PickCache(keyHash, cell.CacheAddresses, rank)]); cache.peer.IsResponsive() {
+			return cache
 		}
 	}
 	return nil
@@ -151,6 +153,14 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 		r.routes.Update(route)
 	}
 	r.feed.applyUpdate(update)
+}
+
+func (r *router) getCache(address string) *remoteCache {
+	if r.caches[address] == nil {
+		peer := r.peers.Get(address)
+		r.caches[peer.Address()] = &remoteCache{loop: r.loop, peer: peer}
+	}
+	return r.caches[address]
 }
 
 func (r *router) getStore(store *wire.Member) *storeClient {

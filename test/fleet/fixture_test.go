@@ -21,7 +21,7 @@ import (
 
 const clusterID = 1
 
-// The slowest machines of journal/fleet-simulation.md. They saturate at 8,400 and at 100,000 small
+// The slowest machines of journal/first-release-fleet.md. They saturate at 8,400 and at 100,000 small
 // packets per second each way, or at 100 MB/s.
 var (
 	oneCoreMachine = simloop.Machine{

@@ -34,7 +34,7 @@ func (f *fleet) assertRecovery(cause string) period {
 	}
 	p := f.runPeriod("recovered from "+cause, checkedSeconds*time.Second)
 	assert.Zero(f.t, p.failureCount, cause)
-	assert.InEpsilon(f.t, checkedSeconds*f.rate, p.successCount, 0.06, cause)
+	assert.InEpsilon(f.t, checkedSeconds*(f.rate+f.floodRate), p.successCount, 0.06, cause)
 	return p
 }
 
@@ -103,4 +103,18 @@ func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {
 	f.assertRecovery("the cold start")
 	f.loseZone(0)
 	f.assertRecovery("the loss of a zone")
+}
+
+func TestCachesThatForwardToOneCellDoNotOverloadItWithPackets(t *testing.T) {
+	t.Parallel()
+	const cellCount = 100
+	f := newFleet(t, fleetConfig{cellCount: cellCount, clientCount: 600, rangeCount: cellCount, machine: fourCoreMachine, maxDirectCells: 1})
+	slowMachine := fourCoreMachine
+	slowMachine.PacketTime *= 20 // A packet from and to each peer takes as long as on a one-core machine with 492 clients.
+	for _, process := range f.caches[len(f.caches)-zoneCount:] {
+		process.SetMachine(slowMachine)
+	}
+	f.floodRate = 18_000
+	f.startClients(fourCoreMachine)
+	f.assertRecovery("the cold start")
 }

@@ -29,7 +29,7 @@ type cacheConn struct {
 
 	batch batch
 
-	congestion congestionEstimator
+	congestion rpc.CongestionEstimator
 	// held lists the attempts that wait because of congestion. It is empty while inFlightCount is 0.
 	held []*Operation
 	// lastSentAt is the iteration of the latest write, which further attempts can still join.
@@ -104,8 +104,8 @@ func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.o
 // sendAttempt sends o, at once unless the connection is congested. onReply is called for it exactly
 // once, after sendAttempt has returned.
 func (c *cacheConn) sendAttempt(o *Operation) {
-	now, releaseAt := c.loop.Now(), c.lastSentAt+c.congestion.getSendInterval()
-	if now >= releaseAt || c.inFlightCount == 0 || c.lastSentAt == now || o.deadline < now+2*maxSendInterval {
+	now, releaseAt := c.loop.Now(), c.lastSentAt+c.congestion.GetSendInterval()
+	if now >= releaseAt || c.inFlightCount == 0 || c.lastSentAt == now || o.deadline < now+2*rpc.MaxSendInterval {
 		c.releaseHeldAttempts()
 		c.callPeer(o)
 		return
@@ -160,9 +160,8 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
-		// A cache that has collapsed returns only refusals and timeouts. UNAVAILABLE has other causes than a queue.
-		if now := c.loop.Now(); a.isGet && reply.GetError().GetCode() != wire.Code_CODE_UNAVAILABLE {
-			c.congestion.recordLatency(now-a.sentAt, now)
+		if a.isGet {
+			c.congestion.RecordReply(reply, a.sentAt, c.loop.Now())
 		}
 		if a.operation != nil {
 			c.countEndedAttempt()

@@ -120,6 +120,11 @@ func (p *Peer) Send(message *wire.Message) {
 // with DEADLINE_EXCEEDED, and a failed connection one with UNAVAILABLE. It overwrites the call ID
 // and the timeout of request, which may be reused once Call returns.
 func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) {
+	p.CallWithin(request, 0, timeout, done)
+}
+
+// CallWithin is like Call, but request may wait up to delay for others to share a write with.
+func (p *Peer) CallWithin(request *wire.Message, delay, timeout time.Duration, done func(reply *wire.Message)) {
 	if !p.connect() {
 		reply := p.newConnectionError()
 		p.loop.Post(func() { done(reply) })
@@ -127,7 +132,7 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 	}
 	request.CallId = p.calls.add(p.loop.Now()+timeout, done)
 	request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
-	p.conn.Send(request)
+	p.conn.SendWithin(request, delay)
 	p.sweeper.ScheduleAfter(sweepInterval)
 }
 
