@@ -16,7 +16,7 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 		return
 	}
 	if len(body.Entries) == 0 {
-		w.sendReply(r, w.replies.buildWriteReply(&wire.WriteResult{}), 0)
+		w.answerEmptyWrite(r)
 		return
 	}
 	r.client = &replyCombiner{replier: r.client, pendingCount: len(body.Entries)}
@@ -26,6 +26,14 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 			*e = wire.Write{Key: e.Key, Account: e.Account, IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true}
 			ack.startAttempt()
 		}
+	}
+}
+
+// answerEmptyWrite succeeds only if the cache would accept any other request.
+func (w *worker) answerEmptyWrite(r request) {
+	if w.admitRequest(&r, 0, 0, 0) {
+		w.sendReply(r, w.replies.buildWriteReply(&wire.WriteResult{}), 0)
+		r.client.Release(r.reservedBytes)
 	}
 }
 

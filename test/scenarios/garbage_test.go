@@ -49,3 +49,19 @@ func TestAcknowledgementKeepsLiveObjectCached(t *testing.T) {
 	require.True(t, isHit)
 	require.Equal(t, live.Version, object.Version)
 }
+
+func TestEmptyAcknowledgementNeedsACluster(t *testing.T) {
+	s := newScenario(t, frequentCheckpoints)
+	cache, request := s.writerCache, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: &zephyrv1.AckGarbageRequest{}}}
+	s.requireSuccess(s.startCall(cache, request, callTimeout))
+	stores := s.GetNodes(0, simulation.RoleStore)
+	for _, stopped := range append([]*node{cache}, stores...) {
+		stopped.Kill()
+	}
+	cache.Start()
+	s.RunFor(settleDelay)
+	require.Contains(t, s.waitForReply(s.startCall(cache, request, callTimeout)).GetError().GetMessage(), "has not found its cluster")
+	for _, store := range stores {
+		store.Start()
+	}
+}
