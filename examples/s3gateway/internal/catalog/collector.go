@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,12 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 )
 
-// collectionPause separates two passes of RunCollector.
-const collectionPause = 5 * time.Second
+// Two passes of RunCollector are minCollectionPause apart, and more under a long retention, because each
+// pass makes the stores skip all retained entries.
+const (
+	minCollectionPause    = 5 * time.Second
+	maxPassesPerRetention = 100
+)
 
 // RunCollector resolves intents and collects garbage until ctx is canceled. Any number of processes may
 // do so at once, because each step is idempotent.
@@ -25,7 +30,7 @@ func (c *Catalog) RunCollector(ctx context.Context, retention time.Duration) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(collectionPause):
+		case <-time.After(max(minCollectionPause, retention/maxPassesPerRetention)):
 		}
 	}
 }
@@ -35,22 +40,22 @@ func (c *Catalog) RunCollector(ctx context.Context, retention time.Duration) {
 func (c *Catalog) CollectGarbage(ctx context.Context, retention time.Duration) error {
 	// The request names no bucket, because those of deleted S3 buckets have garbage too.
 	request := client.ListGarbageRequest{Account: collectorAccount, MinAge: retention}
+	var firstErr error
 	for {
 		page, err := c.metadata.ListGarbage(ctx, request)
-		if err == nil {
-			err = c.collectEntries(ctx, page.Entries)
-		}
 		if err != nil {
-			return fmt.Errorf("collect garbage: %w", err)
+			return fmt.Errorf("list garbage: %w", err)
 		}
+		firstErr = cmp.Or(firstErr, c.collectEntries(ctx, page.Entries))
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return nil
+			return firstErr
 		}
 	}
 }
 
 // collectEntries acknowledges an entry only once its blob, or the records that depend on it, are gone.
-func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEntry) error {
+// An entry that fails stays in the queue, and does not delay later pages.
+func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEntry) (firstErr error) {
 	var blobIDs []blobstore.ID
 	ack := client.AckGarbageRequest{Account: collectorAccount}
 	for _, entry := range entries {
@@ -62,18 +67,20 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 			err = bucket.removeParts(ctx, entry.Object.Key)
 		case bucket != nil || entry.Bucket == intentsNamespace:
 			var id blobstore.ID
-			id, err = blobstore.ParseID(entry.Object.Location)
-			blobIDs = append(blobIDs, id)
+			if id, err = blobstore.ParseID(entry.Object.Location); err == nil {
+				blobIDs = append(blobIDs, id)
+			}
 		default:
 			continue
 		}
 		if err != nil {
-			return fmt.Errorf("%s/%s: %w", entry.Bucket, entry.Object.Key, err)
+			firstErr = cmp.Or(firstErr, fmt.Errorf("collect %s/%s: %w", entry.Bucket, entry.Object.Key, err))
+			continue
 		}
 		ack.Entries = append(ack.Entries, entry)
 	}
 	if err := c.blobs.Remove(blobIDs...); err != nil {
 		return err
 	}
-	return c.metadata.AckGarbage(ctx, ack)
+	return cmp.Or(firstErr, c.metadata.AckGarbage(ctx, ack))
 }

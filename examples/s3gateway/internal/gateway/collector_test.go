@@ -208,3 +208,20 @@ func TestCollectorKeepsRetainedAndForeignGarbage(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, foreign.Entries, 1)
 }
+
+func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
+	const namespace = "0_AAAAAAAAAAAA" // It sorts before that of every bucket.
+	f, ctx := newFixture(t), t.Context()
+	zephyr := f.dialZephyr()
+	for _, body := range []string{"old", "new"} {
+		f.putObject("key", body)
+		_, err := zephyr.Put(ctx, client.PutRequest{Bucket: namespace, Key: "key", Location: []byte(body), EnqueuePrevious: true})
+		require.NoError(t, err)
+	}
+	require.ErrorContains(t, f.collector.CollectGarbage(ctx, 0), namespace+"/key")
+	require.Len(t, f.listFiles(), 1)
+	invalid, err := zephyr.ListGarbage(ctx, client.ListGarbageRequest{Bucket: namespace})
+	require.NoError(t, err)
+	require.Len(t, invalid.Entries, 1)
+	require.NoError(t, zephyr.AckGarbage(ctx, client.AckGarbageRequest{Entries: invalid.Entries}))
+}
