@@ -21,6 +21,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 ## The store
 
 - [The store's design](store.md)
+- [The replica as a state machine](replica-state-machine.md)
 - [The Raft log: segments or a second Pebble instance](raft-log.md)
 - [The cost of a write in the stores](write-path.md)
 - [The stores' read path](read-path.md)

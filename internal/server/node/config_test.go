@@ -50,3 +50,8 @@ func TestWitnessLeaseIsSettableOnlyForTests(t *testing.T) {
 	config.EnableFaultInjection = true
 	require.NoError(t, config.Validate())
 }
+
+func TestValidateRefusesAZoneThatIsNotUTF8(t *testing.T) {
+	config := Config{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: 1, DataDirectory: "data", Zone: "z\xfcrich"}
+	require.ErrorContains(t, config.Validate(), "must be valid UTF-8")
+}

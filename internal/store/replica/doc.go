@@ -1,7 +1,7 @@
 // Package replica decides what one member of a range does: when it campaigns, what it sends, what it
 // may commit, and how its range splits, merges and moves.
 //
-// A [Replica] is a state machine around a raft.Node. It performs no I/O and sets no timer. Each method
+// A [Replica] is a state machine around a raft.Node. It performs no I/O and has no callbacks. Each method
 // that takes an event returns [Actions], which the store executes in order. What an event needs to
 // know about the rest of the store, it reads from the [Environment]. The scripts in testdata show
 // whole exchanges.
