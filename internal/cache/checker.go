@@ -23,8 +23,8 @@ type witnessClient struct {
 	openBatch *checkBatch // the batch that this iteration is filling, or nil
 }
 
-func (c *witnessClient) isPreferred(now time.Duration) bool {
-	return c.grant.includes(c.id) && c.health.IsHealthy(now)
+func (c *witnessClient) checkAvailability(now time.Duration) bool {
+	return c.grant.includes(c.id) && c.health.CheckHealth(now)
 }
 
 // checker sends each witness one CheckRequest per iteration. A batch is sent at the end of the
@@ -63,7 +63,7 @@ func newChecker(loop event.Loop, grants *grantTable) *checker {
 func (c *checker) pickSpareWitness(witnesses []*witnessClient) int {
 	now := c.loop.Now()
 	for index, witness := range witnesses {
-		if !witness.isPreferred(now) {
+		if !witness.checkAvailability(now) {
 			return index
 		}
 	}

@@ -102,7 +102,7 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 	switch {
 	case r.scan != nil && r.retryCount == 0:
 		store = f.acquireHealthyReplica(r.target, r.target.getScanReplicaIndex(r.key), r.account, r.cost)
-	case minPosition == 0 || !r.target.replicas[r.target.leaderIndex].health.IsHealthy(f.worker.loop.Now()):
+	case minPosition == 0 || !r.target.replicas[r.target.leaderIndex].health.CheckHealth(f.worker.loop.Now()):
 		// Otherwise the leader is better, because a follower learns of a commit a round trip later.
 		store = f.acquireHealthyReplica(r.target, r.target.leaderIndex, r.account, r.cost)
 	}
@@ -142,7 +142,7 @@ func (f *fetcher) startFallback(r *read) {
 func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int) *storeClient {
 	now := f.worker.loop.Now()
 	return target.pickReplica(firstIndex, func(store *storeClient) bool {
-		return store.health.IsHealthy(now) && store.limiter.TryAcquire(account, cost)
+		return store.health.CheckHealth(now) && store.limiter.TryAcquire(account, cost)
 	})
 }
 
@@ -170,14 +170,14 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 	if pending.hedgedAt != 0 || age < hedgePolicy.MinDelay {
 		return
 	}
-	if pending.store.health.IsHealthy(now) {
+	if pending.store.health.CheckHealth(now) {
 		price = hedgeCost * pending.cost
 		if price > f.hedgeCredit || pending.minPosition != 0 && age < hedgePolicy.MaxDelay {
 			return
 		}
 	}
 	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) bool {
-		return store != pending.store && age >= store.getHedgeDelay() && store.health.IsHealthy(now) &&
+		return store != pending.store && age >= store.getHedgeDelay() && store.health.CheckHealth(now) &&
 			store.limiter.TryAcquire(pending.account, pending.cost)
 	}); store != nil {
 		pending.hedgedAt = now

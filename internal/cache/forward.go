@@ -46,7 +46,7 @@ func (o *operation) routeKey(key []byte, keyHash uint64) *rangeState {
 			return nil
 		}
 		// Nothing else updates a route of another cell whose replicas have all moved.
-		if o.target == nil || o.target.isDenied() || !o.target.hasResponsiveMajority() {
+		if o.target == nil || o.target.isDenied() || !o.target.checkMajority() {
 			router.finder.lookUpRoute(cell.Id, key)
 		}
 	}
@@ -103,7 +103,7 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 }
 
 func (o *operation) pollForward() {
-	if o.forwardCache != nil && !o.forwardCache.peer.IsResponsive() {
+	if o.forwardCache != nil && !o.forwardCache.peer.CheckResponsiveness() {
 		o.abandonForward("cache " + o.forwardCache.peer.Address() + " is unresponsive")
 	}
 }

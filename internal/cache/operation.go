@@ -83,7 +83,7 @@ func (o *operation) poll(now time.Duration) {
 		o.failWithCause(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	case age >= maxAge && (!o.isWaitingForLeader || o.worker.isStopping):
 		o.failWithCause(wire.Code_CODE_UNAVAILABLE, "no answer within "+maxAge.String())
-	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.hasResponsiveMajority():
+	case age >= stallAge && o.isRetryDue && o.target != nil && !o.target.checkMajority():
 		o.fail(wire.Code_CODE_UNAVAILABLE, o.target.describeCutOff()) // Another cache may reach the leader.
 	case age >= stallAge+iterationsPerOperation*o.worker.poller.lateness && !o.acquireStallShare():
 		o.shedAfterStall()

@@ -110,13 +110,13 @@ func (s *rangeState) pickReplica(firstIndex int, isAcceptable func(*storeClient)
 // pickLeader returns the presumed leader, or, if that is unresponsive, a replica that can name its
 // successor. It returns nil if no replica is responsive.
 func (s *rangeState) pickLeader() *storeClient {
-	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.IsResponsive() })
+	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.CheckResponsiveness() })
 }
 
-func (s *rangeState) hasResponsiveMajority() bool {
+func (s *rangeState) checkMajority() bool {
 	count := 0
 	for _, store := range s.replicas {
-		if store.peer.IsResponsive() {
+		if store.peer.CheckResponsiveness() {
 			count++
 		}
 	}

@@ -103,7 +103,7 @@ func (r *read) startCheck() {
 }
 
 func (r *read) askWitness(index int) {
-	if witness := r.target.witnesses[index]; !witness.grant.includes(witness.id) || !witness.peer.IsResponsive() {
+	if witness := r.target.witnesses[index]; !witness.grant.includes(witness.id) || !witness.peer.CheckResponsiveness() {
 		r.worker.checker.grants.requestIfMissing(witness, r.worker.loop.Now())
 		r.check.statuses[index] = witnessFailed
 		return

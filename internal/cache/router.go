@@ -120,7 +120,7 @@ func (r *router) isLocal(key []byte) bool {
 // pickCache returns the responsive cache of cell that ranks highest for keyHash, or nil.
 func (r *router) pickCache(cell *wire.Cell, keyHash uint64) *remoteCache {
 	for rank := range cell.CacheAddresses {
-		if cache := r.getCache(cell.CacheAddresses[routing.PickCache(keyHash, cell.CacheAddresses, rank)]); cache.peer.IsResponsive() {
+		if cache := r.getCache(cell.CacheAddresses[routing.PickCache(keyHash, cell.CacheAddresses, rank)]); cache.peer.CheckResponsiveness() {
 			return cache
 		}
 	}

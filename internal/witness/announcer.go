@@ -85,7 +85,7 @@ func (a *Announcer) Release(witnesses []*wire.Member) { a.addReferences(witnesse
 func (a *Announcer) GetReachableIDs() []uint32 {
 	var ids []uint32
 	for _, s := range a.streams {
-		if s.isReachable() {
+		if s.checkReachability() {
 			ids = append(ids, s.witnessID)
 		}
 	}

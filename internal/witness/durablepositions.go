@@ -13,8 +13,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// markSaveDelay lets the durable positions of all stores share one write.
-const markSaveDelay = 250 * time.Millisecond
+// positionSaveInterval lets the durable positions of all stores share one write.
+const positionSaveInterval = 250 * time.Millisecond
 
 // durablePositionRegistry remembers how far each store has synced its log, so that a store learns of an old disk
 // even while its peers are away or are rolled back with it. The durable positions outlast the witness's ID.
@@ -41,14 +41,14 @@ func (k *durablePositionRegistry) exchange(storeID uint32, position *wire.Durabl
 	previous := k.positions[storeID]
 	if routing.IsDurablePositionAfter(position, previous) {
 		k.positions[storeID] = position
-		k.saver.ScheduleAfter(markSaveDelay)
+		k.saver.ScheduleAfter(positionSaveInterval)
 	}
 	return previous
 }
 
 func (k *durablePositionRegistry) save() {
 	if k.isSaving {
-		k.saver.ScheduleAfter(markSaveDelay)
+		k.saver.ScheduleAfter(positionSaveInterval)
 		return
 	}
 	var positions []*wire.StoreDurablePosition

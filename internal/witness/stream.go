@@ -80,8 +80,8 @@ func (s *stream) requestKeepalive() {
 	}
 }
 
-func (s *stream) isReachable() bool {
-	return s.isAcknowledging && !s.isRevoked && s.peer.IsResponsive()
+func (s *stream) checkReachability() bool {
+	return s.isAcknowledging && !s.isRevoked && s.peer.CheckResponsiveness()
 }
 
 func (s *stream) isUnused() bool {
@@ -113,7 +113,7 @@ func (s *stream) flush() {
 			d.entry.revoked |= d.witnessBit
 		}
 		s.advanceGates(queue)
-	case !s.peer.IsResponsive():
+	case !s.peer.CheckResponsiveness():
 		// The witness repeats its InitRequests, so their replies can be dropped.
 		s.queue = queue
 		s.retransmitter.ScheduleAfter(retransmitDelay)

@@ -89,10 +89,10 @@ func (c *cacheConn) recordLatency(o *Operation, sentAt time.Duration) {
 
 func (c *cacheConn) isBackedUp() bool { return c.peer.BufferedBytes() > maxUnsentBytes }
 
-// isAwaitingProbe reports whether the cache is unresponsive and already has an attempt. Like a
+// checkPendingProbe reports whether the cache is unresponsive and already has an attempt. Like a
 // half-open circuit breaker, it then gets no further one.
-func (c *cacheConn) isAwaitingProbe() bool {
-	return c.inFlightCount > 0 && !c.peer.IsResponsive()
+func (c *cacheConn) checkPendingProbe() bool {
+	return c.inFlightCount > 0 && !c.peer.CheckResponsiveness()
 }
 
 func (c *cacheConn) newSilenceError() *wire.Message {

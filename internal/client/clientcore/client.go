@@ -158,7 +158,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 }
 
 func (c *Client) sendFirstAttempt(cache *cacheConn, o *Operation) {
-	if cache.isAwaitingProbe() {
+	if cache.checkPendingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
 	} else {
 		c.batcher.submit(cache, o, c.outstandingCount)

@@ -194,7 +194,7 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 	}
 	c.enqueueWork(requestCost, func() {
 		for rank := 0; cellIndex != c.cell && rank < len(addresses); rank++ {
-			if peer := c.peers.Get(addresses[routing.PickCache(keyHash, addresses, rank)]); peer.IsResponsive() {
+			if peer := c.peers.Get(addresses[routing.PickCache(keyHash, addresses, rank)]); peer.CheckResponsiveness() {
 				peer.Call(&wire.Message{Body: request.Body, HopCount: 1}, rpc.GetTimeout(request), sendReply)
 				return
 			}

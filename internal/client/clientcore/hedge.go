@@ -44,7 +44,7 @@ func (c *Client) hedgeIfOverdue(first *attempt) {
 	order.skipCache(first.cache, first.sentAt)
 	next := c.router.pickCache(&order)
 	if now-o.sentAt < next.getHedgeDelay(o) || next == first.cache && !first.mayBeLost ||
-		!next.peer.IsResponsive() || !c.getRetryBudget(o.cell).tryAcquire(now) {
+		!next.peer.CheckResponsiveness() || !c.getRetryBudget(o.cell).tryAcquire(now) {
 		return
 	}
 	o.cacheOrder = order

@@ -45,11 +45,11 @@ func (r *router) pickCache(o *cacheOrder) *cacheConn {
 }
 
 func (r *router) findHealthyCache(addresses []string, o *cacheOrder) *cacheConn {
-	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache != o.skippedCache && cache.health.IsHealthy(r.loop.Now()) })
+	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache != o.skippedCache && cache.health.CheckHealth(r.loop.Now()) })
 }
 
 func (r *router) findResponsiveCache(addresses []string, o *cacheOrder) *cacheConn {
-	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache.peer.IsResponsive() })
+	return r.findCache(addresses, o, func(cache *cacheConn) bool { return cache.peer.CheckResponsiveness() })
 }
 
 // findCache returns the key's first acceptable cache in addresses from o's rank on, or nil.

@@ -88,9 +88,9 @@ func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 		// instead of starting later, so that it still succeeds as soon as a leader is elected.
 		o.hasLongAttempts = o.hasLongAttempts || !c.getRetryBudget(o.cell).tryAcquire(now)
 		c.resendOperation(o, failure, minCacheWait)
-	case failed.cache.peer.IsResponsive():
+	case failed.cache.peer.CheckResponsiveness():
 		c.retryAfterBackoff(o, failure)
-	case c.router.pickCache(&o.cacheOrder).peer.IsResponsive():
+	case c.router.pickCache(&o.cacheOrder).peer.CheckResponsiveness():
 		c.resendOperation(o, failure, minCacheWait) // A failed connection holds no copy, so this adds no load.
 	default:
 		c.waitForCache(o, failure, minCacheWait)
@@ -127,7 +127,7 @@ func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error, cacheWai
 		c.finishOperation(o, nil, newClosedError())
 	} else if c.isExpired(o) {
 		c.abortOperation(o, lastFailure)
-	} else if cache := c.router.pickCache(&o.cacheOrder); cache.isAwaitingProbe() {
+	} else if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, lastFailure, cacheWait)
 	} else {
 		cache.sendAttempt(o)

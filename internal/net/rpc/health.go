@@ -81,9 +81,9 @@ func NewHealthTracker(peer *Peer, policy *HedgePolicy) HealthTracker {
 	return HealthTracker{Latency: NewLatencyEstimator(policy), peer: peer}
 }
 
-// IsHealthy reports whether the node is responsive and has no penalty.
-func (h *HealthTracker) IsHealthy(now time.Duration) bool {
-	return now >= max(h.penaltyEnd, h.peer.failurePenaltyEnd) && h.peer.IsResponsive()
+// CheckHealth reports whether the node is responsive and has no penalty. It may probe the node.
+func (h *HealthTracker) CheckHealth(now time.Duration) bool {
+	return now >= max(h.penaltyEnd, h.peer.failurePenaltyEnd) && h.peer.CheckResponsiveness()
 }
 
 // RecordReply adds a sample to Latency.

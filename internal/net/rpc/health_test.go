@@ -35,7 +35,7 @@ func TestPenaltyDoublesPerIncidentAndDecaysWithReplies(t *testing.T) {
 		for range 10 {
 			health.Penalize(start, start)
 		}
-		for !health.IsHealthy(now) {
+		for !health.CheckHealth(now) {
 			now += time.Millisecond
 		}
 		return now - start
@@ -63,7 +63,7 @@ func TestCallersReturnToARestartedNodeGradually(t *testing.T) {
 	for range 55 {
 		f.RunFor(step)
 		previousCount := len(trackers)
-		trackers = slices.DeleteFunc(trackers, func(health rpc.HealthTracker) bool { return health.IsHealthy(f.client.Now()) })
+		trackers = slices.DeleteFunc(trackers, func(health rpc.HealthTracker) bool { return health.CheckHealth(f.client.Now()) })
 		require.Less(t, previousCount-len(trackers), callerCount/5)
 	}
 	require.Empty(t, trackers)

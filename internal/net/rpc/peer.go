@@ -97,9 +97,9 @@ func (p *Peer) BufferedBytes() int {
 	return p.conn.BufferedBytes()
 }
 
-// IsResponsive reports whether a call is likely to be answered. It probes a peer that is not, so
+// CheckResponsiveness reports whether a call is likely to be answered. It probes a peer that is not, so
 // a caller that avoids the peer still notices its return.
-func (p *Peer) IsResponsive() bool {
+func (p *Peer) CheckResponsiveness() bool {
 	if p.lastError == nil {
 		return p.silence < unresponsiveDelay+p.extraDelay
 	}

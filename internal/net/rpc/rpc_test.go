@@ -61,7 +61,7 @@ func TestSlowCallTimesOutOnResponsivePeer(t *testing.T) {
 	f.call(10 * time.Second)
 	f.RunFor(9 * time.Second)
 	require.Empty(t, f.codes)
-	require.True(t, f.peer.IsResponsive())
+	require.True(t, f.peer.CheckResponsiveness())
 	f.RunFor(2 * time.Second)
 	require.Equal(t, []wire.Code{wire.Code_CODE_DEADLINE_EXCEEDED}, f.codes)
 	require.Zero(t, f.disconnectCount)
@@ -72,7 +72,7 @@ func TestSilentPeerIsUnresponsiveAndThenDisconnected(t *testing.T) {
 	f.server.Pause()
 	f.call(time.Minute)
 	f.RunFor(time.Second)
-	require.False(t, f.peer.IsResponsive())
+	require.False(t, f.peer.CheckResponsiveness())
 	require.Empty(t, f.codes)
 	f.RunFor(2 * time.Second)
 	require.Equal(t, []wire.Code{wire.Code_CODE_UNAVAILABLE}, f.codes)
@@ -99,7 +99,7 @@ func TestSlowPeerIsNotPingedForEveryCall(t *testing.T) {
 	f.server.Pause()
 	f.call(time.Minute)
 	f.RunFor(time.Second)
-	require.False(t, f.peer.IsResponsive())
+	require.False(t, f.peer.CheckResponsiveness())
 }
 
 func TestSlowRepliesOnAFastPathAreNotPinged(t *testing.T) {
@@ -130,7 +130,7 @@ func TestPeerThatAnswersAfterTheReconnectDelayIsReached(t *testing.T) {
 	f.SetLinkDelay("server", "client", 3*time.Second)
 	f.call(time.Minute)
 	f.RunFor(2500 * time.Millisecond)
-	require.True(t, f.RunUntil(f.peer.IsResponsive, time.Minute))
+	require.True(t, f.RunUntil(f.peer.CheckResponsiveness, time.Minute))
 	require.Equal(t, 1, f.disconnectCount)
 }
 
@@ -141,7 +141,7 @@ func TestOwnPauseDoesNotCountAgainstPeer(t *testing.T) {
 	f.client.Pause()
 	f.RunFor(time.Minute)
 	f.client.Resume()
-	require.False(t, f.RunUntil(func() bool { return !f.peer.IsResponsive() }, time.Second))
+	require.False(t, f.RunUntil(func() bool { return !f.peer.CheckResponsiveness() }, time.Second))
 }
 
 func TestIsResponsiveDetectsRestart(t *testing.T) {
@@ -150,9 +150,9 @@ func TestIsResponsiveDetectsRestart(t *testing.T) {
 	f.call(time.Minute)
 	f.RunFor(time.Second)
 	require.Equal(t, []wire.Code{wire.Code_CODE_UNAVAILABLE}, f.codes)
-	require.False(t, f.RunUntil(f.peer.IsResponsive, time.Second))
+	require.False(t, f.RunUntil(f.peer.CheckResponsiveness, time.Second))
 	f.startServer()
-	require.True(t, f.RunUntil(f.peer.IsResponsive, time.Second))
+	require.True(t, f.RunUntil(f.peer.CheckResponsiveness, time.Second))
 }
 
 func TestCloseFailsCallsLaterAndPermitsReuse(t *testing.T) {
