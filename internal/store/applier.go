@@ -79,6 +79,8 @@ type applier struct {
 	jobCount, installCount int
 	idleJobs               []*applyJob
 	stallTicks             int
+	// hasHadBacklog is set when a job takes a replica with a backlog, and reset by takeBacklogFlag.
+	hasHadBacklog bool
 	// retainedBytes is an upper bound of the memory that all replicas' logs hold.
 	retainedBytes int
 }
@@ -150,6 +152,7 @@ func (a *applier) startJobs() {
 				break
 			}
 			r.apply.phase = applyIdle
+			a.hasHadBacklog = a.hasHadBacklog || r.HasApplyBacklog()
 			byteCount += a.addTask(job, r)
 		}
 		if len(job.tasks) == 0 {
@@ -287,6 +290,11 @@ func (a *applier) isDeadlocked() bool {
 	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
 		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.log.syncedNumber }) &&
 		!slices.ContainsFunc(a.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
+}
+
+func (a *applier) takeBacklogFlag() (hasHadBacklog bool) {
+	hasHadBacklog, a.hasHadBacklog = a.hasHadBacklog, false
+	return hasHadBacklog
 }
 
 func (a *applier) isStalled() bool { return a.stallTicks >= applyStallTicks }

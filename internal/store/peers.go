@@ -19,6 +19,7 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		IsCorrupt:              s.isCorrupt,
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
+		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },
 		OnLongDown:             s.handleLongDown,
 		OnRosterChange:         func() { s.announcer.RecheckRevocations() },
 		HandOffLeaderships:     s.handOffLeaderships,

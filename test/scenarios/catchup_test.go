@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -48,4 +49,21 @@ func TestFollowerWithApplyBacklogIsSentNoEntriesUntilItHasApplied(t *testing.T) 
 	s.waitUntil("the follower has all entries", func() bool { return matchedIndex >= maxUnappliedEntries+110 })
 	s.pollUntil("it has applied them", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
 	require.True(t, appends.hasMatched())
+}
+
+func TestStoreThatCatchesUpAcceptsNoOtherRangeYet(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	leader, follower, _ := s.getReplicas(rightKey)
+	appends := s.holdAppends(leftKey, follower)
+	for range 200 {
+		s.putValue(leftKey)
+	}
+	appends.stop()
+	s.RunFor(400 * time.Millisecond)
+	s.requireSuccess(s.startReconfiguration(s.getRoute(rightKey), &wire.Reconfigure{LeaderStoreId: follower.GetID()}, callTimeout))
+	s.RunFor(settleDelay)
+	require.Same(t, leader, s.getLeader(rightKey))
+	s.transferLeadership(s.getRoute(rightKey), follower)
 }

@@ -14,6 +14,8 @@ const (
 	// falls. A store hands off after 1.5 s, and accepts leadership again at most 4.5 s after the fault.
 	handOffScore        = 10
 	maxDegradationScore = 30
+	// A store that is catching up keeps its leaderships, but accepts none until 0.6 s later.
+	backlogScore = 5
 	// handOffRetryTicks leaves time for writes between two transfers that fail.
 	handOffRetryTicks = 3 * raft.QuorumTicks
 )
@@ -46,6 +48,9 @@ func (t *Tracker) updateDegradation() {
 	hasWrongClock := t.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
 	isSlow := t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
 	isCorrupt := t.config.IsCorrupt()
+	if t.config.TakeBacklogFlag() {
+		m.score = max(m.score, backlogScore)
+	}
 	if !hasWrongClock && !isSlow && !isCorrupt {
 		m.score = max(0, m.score-1)
 		return

@@ -42,6 +42,8 @@ type Config struct {
 	GetReachableWitnessIDs func() []uint32
 	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
 	IsHealthy, IsCorrupt func() bool
+	// TakeBacklogFlag reports whether any replica has been far behind its commit index since the last call.
+	TakeBacklogFlag func() bool
 
 	// CheckDurablePosition receives a durable position of the store that the peer at holderAddress has seen. It retires the
 	// store and returns false if the disk has not reached durable position.

@@ -28,6 +28,9 @@ func (r *Replica) countUnappliedEntries() uint64 {
 	return r.log.Commit - min(r.log.Commit, r.applied.Index())
 }
 
+// HasApplyBacklog reports whether a request would wait long for the replica to apply its committed entries.
+func (r *Replica) HasApplyBacklog() bool { return r.countUnappliedEntries() > maxSuccessorBacklog }
+
 // HandleWritesApplied takes the state after a run of entries of which none is an admin entry.
 func (r *Replica) HandleWritesApplied(state *wire.RangeState) Actions {
 	r.setState(state)

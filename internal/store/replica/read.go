@@ -38,7 +38,7 @@ func (l *Leader) finishReadRound() {
 
 // IsTrailing reports whether the replica follows a leader that will apply position much sooner.
 func (r *Replica) IsTrailing(position routing.Position) bool {
-	return r.leader == nil && r.leaderID != 0 && (r.log.GetLastPosition() < position || r.countUnappliedEntries() >= maxUnappliedEntries/2)
+	return r.leader == nil && r.leaderID != 0 && (r.log.GetLastPosition() < position || r.HasApplyBacklog())
 }
 
 // AwaitCommit reports that a read waits for the entry at index. A follower normally learns of a commit
