@@ -95,7 +95,7 @@ func (r *Reader) GetDecodedBytes() int { return r.decodedBytes }
 func (r *Reader) Find(page, key, buffer []byte) ([]byte, Result, error) {
 	defer func() { r.recordCount = 0 }()
 	prefetchStart(page, searchedBytes)
-	if !r.parseKeys(page) || !r.SeekGE(key) || !bytes.Equal(r.key, key) {
+	if !r.parseKeys(page) || !r.seekEqual(key) {
 		return buffer, Absent, r.Err()
 	}
 	if r.IsDelete() {
