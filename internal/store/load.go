@@ -21,6 +21,7 @@ const (
 type rangeLoad struct {
 	tracker                         splitpolicy.Tracker
 	readsPerSecond, writesPerSecond float64
+	scanShare                       float64
 	sizeBytes                       uint64
 	// isActive and isSizeStale record membership in the monitor's lists.
 	isActive, isSizeStale bool
@@ -102,6 +103,14 @@ func (m *loadMonitor) recordRead(l *leadership, key []byte, cost int) {
 	}
 }
 
+// recordScan is like recordRead. The leader serves only its share of the scans, so each stands for one per replica.
+func (m *loadMonitor) recordScan(l *leadership, startKey []byte, cost int) {
+	if l != nil {
+		l.load.tracker.RecordScan(startKey, cost*len(l.replica.GetDescriptor().Replicas))
+		m.markActive(l)
+	}
+}
+
 func (m *loadMonitor) markActive(l *leadership) {
 	if !l.load.isActive {
 		l.load.isActive = true
@@ -138,7 +147,7 @@ func (m *loadMonitor) tick() {
 func (m *loadMonitor) evaluate(l *leadership, elapsed time.Duration) {
 	d := l.replica.GetDescriptor()
 	decision := l.load.tracker.Evaluate(elapsed, d, m.totalUsage)
-	l.load.readsPerSecond, l.load.writesPerSecond = decision.ReadsPerSecond, decision.WritesPerSecond
+	l.load.readsPerSecond, l.load.writesPerSecond, l.load.scanShare = decision.ReadsPerSecond, decision.WritesPerSecond, decision.ScanShare
 	m.reporter.markLoadChanged(d.RangeId)
 	if decision.ReadsPerSecond > 0 || decision.WritesPerSecond > 0 || l.load.halving != nil {
 		m.markActive(l)

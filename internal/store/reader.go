@@ -336,7 +336,6 @@ func (r *reader) reply(item *read) {
 	if page := item.response.Page; page != nil {
 		r.loop.RecycleBuffer(page.Items)
 		r.scanCosts.recordCost(item.request.Accounts[0], int(page.Cost))
-		// The leader serves only its share of the scans, so each stands for one per replica.
-		r.load.recordRead(item.replica.leader, item.request.Scan.StartKey, int(page.Cost)*len(item.replica.GetDescriptor().Replicas))
+		r.load.recordScan(item.replica.leader, item.request.Scan.StartKey, int(page.Cost))
 	}
 }

@@ -63,7 +63,8 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 		if replica := r.replicas.get(rangeID); replica != nil && replica.leader != nil {
 			load := &replica.leader.load
 			report.Loads = append(report.Loads, &wire.RangeLoad{
-				RangeId: rangeID, ReadsPerSecond: load.readsPerSecond, WritesPerSecond: load.writesPerSecond, SizeBytes: load.sizeBytes,
+				RangeId: rangeID, ReadsPerSecond: load.readsPerSecond, WritesPerSecond: load.writesPerSecond,
+				ScanShare: load.scanShare, SizeBytes: load.sizeBytes,
 			})
 		}
 	}

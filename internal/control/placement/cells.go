@@ -263,5 +263,5 @@ func (p *planner) placeNewRange(r *Range) (placement Placement, ok bool) {
 
 // DecodeLoad converts the figures that a store reports.
 func DecodeLoad(load *wire.RangeLoad) Load {
-	return Load{Reads: load.GetReadsPerSecond(), Writes: load.GetWritesPerSecond(), SizeBytes: load.GetSizeBytes()}
+	return Load{Reads: load.GetReadsPerSecond(), Writes: load.GetWritesPerSecond(), ScanShare: load.GetScanShare(), SizeBytes: load.GetSizeBytes()}
 }

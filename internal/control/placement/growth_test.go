@@ -40,10 +40,10 @@ func newTimedCell(seed uint64, rangeCount int) *timedCell {
 	}
 	const slicesPerTenant = 100
 	var keySlices []Load
-	for _, tenant := range []Load{{4000, 240, 380}, {8000, 1200, 170}, {3200, 3400, 80}, {2000, 760, 10}, {7200, 1040, 360}} {
+	for _, tenant := range []Load{{Reads: 4000, Writes: 240, SizeBytes: 380}, {Reads: 8000, Writes: 1200, SizeBytes: 170}, {Reads: 3200, Writes: 3400, SizeBytes: 80}, {Reads: 2000, Writes: 760, SizeBytes: 10}, {Reads: 7200, Writes: 1040, SizeBytes: 360}} {
 		for range slicesPerTenant {
 			weight := math.Exp(c.random.NormFloat64()-0.5) / slicesPerTenant
-			keySlices = append(keySlices, Load{tenant.Reads * weight, tenant.Writes * weight, uint64(float64(tenant.SizeBytes*mebibyte) * weight)})
+			keySlices = append(keySlices, Load{Reads: tenant.Reads * weight, Writes: tenant.Writes * weight, SizeBytes: uint64(float64(tenant.SizeBytes*mebibyte) * weight)})
 		}
 	}
 	for part := range slices.Chunk(keySlices, (len(keySlices)+rangeCount-1)/rangeCount) {
@@ -66,10 +66,10 @@ func (c *timedCell) runFor(duration time.Duration) {
 func (c *timedCell) updateRange(r *Range, state *timedRange) {
 	r.Load, r.IsFluctuating = Load{}, c.Now < state.steadyAt
 	for _, load := range state.keySlices {
-		r.Load = Load{r.Reads + load.Reads, r.Writes + load.Writes, r.SizeBytes + load.SizeBytes}
+		r.Load = Load{Reads: r.Reads + load.Reads, Writes: r.Writes + load.Writes, SizeBytes: r.SizeBytes + load.SizeBytes}
 	}
 	addNoise := func(value float64) float64 { return value * (1 + measurementNoise*c.random.NormFloat64()) }
-	r.Load = Load{addNoise(r.Reads), addNoise(r.Writes), uint64(addNoise(float64(r.SizeBytes)))}
+	r.Load = Load{Reads: addNoise(r.Reads), Writes: addNoise(r.Writes), SizeBytes: uint64(addNoise(float64(r.SizeBytes)))}
 	if r.Target != nil && c.Now >= state.doneAt {
 		r.Placement, r.IsCopying = *r.Target, false
 	}

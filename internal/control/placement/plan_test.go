@@ -361,3 +361,20 @@ func BenchmarkPlan(b *testing.B) {
 	c.Stores[0].State = Dead
 	b.Run("dead store", run)
 }
+
+func TestLeadersAreBalancedByTheLoadThatFollowsThem(t *testing.T) {
+	c := newModelCell(1, 3, 3)
+	c.addRange(Load{Reads: 90_000, ScanShare: 1}, 1, 2, 3)
+	for range 3 {
+		c.addRange(Load{Reads: 30_000}, 2, 3, 1)
+		c.addRange(Load{Reads: 30_000}, 3, 1, 2)
+	}
+	for range 10 {
+		c.runPlan(t)
+	}
+	lookupsByStore := map[uint32]float64{}
+	for _, r := range c.Ranges {
+		lookupsByStore[r.Leader] += r.Reads * (1 - r.ScanShare)
+	}
+	require.Equal(t, map[uint32]float64{1: 60_000, 2: 60_000, 3: 60_000}, lookupsByStore)
+}

@@ -9,7 +9,8 @@ package placement
 type dimension int
 
 const (
-	// leaderLoad is the CPU time that follows the leader, and writeLoad what every replica spends.
+	// leaderLoad is the CPU time for requests: lookups and proposals at the leader, and scans at every
+	// replica. writeLoad is what every replica spends to apply writes.
 	leaderLoad dimension = iota
 	// readLoad is the part of leaderLoad that also needs the block cache and the disk. It has the
 	// unit of leaderLoad, so it hardly matters where writes dominate.
@@ -32,6 +33,8 @@ const (
 	readCost         = 10
 	leaderWriteCost  = 4
 	replicaWriteCost = 6
+	// typicalReplicaCount divides the scans of a range among its replicas.
+	typicalReplicaCount = 3
 
 	// minMeanCount is the lowest mean against which an imbalance of counts is measured.
 	minMeanCount = 4
@@ -74,11 +77,15 @@ func (v *vector) add(other vector, factor float64) {
 }
 
 func (l Load) getReplicaUsage() vector {
-	return vector{writeLoad: l.Writes * replicaWriteCost, storedBytes: float64(l.SizeBytes), replicaCount: 1}
+	scanLoad := l.Reads * l.ScanShare * readCost / typicalReplicaCount
+	return vector{
+		leaderLoad: scanLoad, readLoad: scanLoad, writeLoad: l.Writes * replicaWriteCost, storedBytes: float64(l.SizeBytes), replicaCount: 1,
+	}
 }
 
 func (l Load) getLeaderUsage() vector {
-	return vector{leaderLoad: l.Reads*readCost + l.Writes*leaderWriteCost, readLoad: l.Reads * readCost, leaderCount: 1}
+	lookupLoad := l.Reads * (1 - l.ScanShare) * readCost
+	return vector{leaderLoad: lookupLoad + l.Writes*leaderWriteCost, readLoad: lookupLoad, leaderCount: 1}
 }
 
 // bin is a store or a cell.

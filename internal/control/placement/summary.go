@@ -39,7 +39,9 @@ type Node struct {
 // Load is what one range costs. Rates are per second, and the size is that of one replica.
 type Load struct {
 	Reads, Writes float64
-	SizeBytes     uint64
+	// ScanShare is the fraction of Reads that all replicas serve. The leader serves the rest.
+	ScanShare float64
+	SizeBytes uint64
 }
 
 // IsHot reports whether the load makes the range's leader look for split keys. total is the

@@ -1,6 +1,6 @@
 // Package splitpolicy decides when and where the leader of a range splits it by load.
 //
-// A split invalidates the range's cached entries, and more ranges mean smaller Raft batches. So a
+// A split makes caches check the range's entries twice, and more ranges mean smaller Raft batches. So a
 // range splits only under sustained load, at once into as many parts as there are stores to take
 // them, and not at all if no split can spread the load. The package is pure: it has no clock and no
 // random source.
@@ -60,6 +60,8 @@ func getLoads(readsPerSecond, writesPerSecond float64, total *wire.CellUsage) (r
 type Decision struct {
 	// The rates are smoothed, and reach exactly 0 some evaluations after the last operation.
 	ReadsPerSecond, WritesPerSecond float64
+	// ScanShare is the smoothed fraction of ReadsPerSecond that is scans.
+	ScanShare float64
 	// SplitKeys are ascending and strictly inside the range. They are usually empty.
 	SplitKeys [][]byte
 	// LoadShares has the expected fraction of the load for each part that SplitKeys delimit.
@@ -72,6 +74,8 @@ type Decision struct {
 // samples.
 type Tracker struct {
 	reads, writes meter
+	// scans counts a part of reads, and takes no samples.
+	scans meter
 	// hotDuration is how long the load has been at least 1. The samples cover that period and the
 	// current interval.
 	hotDuration time.Duration
@@ -92,12 +96,19 @@ func (t *Tracker) RecordWrite(key []byte) { t.writes.recordOperation(key, 1) }
 // RecordRead counts a read that costs as much as cost point reads. It does not retain key.
 func (t *Tracker) RecordRead(key []byte, cost int) { t.reads.recordOperation(key, cost) }
 
+// RecordScan is RecordRead for a read that any replica may serve.
+func (t *Tracker) RecordScan(key []byte, cost int) {
+	t.RecordRead(key, cost)
+	t.scans.count += cost
+}
+
 // Evaluate ends an interval of length elapsed. The leader calls it about every 500 ms, while the
 // range is active and until both rates are 0. total is as in IsHot.
 func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wire.CellUsage) Decision {
 	var decision Decision
 	if elapsed > 0 {
 		readLoad, writeLoad := getLoads(t.reads.finishInterval(elapsed), t.writes.finishInterval(elapsed), total)
+		t.scans.finishInterval(elapsed)
 		var units []loadUnit
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {
@@ -112,6 +123,9 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wir
 		}
 	}
 	decision.ReadsPerSecond, decision.WritesPerSecond = t.reads.smoothedRate, t.writes.smoothedRate
+	if t.reads.smoothedRate > 0 {
+		decision.ScanShare = min(t.scans.smoothedRate/t.reads.smoothedRate, 1)
+	}
 	return decision
 }
 

@@ -1400,8 +1400,10 @@ type RangeLoad struct {
 	ReadsPerSecond  float64 `protobuf:"fixed64,2,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64 `protobuf:"fixed64,3,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	SizeBytes       uint64  `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The fraction of reads_per_second that is scans, which all replicas serve.
+	ScanShare     float64 `protobuf:"fixed64,5,opt,name=scan_share,json=scanShare,proto3" json:"scan_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeLoad) Reset() {
@@ -1458,6 +1460,13 @@ func (x *RangeLoad) GetWritesPerSecond() float64 {
 func (x *RangeLoad) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *RangeLoad) GetScanShare() float64 {
+	if x != nil {
+		return x.ScanShare
 	}
 	return 0
 }
@@ -2791,13 +2800,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	" \x01(\bR\fisRecovering\x12-\n" +
 	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12&\n" +
 	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\x120\n" +
-	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\x9b\x01\n" +
+	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\"\x81\x03\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1d\n" +
+	"\n" +
+	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\x81\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
