@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,6 +27,8 @@ type Export struct {
 	Repository repository.Repository
 	// PartBytes is the size at which a base file ends.
 	PartBytes int
+	// IsPaced is for an engine that also serves requests.
+	IsPaced bool
 	// Buffer holds the file that Write will write. The caller may supply its memory, and reuse it afterwards.
 	Buffer []byte
 
@@ -70,6 +73,9 @@ func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 		e.part.Base, e.part.Delta, e.part.ObjectCount, e.part.GarbageCount = previous.Base, previous.Delta, previous.ObjectCount, previous.GarbageCount
 		return nil
 	}
+	if e.IsPaced {
+		view = pacedView{view}
+	}
 	if e.fingerprints != nil {
 		if err := e.readDelta(view); !errors.Is(err, errNeedsBase) {
 			return err
@@ -78,9 +84,17 @@ func (e *Export) Read(view storage.View, state *wire.RangeState) error {
 	return e.readBase(view)
 }
 
+type pacedView struct{ storage.View }
+
+func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOptions) storage.Iterator {
+	options.IsPaced = true
+	return v.View.NewIterator(span, options)
+}
+
 // readBase ends the part where its objects reach PartBytes. If their garbage records add more than half
 // of that, it starts again with an earlier end.
 func (e *Export) readBase(view storage.View) error {
+	e.Buffer = slices.Grow(e.Buffer[:0], e.PartBytes+e.PartBytes/8) // Growing by steps would allocate five times as much.
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
 	objects, _ := getEngineSpans(e.part)
 	endBound, err := base.addSpan(view, objects, e.PartBytes)

@@ -137,6 +137,8 @@ type IteratorOptions struct {
 	// MaxSkipCount, unless it is 0, is about how many deleted keys the iterator passes in total
 	// before it stops.
 	MaxSkipCount int
+	// IsPaced makes Next yield and sleep, so that a long scan leaves the CPU and the disk to requests.
+	IsPaced bool
 }
 
 // Iterator reads the existing keys of a span in ascending order. Its first move is a Seek.

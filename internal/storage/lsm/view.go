@@ -61,6 +61,9 @@ func (v *view) NewIterator(span storage.Span, options storage.IteratorOptions) s
 	if v.watch != nil && !v.isWatchUsed && options.ExpectedKeyCount > 0 && bytes.Equal(span.End, v.watch.end) {
 		c.watch, v.isWatchUsed = v.watch, true
 	}
+	if options.IsPaced {
+		return v.engine.newPacedCursor(c)
+	}
 	return c
 }
 

@@ -4,7 +4,6 @@ package exporter
 import (
 	"context"
 	"errors"
-	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -34,8 +33,9 @@ type Exporter struct {
 	// lifetime ends the calls to repositories, for which a closing store would otherwise wait.
 	lifetime     context.Context
 	endLifetime  context.CancelFunc
-	buffers      sync.Pool
 	runningCount int
+	// buffers has the memory of finished exports, until the backup seems to be over.
+	buffers [][]byte
 }
 
 // Source is a replica that has applied every write that was acknowledged before the request.
@@ -49,7 +49,6 @@ type Source struct {
 func New(loop event.Loop, workers *worker.Runner, machine *apply.StateMachine, openRepository repository.OpenFunc, partBytes int) *Exporter {
 	e := &Exporter{loop: loop, workers: workers, machine: machine, openRepository: openRepository, partBytes: partBytes}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
-	e.buffers.New = func() any { return new([]byte) }
 	return e
 }
 
@@ -69,16 +68,25 @@ func (e *Exporter) Export(call rpc.IncomingCall, request *zephyrv1.ExportPartReq
 	}
 	e.runningCount++
 	ctx, cancel := context.WithCancel(e.lifetime)
-	e.loop.After(call.Deadline-e.loop.Now(), cancel)
-	buffer := e.buffers.Get().(*[]byte)
-	export := &backup.Export{Request: request, Repository: files, PartBytes: e.partBytes, Buffer: *buffer}
+	e.loop.After(call.Deadline-e.loop.Now(), func() {
+		if cancel(); e.runningCount == 0 {
+			e.buffers = nil
+		}
+	})
+	export := &backup.Export{Request: request, Repository: files, PartBytes: e.partBytes, IsPaced: true, Buffer: e.takeBuffer()}
 	e.run(ctx, export, source, func(reply *wire.Message) {
 		cancel()
 		e.runningCount--
-		*buffer = export.Buffer
-		e.buffers.Put(buffer)
+		e.buffers = append(e.buffers, export.Buffer)
 		call.Reply(reply)
 	})
+}
+
+func (e *Exporter) takeBuffer() (buffer []byte) {
+	if last := len(e.buffers) - 1; last >= 0 {
+		buffer, e.buffers = e.buffers[last], e.buffers[:last]
+	}
+	return buffer
 }
 
 func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, done func(reply *wire.Message)) {
