@@ -86,7 +86,7 @@ func (f *fixture) runJob(mode backup.Mode, boundaries [][]byte, skippedKeys ...s
 	f.random.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	for _, request := range requests {
 		if key, _ := backup.DecodeBound(request.StartBound); slices.Contains(skippedKeys, string(key)) {
-			job.Skip(request)
+			job.Skip(request, request.EndBound)
 			continue
 		}
 		for request != nil {

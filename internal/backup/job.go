@@ -23,8 +23,11 @@ import (
 // that, every deleted span and every former range boundary would keep a part for good.
 const maxJoinedBytes = 64 << 10
 
-// ErrUnavailable means that a source cannot supply the keys of a request, so that only a partial backup is possible.
-var ErrUnavailable = errors.New("the keys cannot be read")
+// UnavailableError means that a source cannot supply the keys of a request below EndBound, so that only
+// a partial backup is possible.
+type UnavailableError struct{ EndBound []byte }
+
+func (UnavailableError) Error() string { return "the keys cannot be read" }
 
 // Mode says what a backup takes from the previous one.
 type Mode int
@@ -104,7 +107,11 @@ func (j *Job) joinSmallParts() (spans []storage.Span) {
 	return spans
 }
 
+// newRequest returns nil if span is empty.
 func (j *Job) newRequest(span storage.Span) *zephyrv1.ExportPartRequest {
+	if span.IsEmpty() {
+		return nil
+	}
 	request := &zephyrv1.ExportPartRequest{
 		Location: j.location, BackupNumber: j.manifest.Number, ClusterId: j.manifest.ClusterId, StartBound: span.Start, EndBound: span.End,
 	}
@@ -127,10 +134,7 @@ func (j *Job) AddPart(request *zephyrv1.ExportPartRequest, response *zephyrv1.Ex
 		return nil, err
 	}
 	j.manifest.ClusterId, j.manifest.Parts = cmp.Or(response.ClusterId, j.manifest.ClusterId), append(j.manifest.Parts, response.Part)
-	if remaining := (storage.Span{Start: response.Part.EndBound, End: request.EndBound}); !remaining.IsEmpty() {
-		return j.newRequest(remaining), nil
-	}
-	return nil, nil
+	return j.newRequest(storage.Span{Start: response.Part.EndBound, End: request.EndBound}), nil
 }
 
 // CheckClusterID keeps the backups of a new or mistaken cluster from superseding those of expectedID.
@@ -142,14 +146,16 @@ func CheckClusterID(expectedID, clusterID uint64) error {
 	return nil
 }
 
-// Skip keeps what the previous backup has of the keys of request. It requires the mode Partial.
-func (j *Job) Skip(request *zephyrv1.ExportPartRequest) {
-	skipped := storage.Span{Start: request.StartBound, End: request.EndBound}
+// Skip keeps what the previous backup has of the keys of request below endBound. It returns the request
+// for the remaining keys, or nil, and requires the mode Partial.
+func (j *Job) Skip(request *zephyrv1.ExportPartRequest, endBound []byte) *zephyrv1.ExportPartRequest {
+	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(endBound, request.EndBound)}
 	for _, previous := range j.selectPrevious(skipped) {
 		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
 		part.StartBound, part.EndBound = span.Start, span.End
 		j.manifest.Parts = append(j.manifest.Parts, part)
 	}
+	return j.newRequest(storage.Span{Start: endBound, End: request.EndBound})
 }
 
 // Commit checks that the parts tile the key space and that their files exist, and writes the manifest.

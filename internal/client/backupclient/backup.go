@@ -23,7 +23,7 @@ type Source interface {
 	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps.
 	ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error)
 	// ExportPart executes request. listed is the element of ListRanges that has its start, or nil. An
-	// error wraps backup.ErrUnavailable if a partial backup may go on without the keys.
+	// error wraps backup.UnavailableError if a partial backup may go on without the keys.
 	ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error)
 }
 
@@ -113,6 +113,9 @@ func findRange(ranges []*zephyrv1.RangeStatus, request *zephyrv1.ExportPartReque
 func (r *runner) exportSpan(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) error {
 	for request != nil {
 		response, err := r.source.ExportPart(ctx, request, listed)
+		if ctx.Err() != nil {
+			return context.Cause(ctx) // A partial backup must not take this for an outage.
+		}
 		if request, err = r.recordResult(request, response, err); err != nil {
 			return err
 		}
@@ -126,9 +129,9 @@ func (r *runner) recordResult(
 ) (remaining *zephyrv1.ExportPartRequest, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
-	case errors.Is(exportErr, backup.ErrUnavailable) && r.options.Mode == backup.Partial:
-		r.job.Skip(request)
+	switch unavailable, isUnavailable := errors.AsType[backup.UnavailableError](exportErr); {
+	case isUnavailable && r.options.Mode == backup.Partial:
+		remaining = r.job.Skip(request, unavailable.EndBound)
 	case exportErr != nil:
 		return nil, exportErr
 	default:

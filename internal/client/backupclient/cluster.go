@@ -40,7 +40,7 @@ func (c Cluster) ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error
 // ExportPart implements Source.
 func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
 	if c.SkipsOutages && (listed == nil || listed.IsLoadUnknown || listed.State == "unavailable") {
-		return nil, backup.ErrUnavailable
+		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	request.Cell = listed.GetCell()
 	var response *connect.Response[zephyrv1.ExportPartResponse]
@@ -51,7 +51,7 @@ func (c Cluster) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReq
 		return err
 	})
 	if adminclient.IsRetryable(err) {
-		err = fmt.Errorf("%w: %w", backup.ErrUnavailable, err)
+		err = fmt.Errorf("%w: %w", backup.UnavailableError{EndBound: request.EndBound}, err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("back up %s: %w", backup.FormatBounds(storage.Span{Start: request.StartBound, End: request.EndBound}), err)

@@ -2,16 +2,19 @@
 package salvage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -102,7 +105,7 @@ func (d *Disk) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _ er
 	return ranges, nil
 }
 
-// ExportPart executes request from the replica listed. It returns backup.ErrUnavailable if that is nil,
+// ExportPart executes request from the replica listed. It returns backup.UnavailableError if that is nil,
 // is damaged, or is older than the request's previous part.
 func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
 	files, err := d.config.OpenRepository(request.Location)
@@ -110,7 +113,7 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 		return nil, err
 	}
 	if listed == nil {
-		return nil, backup.ErrUnavailable
+		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	snapshot, err := d.machine.NewSnapshot(listed.Id)
 	if err != nil {
@@ -118,18 +121,39 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 	}
 	defer snapshot.Close()
 	if isOlder(snapshot.GetState(), request.Previous) {
-		return nil, backup.ErrUnavailable
+		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	export := &backup.Export{Request: request, Repository: files, PartBytes: int(d.config.MemoryBytes / 8)}
 	export.Prepare(ctx, snapshot.GetState())
-	if err := export.Read(snapshot.GetView(), snapshot.GetState()); errors.Is(err, storage.ErrCorrupt) {
-		d.config.Logger.Warn("a replica is damaged", "range", listed.Id, "error", err)
-		return nil, backup.ErrUnavailable
+	err = export.Read(snapshot.GetView(), snapshot.GetState())
+	if damage, isDamage := errors.AsType[*storage.SpanError](err); isDamage {
+		return d.exportBeforeDamage(ctx, request, listed, damage)
 	} else if err != nil {
 		return nil, err
 	}
 	part, err := export.Write(ctx)
 	return &zephyrv1.ExportPartResponse{ClusterId: d.config.ClusterID, Part: part}, err
+}
+
+// exportBeforeDamage ends the part where a damaged file starts, or else gives up only that file's keys.
+func (d *Disk) exportBeforeDamage(
+	ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus, damage *storage.SpanError,
+) (*zephyrv1.ExportPartResponse, error) {
+	start, end := damage.Span.Start, damage.Span.End
+	if keys.IsGarbage(start) {
+		start, end = keys.DecodeGarbageSpan(start, end)
+	}
+	start, end = backup.EncodeBound(start), backup.EncodeBound(end)
+	switch requested := (storage.Span{Start: request.StartBound, End: request.EndBound}); {
+	case !requested.Overlaps(storage.Span{Start: start, End: end}):
+		return nil, damage
+	case bytes.Compare(start, request.StartBound) > 0:
+		request = proto.CloneOf(request)
+		request.EndBound = start
+		return d.ExportPart(ctx, request, listed)
+	}
+	d.config.Logger.Warn("skipping the keys of a damaged file", "error", damage)
+	return nil, backup.UnavailableError{EndBound: end}
 }
 
 // isOlder compares two states of the same keys. Within a range it does so like Raft compares two logs.
