@@ -37,6 +37,15 @@ func Parse(text string) ([]int, error) {
 	return slices.Compact(cpus), nil
 }
 
+// GetOnline returns all CPUs of the machine.
+func GetOnline() ([]int, error) {
+	text, err := os.ReadFile("/sys/devices/system/cpu/online")
+	if err != nil {
+		return nil, err
+	}
+	return Parse(strings.TrimSpace(string(text)))
+}
+
 // GetAllowed returns the CPUs that the calling thread may use, in ascending order.
 func GetAllowed() (cpus []int, err error) {
 	var allowed unix.CPUSet

@@ -15,6 +15,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/cgroup"
+	"github.com/zephyrline/zephyr/internal/base/cpuset"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
@@ -83,7 +84,7 @@ type WitnessConfig struct {
 
 // CacheConfig holds the settings of a cache.
 type CacheConfig struct {
-	// ThreadCount is the number of event loops. It defaults to the number of usable CPUs.
+	// ThreadCount is the number of event loops.
 	ThreadCount int
 	// MaxEntries is 0 for no limit besides memory, and negative to turn caching off.
 	MaxEntries int64
@@ -155,9 +156,19 @@ func (c *Config) validateAddress(flag, address string) error {
 	return nil
 }
 
+// getDefaultThreadCount leaves half of the machine to the kernel, which needs as much CPU for a cache's
+// packets as the cache does. Further loops would only divide the batches to stores and witnesses.
+func getDefaultThreadCount() int {
+	threadCount := min(usableCPUCount, maxThreadCount)
+	if online, err := cpuset.GetOnline(); err == nil {
+		return min(threadCount, (len(online)+1)/2)
+	}
+	return threadCount
+}
+
 func (c *Config) applyDefaults() (err error) {
 	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
-	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, min(usableCPUCount, maxThreadCount))
+	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, getDefaultThreadCount())
 	if c.Machine == "" {
 		if c.Machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("read the host name for --machine: %w", err)
