@@ -36,8 +36,8 @@ type Config struct {
 	// Role selects the certificate in CertificateDirectory. The default is "client".
 	Role string
 	// MaxBatchDelay is the longest that a request waits for concurrent ones to share a network
-	// write with. The default is 8 ms, which only an overloaded cache reaches: the wait is an eighth
-	// of the latency of reads. A sequential caller never waits. A negative value disables the wait.
+	// write with. The default is 12 ms, which only a busy cache reaches: the wait grows
+	// with the latency of reads. A sequential caller never waits. A negative value disables the wait.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished calls at which new ones fail with
 	// ErrResourceExhausted. The default is 65,536.

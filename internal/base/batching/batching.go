@@ -28,14 +28,22 @@ const (
 	// FollowerApplyDelay lets a follower that nobody waits for apply several entries at once, which
 	// share a job, a sort and the record of the applied position.
 	FollowerApplyDelay = 20 * time.Millisecond
-	// LatencyPerClientDelay divides the mean latency of a client's calls to give the delay of one, at least MinClientDelay.
-	// So a saturated cache gets large batches, which are cheaper to serve and to refuse.
-	LatencyPerClientDelay = 8
-	MinClientDelay        = 250 * time.Microsecond
+	// LatencyPerClientTick divides the mean latency of a client's calls to give the interval of its loop.
+	LatencyPerClientTick = 8
+	MinClientDelay       = 250 * time.Microsecond
+	// FullClientLatency is the latency at which a client's delay equals it. See GetClientDelay.
+	FullClientLatency = 16 * time.Millisecond
 
 	// rateTimeConstant is how long the mean arrival rate remembers an arrival.
 	rateTimeConstant = 100 * time.Millisecond
 )
+
+// GetClientDelay returns how long a call may wait for others to the same cache. It grows with the square
+// of the cache's mean latency: a fast cache loses little of it, and one whose packets queue gets far
+// fewer, which shortens that queue by more than the delay. journal/fleet-hops.md has the measurements.
+func GetClientDelay(meanLatency time.Duration) time.Duration {
+	return max(meanLatency*meanLatency/FullClientLatency, MinClientDelay)
+}
 
 // pacer derives the interval of a stage from a moving average of its arrival rate.
 type pacer struct {

@@ -13,7 +13,7 @@ const (
 	maxBatchSize = 16
 	// A connection is busy while the mean gap between its requests is below busyGapFactor times
 	// the delay, so that a held request has a fair chance of being joined by another.
-	busyGapFactor = 2
+	busyGapFactor = 3
 	// smoothing is the number of gaps or latencies that a mean averages over.
 	smoothing = 16
 	// concurrencyWindow is how long a peak of outstanding operations is remembered, at least.
@@ -45,7 +45,8 @@ type batch struct {
 	timer        *event.Trigger
 	meanLatency  time.Duration
 	lastSubmitAt time.Duration
-	meanGap      time.Duration
+	// meanGap is in units of the busy gap at each arrival, so a rising delay does not make a connection busy by itself.
+	meanGap float64
 }
 
 // submit sends o to cache, now or within maxDelay. outstandingCount includes o.
@@ -54,7 +55,7 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 		cache.sendAttempt(o)
 		return
 	}
-	delay := min(max(cache.batch.meanLatency/batching.LatencyPerClientDelay, batching.MinClientDelay), b.maxDelay)
+	delay := min(batching.GetClientDelay(cache.batch.meanLatency), b.maxDelay)
 	isBusy := b.recordArrival(&cache.batch, delay)
 	switch {
 	case b.recordConcurrency(outstandingCount):
@@ -71,7 +72,7 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 // recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
 func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
 	if state := &cache.batch; o.message.GetGet() != nil {
-		latency := min(b.loop.Now()-o.sentAt, batching.LatencyPerClientDelay*b.maxDelay)
+		latency := min(b.loop.Now()-o.sentAt, batching.FullClientLatency+b.maxDelay)
 		state.meanLatency += (latency - state.meanLatency) / smoothing
 	}
 }
@@ -79,12 +80,12 @@ func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
 func (b *batcher) recordArrival(state *batch, delay time.Duration) (isBusy bool) {
 	now, busyGap := b.loop.Now(), busyGapFactor*delay
 	if state.lastSubmitAt == 0 {
-		state.meanGap = 2 * busyGap
+		state.meanGap = 2
 	}
 	// The cap lets the mean recover quickly from an idle period.
-	state.meanGap += (min(now-state.lastSubmitAt, 4*busyGap) - state.meanGap) / smoothing
+	state.meanGap += (min(float64(now-state.lastSubmitAt)/float64(busyGap), 4) - state.meanGap) / smoothing
 	state.lastSubmitAt = now
-	return state.meanGap < busyGap
+	return state.meanGap < 1
 }
 
 func (b *batcher) recordConcurrency(outstandingCount int) (isAtPeak bool) {

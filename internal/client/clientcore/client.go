@@ -16,7 +16,7 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultMaxBatchDelay  = 8 * time.Millisecond
+	DefaultMaxBatchDelay  = 12 * time.Millisecond
 	DefaultMaxOutstanding = 1 << 16
 	DefaultMaxDirectCells = 128
 )

@@ -12,8 +12,8 @@ const MaxSendInterval = 250 * time.Millisecond
 const (
 	// A connection is congested while its gets take congestedQueueDelay longer than the fastest did.
 	congestedQueueDelay = 20 * time.Millisecond
-	// Its writes are then sendIntervalFactor times that excess apart, and at most MaxSendInterval.
-	sendIntervalFactor = 2
+	// Its writes are then sendIntervalFactor times the further delay apart, and at most MaxSendInterval.
+	sendIntervalFactor = 3
 	// congestionSmoothing is small, because a client of a large fleet sends a cache a few gets per second.
 	congestionSmoothing = 4
 	// The lowest latency rises by 1/baselineDriftDivisor of the elapsed time, so that it follows a
@@ -50,8 +50,5 @@ func (e *CongestionEstimator) RecordReply(reply *wire.Message, sentAt, now time.
 
 // GetSendInterval returns how long after a write the next attempts wait for its replies, or 0.
 func (e *CongestionEstimator) GetSendInterval() time.Duration {
-	if e.meanQueueDelay < congestedQueueDelay {
-		return 0
-	}
-	return min(sendIntervalFactor*e.meanQueueDelay, MaxSendInterval)
+	return min(sendIntervalFactor*max(0, e.meanQueueDelay-congestedQueueDelay), MaxSendInterval)
 }

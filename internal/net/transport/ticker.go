@@ -35,12 +35,12 @@ func (l *Loop) EndCall(startedAt time.Duration) { l.ticker.recordEnd(l.now - sta
 func (t *ticker) recordEnd(latency time.Duration) {
 	t.callCount--
 	// The cap lets the mean fall quickly after an outage.
-	t.meanLatency += (min(latency, 8*batching.LatencyPerClientDelay*maxTickInterval) - t.meanLatency) / latencySmoothing
+	t.meanLatency += (min(latency, 8*batching.LatencyPerClientTick*maxTickInterval) - t.meanLatency) / latencySmoothing
 }
 
 // getInterval returns 0 if the loop should wake for each event.
 func (t *ticker) getInterval() time.Duration {
-	interval := min(t.meanLatency/batching.LatencyPerClientDelay, maxTickInterval)
+	interval := min(t.meanLatency/batching.LatencyPerClientTick, maxTickInterval)
 	// By Little's law, calls arrive at callCount per meanLatency.
 	if interval < batching.MinClientDelay || time.Duration(t.callCount)*interval < minCallsPerTick*t.meanLatency {
 		return 0
