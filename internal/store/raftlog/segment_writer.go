@@ -4,22 +4,25 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
 )
 
 const (
-	blockBytes = 4096
+	blockBytes = blockio.BlockBytes
 	// maxPreallocationBytes bounds the zeros that one write adds to the end of a file.
 	maxPreallocationBytes = 512 << 10
 )
 
 // segmentWriter appends frames to a segment.
 //
-// It writes whole blocks, so that the kernel never reads a block of a recycled file to complete
-// it. It extends the file with zeros ahead of the frames, so that most calls of fdatasync
+// It writes whole blocks directly, because only a boot reads them, and the kernel's cache costs CPU.
+// It extends the file with zeros ahead of the frames, so that most calls of fdatasync
 // overwrite allocated blocks and need no file system journal commit.
 type segmentWriter struct {
 	id        segmentID
 	file      vfs.File
+	output    blockio.Overwriter
 	fileBytes int64
 	// buffer holds the written part of the last block, which starts at bufferOffset.
 	buffer       []byte
@@ -71,7 +74,7 @@ func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
 		end += min(roundUpToBlock(w.fileBytes/4), maxPreallocationBytes)
 	}
 	w.buffer = append(w.buffer, make([]byte, int(end-w.bufferOffset)-frameBytes)...)
-	if _, err := w.file.WriteAt(w.buffer, w.bufferOffset); err != nil {
+	if err := w.output.WriteAt(w.file, w.buffer, w.bufferOffset); err != nil {
 		w.buffer = w.buffer[:retainedBytes]
 		return err
 	}
