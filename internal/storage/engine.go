@@ -58,6 +58,8 @@ type Engine interface {
 	// TryGet is like Get, but never waits, so an event loop may call it. It overlaps the CPU cache
 	// misses of the lookups, and leaves those that need the disk, or that fail, to Get.
 	TryGet(lookups []Lookup, buffer []byte) []byte
+	// NewReadQueue fails if the kernel refuses its resources. The queue is closed before the engine.
+	NewReadQueue() (ReadQueue, error)
 	// NewView returns the content of spans, with every batch whose Commit has returned, and all or
 	// nothing of any other. It is cheap enough for each page of a listing.
 	NewView(spans ...Span) (View, error)
@@ -103,6 +105,19 @@ type Lookup struct {
 	// Value is valid once IsDone is set, and belongs to the caller. It is nil for a missing key.
 	Value  []byte
 	IsDone bool
+}
+
+// ReadQueue performs lookups that need the disk for an event loop, so only Close waits. It belongs to one
+// goroutine at a time.
+type ReadQueue interface {
+	// StartGet is like Engine.Get, but passes the buffer to done, either before it returns or from Poll. It
+	// leaves lookups that would wait all the same, or that fail, to Get.
+	StartGet(lookups []Lookup, buffer []byte, done func(buffer []byte))
+	// GetDescriptor returns one that has an edge-triggered read event whenever Poll has new work.
+	GetDescriptor() int
+	Poll()
+	// Close waits for the reads in flight, and calls their functions.
+	Close()
 }
 
 // Status is what the owner of an engine schedules its own work by.

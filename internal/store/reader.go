@@ -11,7 +11,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/listing"
-	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // The unit of read cost is one point lookup.
@@ -64,6 +63,7 @@ type reader struct {
 	limiter      *admission.FairLimiter
 	trigger      *event.Trigger
 	scans        *scanGate
+	diskQueue    *loopReadQueue
 	pageCache    *listing.PageCache
 	scanCosts    scanCostTable
 	queue        []*read
@@ -84,6 +84,10 @@ func newReader(shared *resources, confirmer *confirmer, applier *applier, load *
 	})
 	reader.pageCache = listing.NewPageCache(getPageCacheBytes(shared.config.MemoryBytes))
 	reader.scans = newScanGate(shared.loop, shared.config.MemoryBytes, reader.trigger.Schedule)
+	var err error
+	if reader.diskQueue, err = newLoopReadQueue(shared.loop, shared.engine); err != nil {
+		shared.logger.Warn("workers read the disk for all lookups, which is slower", "error", err)
+	}
 	return reader
 }
 
@@ -199,7 +203,7 @@ func (r *reader) runLoopReads() {
 	}
 	r.loopBatch.readCached(r.engine)
 	for _, item := range r.loopBatch.reads {
-		if slices.ContainsFunc(item.memory.lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone }) {
+		if hasPendingLookup(item.memory.lookups) {
 			item.copyValues()
 			r.admit(item)
 			continue
@@ -207,7 +211,7 @@ func (r *reader) runLoopReads() {
 		for _, key := range item.request.Keys {
 			r.load.recordRead(item.replica.leader, key, 1)
 		}
-		r.finish(item, nil)
+		r.finish(item)
 		item.recycle()
 	}
 }
@@ -272,7 +276,11 @@ func (r *reader) startJobs() {
 			}
 			return isTaken
 		})
-		r.startJob(job)
+		if r.jobCount++; isScan || r.diskQueue == nil || job.hasExpiredItem(r.loop.Now()) {
+			r.startOnWorker(job)
+		} else {
+			r.startOnLoop(job)
+		}
 	}
 }
 
@@ -281,8 +289,26 @@ func (r *reader) canStart(item *read) bool {
 	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.loop.Now()
 }
 
-func (r *reader) startJob(job *readJob) {
-	r.jobCount++
+// startOnLoop leaves the lookups that the disk queue does not complete to a worker.
+func (r *reader) startOnLoop(job *readJob) {
+	for _, item := range job.items {
+		job.addRead(item)
+	}
+	r.diskQueue.StartGet(job.lookups, job.values, func(values []byte) {
+		if r.workers.IsHalted() {
+			return
+		}
+		job.values = values
+		if job.returnLookups(); hasPendingLookup(job.lookups) {
+			job.reads, job.lookups = job.reads[:0], job.lookups[:0]
+			r.startOnWorker(job)
+		} else {
+			r.finishJob(job)
+		}
+	})
+}
+
+func (r *reader) startOnWorker(job *readJob) {
 	now := r.loop.Now()
 	for _, item := range job.items {
 		if scan := item.request.Scan; scan != nil {
@@ -293,24 +319,26 @@ func (r *reader) startJob(job *readJob) {
 	r.workers.Run(func() error {
 		job.run(r.machine, r.engine, r.pageCache, now)
 		return nil
-	}, func(err error) {
-		r.jobCount--
-		for _, item := range job.items {
-			item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
-			if r.finish(item, err); item.request.Scan != nil {
-				r.scans.release()
-			}
-			item.recycle()
-		}
-		job.recycle()
-		if len(r.queue) > 0 {
-			r.trigger.Schedule()
-		}
-	})
+	}, func(error) { r.finishJob(job) })
 }
 
-func (r *reader) finish(item *read, jobErr error) {
-	switch err := errors.Join(item.err, jobErr); {
+func (r *reader) finishJob(job *readJob) {
+	r.jobCount--
+	for _, item := range job.items {
+		item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
+		if r.finish(item); item.request.Scan != nil {
+			r.scans.release()
+		}
+		item.recycle()
+	}
+	job.recycle()
+	if len(r.queue) > 0 {
+		r.trigger.Schedule()
+	}
+}
+
+func (r *reader) finish(item *read) {
+	switch err := item.err; {
 	case item.replica.IsStopped() || item.replica.GetSummary().WitnessEpoch != item.request.WitnessEpoch:
 		// Keys leave a store only after their replica has stopped or split, so if neither has
 		// happened by now, they were all there during the read.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,6 +40,10 @@ func (j *readJob) run(machine *apply.StateMachine, engine storage.Engine, pageCa
 	}
 }
 
+func (j *readJob) hasExpiredItem(now time.Duration) bool {
+	return slices.ContainsFunc(j.items, func(item *read) bool { return item.call.Deadline <= now })
+}
+
 func (j *readJob) recycle() {
 	clear(j.items)
 	j.items = j.items[:0]
@@ -52,6 +57,10 @@ type lookupBatch struct {
 	reads   []*read
 	lookups []storage.Lookup
 	values  []byte
+}
+
+func hasPendingLookup(lookups []storage.Lookup) bool {
+	return slices.ContainsFunc(lookups, func(lookup storage.Lookup) bool { return !lookup.IsDone })
 }
 
 func (b *lookupBatch) addRead(item *read) {

@@ -39,8 +39,10 @@ func (s *Store) Close(done func()) {
 		s.sender.Close()
 		s.receiver.Close()
 		s.uploads.Close()
+		closeDiskQueue := s.reader.diskQueue.detach()
 		var err error
 		s.loop.Go(func() {
+			closeDiskQueue()
 			if isClean {
 				err = s.engine.Flush(storage.Urgent) // only shortens the replay at the next start
 			}

@@ -66,6 +66,12 @@ type Loop interface {
 	Dial(address string, nodeID uint32, handler Handler) Conn
 }
 
+// DescriptorWatcher is a Loop outside a simulation.
+type DescriptorWatcher interface {
+	// WatchDescriptor runs callback after each edge-triggered read event of descriptor, until stop is called.
+	WatchDescriptor(descriptor int, callback func()) (stop func(), err error)
+}
+
 // Conn delivers messages in order until it closes, except that a message with MayBeLost may be lost,
 // overtake others or be overtaken. It belongs to one loop.
 type Conn interface {

@@ -94,6 +94,8 @@ type Loop struct {
 	activity  activity
 	ticker    ticker
 	conns     *connSet
+	// watchCallbacks has those of WatchDescriptor, by descriptor.
+	watchCallbacks map[int32]func()
 	// The socket events of the current iteration.
 	outboundEvents, inboundEvents []unix.EpollEvent
 	lastEventAt                   time.Duration
@@ -223,7 +225,7 @@ func (l *Loop) runIteration() bool {
 		callback()
 	}
 	for _, socketEvent := range l.outboundEvents {
-		l.conns.handleEvent(socketEvent)
+		l.handleOutboundEvent(socketEvent)
 	}
 	l.conns.handleInboundEvents(l.inboundEvents)
 	l.timers.runExpired(l.now)

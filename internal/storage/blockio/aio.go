@@ -13,15 +13,18 @@ const (
 	queueDepth = 128
 	// maxContextCount bounds the batches in flight, and the process's share of fs.aio-max-nr.
 	maxContextCount = 32
+	// flagSignalEventFD is IOCB_FLAG_RESFD.
+	flagSignalEventFD = 1
 )
 
 // controlBlock is struct iocb of linux/aio_abi.h. Its zero opcode is IOCB_CMD_PREAD.
 type controlBlock struct {
 	tag                     uint64
-	_                       [12]byte
+	_, readFlags, _         uint32
 	descriptor              uint32
 	address, length, offset uint64
-	_                       [16]byte
+	_                       uint64
+	flags, eventFD          uint32
 }
 
 // completion is struct io_event of linux/aio_abi.h.
@@ -30,7 +33,7 @@ type completion struct {
 	result, _ int64
 }
 
-// aioContext is a queue of Linux AIO, which one batch uses at a time.
+// aioContext is a queue of Linux AIO, which one batch or ReadQueue uses at a time.
 type aioContext struct {
 	id          uintptr
 	blocks      [queueDepth]controlBlock
@@ -40,7 +43,7 @@ type aioContext struct {
 
 // contextPool belongs to the process, because the kernel takes tens of milliseconds to destroy a context.
 var contextPool = struct {
-	// permits has an element for each context in use.
+	// permits has an element for each batch that has a context.
 	permits chan struct{}
 	mutex   sync.Mutex
 	idle    []*aioContext
@@ -49,7 +52,6 @@ var contextPool = struct {
 // acquireContext returns nil if the kernel refuses another context.
 func acquireContext() *aioContext {
 	pool := &contextPool
-	pool.permits <- struct{}{}
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	if last := len(pool.idle) - 1; last >= 0 {
@@ -59,7 +61,6 @@ func acquireContext() *aioContext {
 	}
 	var id uintptr
 	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, queueDepth, uintptr(unsafe.Pointer(&id)), 0); errno != 0 {
-		<-pool.permits
 		return nil
 	}
 	return &aioContext{id: id}
@@ -70,42 +71,59 @@ func (c *aioContext) release() {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	pool.idle = append(pool.idle, c)
-	<-pool.permits
 }
 
 // readAsynchronously sets isComplete for those of at most queueDepth reads that succeed. No read is
 // in flight when it returns.
 func readAsynchronously(reads []*Read) {
+	contextPool.permits <- struct{}{}
+	defer func() { <-contextPool.permits }()
 	c := acquireContext()
 	if c == nil {
 		return
 	}
 	defer c.release()
 	for index, read := range reads {
-		// Aligned memory is on the heap or outside Go's, so its address is stable.
-		c.blocks[index] = controlBlock{
-			tag: uint64(index), descriptor: uint32(read.File.descriptor), offset: uint64(read.Offset),
-			address: uint64(uintptr(unsafe.Pointer(&read.Data[0]))), length: uint64(len(read.Data)),
-		}
-		c.pointers[index] = &c.blocks[index]
+		c.prepareRead(index, uint64(index), read)
 	}
-	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, uintptr(len(reads)), uintptr(unsafe.Pointer(&c.pointers)))
-	if errno != 0 {
-		return
-	}
-	for pendingCount := submittedCount; pendingCount > 0; {
-		count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, c.id, pendingCount, pendingCount, uintptr(unsafe.Pointer(&c.completions)), 0, 0)
-		if errno == unix.EINTR {
-			continue
-		}
-		if errno != 0 {
-			// The kernel may still write to the buffers, so they must not return to the caller.
-			panic(fmt.Sprintf("blockio: io_getevents with %d reads in flight: %v", pendingCount, errno))
-		}
-		for _, event := range c.completions[:count] {
+	for pendingCount := c.submitReads(len(reads)); pendingCount > 0; {
+		for _, event := range c.takeCompletions(pendingCount) {
 			read := reads[event.tag]
 			read.isComplete = event.result == int64(len(read.Data))
+			pendingCount--
 		}
-		pendingCount -= count
 	}
+}
+
+// prepareRead sets the block with index for the next submitReads.
+func (c *aioContext) prepareRead(index int, tag uint64, read *Read) *controlBlock {
+	// Aligned memory is on the heap or outside Go's, so its address is stable.
+	c.blocks[index] = controlBlock{
+		tag: tag, descriptor: uint32(read.File.descriptor), offset: uint64(read.Offset),
+		address: uint64(uintptr(unsafe.Pointer(&read.Data[0]))), length: uint64(len(read.Data)),
+	}
+	c.pointers[index] = &c.blocks[index]
+	return c.pointers[index]
+}
+
+// submitReads returns how many of the first count blocks the kernel has accepted.
+func (c *aioContext) submitReads(count int) int {
+	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, uintptr(count), uintptr(unsafe.Pointer(&c.pointers)))
+	if errno != 0 {
+		return 0
+	}
+	return int(submittedCount)
+}
+
+// takeCompletions waits for minCount, or for a signal. The result is valid until the next call.
+func (c *aioContext) takeCompletions(minCount int) []completion {
+	count, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, c.id, uintptr(minCount), queueDepth, uintptr(unsafe.Pointer(&c.completions)), 0, 0)
+	if errno == unix.EINTR {
+		return nil
+	}
+	if errno != 0 {
+		// The kernel may still write to the buffers, so they must not return to the caller.
+		panic(fmt.Sprintf("blockio: io_getevents for %d reads: %v", minCount, errno))
+	}
+	return c.completions[:count]
 }

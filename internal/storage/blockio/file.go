@@ -87,6 +87,18 @@ func (d *Disk) acquireFile(file *File) error {
 	return nil
 }
 
+// tryAcquireDescriptor is like acquireFile, for a file that has a descriptor already.
+func (d *Disk) tryAcquireDescriptor(file *File) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if file.handle == nil || file.descriptor == vfs.InvalidFd {
+		return false
+	}
+	file.userCount++
+	d.openFiles.MoveToFront(file.element)
+	return true
+}
+
 func (d *Disk) releaseFiles(reads []*Read) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -49,7 +49,11 @@ func mustOpenLarge(t *testing.T, fs vfs.FS) *testEngine {
 }
 
 func mustOpenWithLimits(t *testing.T, fs vfs.FS, l limits) *testEngine {
-	engine, err := openEngine(newTestOptions(fs), l)
+	return mustOpenWithOptions(t, newTestOptions(fs), l)
+}
+
+func mustOpenWithOptions(t *testing.T, options storage.Options, l limits) *testEngine {
+	engine, err := openEngine(options, l)
 	require.NoError(t, err)
 	e := &testEngine{Engine: engine, t: t, random: rand.NewChaCha8([32]byte{})}
 	t.Cleanup(e.mustClose)

@@ -10,6 +10,7 @@ import (
 
 // readBatch is the scratch memory of one call.
 type readBatch struct {
+	version *version
 	// pending has the lookups that no memtable answers, and fileLookups their searches in files.
 	pending     []*storage.Lookup
 	fileLookups []table.Lookup
@@ -21,35 +22,41 @@ var readBatchPool = sync.Pool{New: func() any { return new(readBatch) }}
 
 // Get implements storage.Engine.
 func (e *Engine) Get(lookups []storage.Lookup, buffer []byte) ([]byte, error) {
-	return e.lookUpKeys(lookups, buffer, true)
+	b, buffer := e.startReadBatch(lookups, buffer)
+	defer e.finishReadBatch(b)
+	buffer = e.files.Get(b.fileLookups, buffer)
+	for index := range b.fileLookups {
+		if result := &b.fileLookups[index]; result.Err != nil {
+			return buffer, e.convertLookupError(b.version.tree, result)
+		}
+	}
+	return buffer, nil
 }
 
 // TryGet implements storage.Engine.
 func (e *Engine) TryGet(lookups []storage.Lookup, buffer []byte) []byte {
-	buffer, _ = e.lookUpKeys(lookups, buffer, false) // Get reports the error.
-	return buffer
+	b, buffer := e.startReadBatch(lookups, buffer)
+	defer e.finishReadBatch(b)
+	return e.files.TryGet(b.fileLookups, buffer)
 }
 
-func (e *Engine) lookUpKeys(lookups []storage.Lookup, buffer []byte, mayWait bool) (_ []byte, err error) {
-	v, b := e.versions.pin(), readBatchPool.Get().(*readBatch)
-	defer e.versions.unpin(v)
-	defer b.release()
-	if buffer == nil {
+// startReadBatch completes the lookups that a memtable answers, and pins the files of the others until finishReadBatch.
+func (e *Engine) startReadBatch(lookups []storage.Lookup, buffer []byte) (*readBatch, []byte) {
+	b := readBatchPool.Get().(*readBatch)
+	if b.version = e.versions.pin(); buffer == nil {
 		buffer = []byte{} // An empty value is not nil.
 	}
-	buffer = b.searchMemTables(v.memTables, lookups, buffer)
-	if b.selectFiles(v.tree); mayWait {
-		buffer = e.files.Get(b.fileLookups, buffer)
-	} else {
-		buffer = e.files.TryGet(b.fileLookups, buffer)
-	}
+	buffer = b.searchMemTables(b.version.memTables, lookups, buffer)
+	b.selectFiles(b.version.tree)
+	return b, buffer
+}
+
+func (e *Engine) finishReadBatch(b *readBatch) {
 	for index, lookup := range b.pending {
-		result := &b.fileLookups[index]
-		if lookup.Value, lookup.IsDone = result.Value, result.IsDone; result.Err != nil && err == nil && mayWait {
-			err = e.convertLookupError(v.tree, result)
-		}
+		lookup.Value, lookup.IsDone = b.fileLookups[index].Value, b.fileLookups[index].IsDone
 	}
-	return buffer, err
+	e.versions.unpin(b.version)
+	b.release()
 }
 
 func (b *readBatch) searchMemTables(tables []*memTable, lookups []storage.Lookup, buffer []byte) []byte {
@@ -96,6 +103,7 @@ func (b *readBatch) selectFiles(t tree) {
 }
 
 func (b *readBatch) release() {
+	b.version = nil
 	clear(b.pending)
 	clear(b.fileLookups)
 	clear(b.keys)

@@ -56,3 +56,15 @@ func TestPreloadOfASmallCacheHasAllIndexesAndDisplacesNothing(t *testing.T) {
 		require.LessOrEqual(t, countReads(index), int64(1))
 	}
 }
+
+func TestLentMemoryLeavesTheCacheAndReturns(t *testing.T) {
+	e := mustOpenWithLimits(t, createCompactedFiles(t), computeLimits(storage.Options{MemoryBytes: 2 << 20, MemTableBytes: 64 << 10}))
+	measureCache := func(lentBytes int64) int64 {
+		e.SetLentMemory(lentBytes)
+		e.preloader.preloadTree()
+		return e.files.GetStatistics().ResidentBytes
+	}
+	fullBytes := measureCache(0)
+	require.Equal(t, fullBytes-1<<20, measureCache(1<<20))
+	require.Equal(t, fullBytes, measureCache(0))
+}

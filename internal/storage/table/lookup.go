@@ -80,39 +80,58 @@ type lookupBatch struct {
 	reader  page.Reader
 	cursors [readBatchSize]cursor
 	active  [readBatchSize]*cursor
+	// usedCount is the number of cursors that refer to lookups.
+	usedCount int
 	// blocked has the cursors that need the disk.
 	blocked []*cursor
 	reads   []blockio.Read
 	buffers []*blockio.Buffer
+	// readers has a cursor for each of reads, and readIndexes the read for each of blocked.
+	readers     []*cursor
+	readIndexes []int
 }
 
 var batchPool = sync.Pool{New: func() any { return &lookupBatch{} }}
 
 func (s *Store) runLookups(lookups []Lookup, buffer []byte, mayWait bool) []byte {
-	b := batchPool.Get().(*lookupBatch)
-	b.store, b.values = s, buffer
+	b := s.acquireBatch(buffer)
 	b.runLookups(lookups, mayWait)
-	buffer, b.store, b.values = b.values, nil, nil
-	batchPool.Put(b)
-	return buffer
+	return b.release()
 }
 
 func (b *lookupBatch) runLookups(lookups []Lookup, mayWait bool) {
 	for chunk := range slices.Chunk(lookups, readBatchSize) {
-		active := b.active[:0]
-		for index := range chunk {
-			if lookup := &chunk[index]; !lookup.IsDone && lookup.Err == nil {
-				b.cursors[index] = cursor{Lookup: lookup}
-				b.cursors[index].startFile()
-				active = append(active, &b.cursors[index])
-			}
+		for b.startLookups(chunk); mayWait && len(b.blocked) > 0; b.finishReads() {
+			b.store.disk.ReadBatch(b.prepareReads())
 		}
-		for b.runFromCache(active); mayWait && len(b.blocked) > 0; b.runFromCache(active) {
-			b.stepFromDisk()
-			active = append(active[:0], b.blocked...)
-		}
-		clear(b.cursors[:len(chunk)])
 	}
+}
+
+func (s *Store) acquireBatch(values []byte) *lookupBatch {
+	b := batchPool.Get().(*lookupBatch)
+	b.store, b.values = s, values
+	return b
+}
+
+func (b *lookupBatch) release() (values []byte) {
+	clear(b.cursors[:b.usedCount])
+	values, b.store, b.values, b.usedCount = b.values, nil, nil, 0
+	batchPool.Put(b)
+	return values
+}
+
+// startLookups takes at most readBatchSize lookups as far as the cache allows.
+func (b *lookupBatch) startLookups(lookups []Lookup) {
+	active := b.active[:0]
+	b.usedCount = max(b.usedCount, len(lookups))
+	for index := range lookups {
+		if lookup := &lookups[index]; !lookup.IsDone && lookup.Err == nil {
+			b.cursors[index] = cursor{Lookup: lookup}
+			b.cursors[index].startFile()
+			active = append(active, &b.cursors[index])
+		}
+	}
+	b.runFromCache(active)
 }
 
 // runFromCache advances each cursor until it ends or is in blocked. It overwrites cursors.
@@ -180,29 +199,32 @@ func (b *lookupBatch) stepFromCache(c *cursor) bool {
 	return isCached
 }
 
-// stepFromDisk reads the frame of each blocked cursor, once for all that need it.
-func (b *lookupBatch) stepFromDisk() {
-	var readIndexes [readBatchSize]int
-	var readers [readBatchSize]*cursor
-	for position, c := range b.blocked {
-		index := slices.IndexFunc(readers[:len(b.reads)], func(other *cursor) bool { return other.needed == c.needed && other.file == c.file })
+// prepareReads returns a read for the frame of each blocked cursor, once for all that need it.
+func (b *lookupBatch) prepareReads() []blockio.Read {
+	b.readers, b.readIndexes = b.readers[:0], b.readIndexes[:0]
+	for _, c := range b.blocked {
+		index := slices.IndexFunc(b.readers, func(other *cursor) bool { return other.needed == c.needed && other.file == c.file })
 		if index < 0 {
 			buffer := blockio.AcquireBuffer(int(c.needed.count))
-			index, readers[len(b.reads)] = len(b.reads), c
+			index, b.readers = len(b.readers), append(b.readers, c)
 			b.reads, b.buffers = append(b.reads, c.file.newRead(c.needed.start, buffer.Bytes)), append(b.buffers, buffer)
 		}
-		readIndexes[position] = index
+		b.readIndexes = append(b.readIndexes, index)
 	}
-	b.store.disk.ReadBatch(b.reads)
-	for index := range b.reads {
-		if read, c := &b.reads[index], readers[index]; read.Err != nil {
+	return b.reads
+}
+
+// finishReads advances each blocked cursor from the result of its read, until it ends or is blocked again.
+func (b *lookupBatch) finishReads() {
+	for index, c := range b.readers {
+		if read := &b.reads[index]; read.Err != nil {
 			read.Err = c.file.wrapError(c.needed.start, read.Err)
 		} else {
 			read.Err = c.file.admitFrame(c.needed.start, read.Data)
 		}
 	}
 	for position, c := range b.blocked {
-		if read := &b.reads[readIndexes[position]]; read.Err != nil {
+		if read := &b.reads[b.readIndexes[position]]; read.Err != nil {
 			c.Err, c.stage = read.Err, stageEnd
 		} else {
 			c.prepareStep(read.Data)
@@ -215,6 +237,7 @@ func (b *lookupBatch) stepFromDisk() {
 	clear(b.reads)
 	clear(b.buffers)
 	b.reads, b.buffers = b.reads[:0], b.buffers[:0]
+	b.runFromCache(append(b.active[:0], b.blocked...))
 }
 
 // prepareStep reads the start of the needed frame, and prefetches the part that step will read.

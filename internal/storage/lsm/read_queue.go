@@ -1,0 +1,29 @@
+package lsm
+
+import (
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+)
+
+// readQueue implements storage.ReadQueue.
+type readQueue struct {
+	*table.ReadQueue
+	engine *Engine
+}
+
+// NewReadQueue implements storage.Engine.
+func (e *Engine) NewReadQueue() (storage.ReadQueue, error) {
+	queue, err := e.files.NewReadQueue()
+	if err != nil {
+		return nil, err
+	}
+	return readQueue{queue, e}, nil
+}
+
+func (q readQueue) StartGet(lookups []storage.Lookup, buffer []byte, done func(buffer []byte)) {
+	b, buffer := q.engine.startReadBatch(lookups, buffer)
+	q.ReadQueue.StartGet(b.fileLookups, buffer, func(buffer []byte) {
+		q.engine.finishReadBatch(b)
+		done(buffer)
+	})
+}
