@@ -26,9 +26,9 @@ var layers = [][]string{
 	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil/simloop"},
 	{"internal/storage/lsm", "internal/storage/storagetest"},
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
-	{"internal/storage/page", "internal/storage/blockio"},
+	{"internal/storage/page"},
 	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
-	{"internal/store/raft"},
+	{"internal/store/raft", "internal/storage/blockio"},
 	{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",
 		"internal/net/budget", "internal/net/certs", "internal/net/h1server", "internal/net/h2server", "internal/base/cgroup", "internal/base/cpuset", "internal/base/goheap", "internal/base/offheap",
