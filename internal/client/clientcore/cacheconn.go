@@ -136,7 +136,8 @@ func (c *cacheConn) callPeer(o *Operation) {
 		return
 	}
 	// A page fits no datagram, and a long attempt would notice a loss late.
-	c.startAttempt(o, o.message.GetList() == nil && !o.hasLongAttempts && c.peer.TryDatagrams())
+	_, isPage := o.receiver.(listReceiver)
+	c.startAttempt(o, !isPage && !o.hasLongAttempts && c.peer.TryDatagrams())
 }
 
 func (c *cacheConn) startAttempt(o *Operation, mayBeLost bool) *attempt {
