@@ -59,7 +59,8 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Datagrams on the client edge](datagrams.md)
 - [The cost of gRPC and HTTP/JSON](http-interfaces.md)
 - [Limits on what a client can make a node hold](client-limits.md)
-- [S3 gateway: freeing bytes without locks](s3-gateway.md)
+- [The garbage queue, and the gateway without a sweep](garbage-queue.md)
+- [S3 gateway: freeing bytes without locks](s3-gateway.md) (its sweep is superseded)
 - [S3 gateway: completing an upload without a transaction](s3-multipart-claim.md)
 
 ## Placement and fleets
