@@ -96,7 +96,11 @@ func Run(ctx context.Context, options Options) (measurement *report.Measurement,
 	if b.dataset, err = b.Workload.NewDataset(); err != nil {
 		return nil, err
 	}
-	if err := tuneHeap(b.Workload.GetTotalRate()/float64(b.Share.Count), b.Interface == "native"); err != nil {
+	rate := b.Workload.GetTotalRate() / float64(b.Share.Count)
+	if b.PreloadOnly {
+		rate = 0
+	}
+	if err := tuneHeap(rate, b.Interface == "native"); err != nil {
 		return nil, err
 	}
 	defer func() {

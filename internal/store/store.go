@@ -117,7 +117,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.checkpoints = &checkpointer{resources: s.resources, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
 	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
-	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers)
+	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)
 	s.exporter = exporter.New(s.loop, s.workers, s.machine, s.config.OpenBackupRepository, s.config.BackupPartBytes)
 	garbagemeter.Start(s.loop, s.workers, s.engine, s.config.Metrics)
 	s.controllers = &controllerHost{resources: s.resources, link: s.link, proposer: s.proposer, confirmer: s.confirmer}

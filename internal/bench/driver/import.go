@@ -43,7 +43,9 @@ func (d *Driver) importKeys(ctx context.Context, clients *ImportClients) error {
 		group, ctx := errgroup.WithContext(ctx)
 		for index := range streamCount {
 			stream := generator.Subdivide(keyspace.Share{Index: index, Count: streamCount})
-			group.Go(func() error { return importSlices(ctx, clients, d.config.Dataset.GetSlicesByCell(len(cells), stream), count) })
+			group.Go(func() error {
+				return importSlices(ctx, clients, d.config.Dataset.GetSlicesByCell(len(cells), stream), count)
+			})
 		}
 		return group.Wait()
 	})

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -164,12 +165,26 @@ func (p *lineParser) readModifiedAt() (int64, error) {
 	if text == nil || err != nil {
 		return noModifiedAt, err
 	}
-	var modifiedAt time.Time
-	if modifiedAt.UnmarshalText(text) != nil {
+	modifiedAt, err := parseTime(text)
+	if err != nil {
 		return 0, fmt.Errorf("modified_at is %.40q, expected an RFC 3339 time such as 2024-05-06T07:08:09Z", text)
 	}
 	if year := modifiedAt.Year(); year < minModifiedYear || year > maxModifiedYear {
 		return 0, fmt.Errorf("modified_at is %s, expected a year from %d to %d", text, minModifiedYear, maxModifiedYear)
 	}
 	return modifiedAt.UnixNano(), nil
+}
+
+// parseTime also accepts what databases export: a space before the time, and a shorter offset. A time
+// without an offset is ambiguous.
+func parseTime(text []byte) (parsed time.Time, err error) {
+	if parsed.UnmarshalText(text) == nil {
+		return parsed, nil
+	}
+	for _, offset := range []string{"Z07:00", "Z0700", "Z07"} {
+		if parsed, err = time.Parse("2006-01-02T15:04:05"+offset, strings.Replace(string(text), " ", "T", 1)); err == nil {
+			break
+		}
+	}
+	return parsed, err
 }

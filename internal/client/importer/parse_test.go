@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -61,6 +62,15 @@ func TestBadLineNamesItsCause(t *testing.T) {
 	} {
 		_, err := newLineParser().parseLine([]byte(line))
 		require.ErrorContains(t, err, expected, line)
+	}
+}
+
+func TestTimeMayHaveAnyOffset(t *testing.T) {
+	expected := time.Date(2024, 5, 6, 7, 8, 9, 5e8, time.UTC).UnixNano()
+	for _, text := range []string{"2024-05-06T07:08:09.5Z", "2024-05-06 09:08:09.500+02:00", "2024-05-06T05:38:09.5-0130", "2024-05-06 08:08:09.5+01"} {
+		parsed, err := newLineParser().parseLine(fmt.Appendf(nil, `{"bucket":"b","key":"k","modified_at":%q}`, text))
+		require.NoError(t, err)
+		require.Equal(t, expected, parsed.modifiedAt, text)
 	}
 }
 

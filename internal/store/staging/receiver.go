@@ -21,8 +21,10 @@ import (
 const (
 	// IdleTimeout is the time after its last chunk at which an upload counts as abandoned.
 	IdleTimeout = 30 * time.Second
-	// maxOpenUploads bounds the write buffers of unfinished uploads.
-	maxOpenUploads = 64
+	// An unfinished upload holds about 2 MiB. A store admits one for each memoryBytesPerUpload, and at
+	// least minUploadLimit.
+	memoryBytesPerUpload = 32 << 20
+	minUploadLimit       = 16
 	// maxQueuedChunks is above the window of an importer.
 	maxQueuedChunks = 32
 )
@@ -38,10 +40,11 @@ type Host interface {
 
 // Receiver has the uploads of one store. It belongs to the store's loop.
 type Receiver struct {
-	host    Host
-	machine *apply.StateMachine
-	workers *worker.Runner
-	uploads []*upload
+	host         Host
+	machine      *apply.StateMachine
+	workers      *worker.Runner
+	uploads      []*upload
+	maxOpenCount int
 	// activeTime counts down from the last chunk.
 	activeTime time.Duration
 }
@@ -63,8 +66,9 @@ type receivedChunk struct {
 }
 
 // NewReceiver returns a receiver with the uploads that machine has kept from before the boot.
-func NewReceiver(host Host, machine *apply.StateMachine, workers *worker.Runner) *Receiver {
-	r := &Receiver{host: host, machine: machine, workers: workers}
+// memoryBytes is that of the store.
+func NewReceiver(host Host, machine *apply.StateMachine, workers *worker.Runner, memoryBytes int64) *Receiver {
+	r := &Receiver{host: host, machine: machine, workers: workers, maxOpenCount: max(minUploadLimit, int(memoryBytes/memoryBytesPerUpload))}
 	for _, finished := range machine.ListUploads() {
 		r.uploads = append(r.uploads, &upload{Upload: finished, hasLastChunk: true})
 	}
@@ -81,7 +85,7 @@ func (r *Receiver) HandleChunk(call rpc.IncomingCall, rangeID uint64, chunk *wir
 	case r.host.IsDiskFull():
 		call.Shed("the store's disk is full")
 		return
-	case u == nil && r.countOpenUploads() >= maxOpenUploads:
+	case u == nil && r.countOpenUploads() >= r.maxOpenCount:
 		call.Shed("the store has no capacity for another upload")
 		return
 	case u == nil && chunk.Index == 0:
