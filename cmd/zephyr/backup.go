@@ -91,7 +91,7 @@ keep clients away until it has succeeded.` + backupURLHelp,
 			return err
 		}
 		options.Admin, options.Progress = endpoint.admin, command.ErrOrStderr()
-		if options.Loader, err = importer.Connect(command.Context(), endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
+		if options.Loader, err = importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout); err != nil {
 			return err
 		}
 		defer options.Loader.Close()

@@ -28,6 +28,8 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)
 	command.Flags().Lookup("timeout").Usage = "time limit of each request, retries included"
 	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about the size of the input")
+	var maxRate positiveCount
+	command.Flags().Var(&maxRate, "max-rate", "load at most this many objects per second, to protect other traffic (default: no limit)")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		var inputs []importer.Input
@@ -43,13 +45,13 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 			defer file.Close()
 			inputs = append(inputs, importer.Input{Name: path, Reader: file})
 		}
-		loader, err := importer.Connect(command.Context(), endpoint.admin, endpoint.certificateDirectory, endpoint.timeout)
+		loader, err := importer.Connect(endpoint.admin, endpoint.certificateDirectory, endpoint.timeout)
 		if err != nil {
 			return err
 		}
 		defer loader.Close()
 		result, err := importer.Run(command.Context(), importer.Config{
-			Admin: endpoint.admin, Loader: loader, TemporaryDirectory: *directory, Progress: command.ErrOrStderr(),
+			Admin: endpoint.admin, Loader: loader, TemporaryDirectory: *directory, MaxRate: int(maxRate), Progress: command.ErrOrStderr(),
 		}, inputs)
 		if err != nil {
 			return err

@@ -61,7 +61,7 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 		return err
 	}
 	if options.ImportsPreload {
-		if err := c.openImportClients(ctx, endpoints[options.Share.Index%len(endpoints)], certificateDirectory); err != nil {
+		if err := c.openImportClients(endpoints[options.Share.Index%len(endpoints)], certificateDirectory); err != nil {
 			return err
 		}
 	}
@@ -78,12 +78,12 @@ func (c *cluster) open(ctx context.Context, options *Options) (err error) {
 	return nil
 }
 
-func (c *cluster) openImportClients(ctx context.Context, endpoint, certificateDirectory string) error {
+func (c *cluster) openImportClients(endpoint, certificateDirectory string) error {
 	admin, err := adminclient.New(endpoint, certificateDirectory)
 	if err != nil {
 		return err
 	}
-	loader, err := importer.Connect(ctx, admin, certificateDirectory, importTimeout)
+	loader, err := importer.Connect(admin, certificateDirectory, importTimeout)
 	if err == nil {
 		c.importClients = &driver.ImportClients{Admin: admin, Loader: loader}
 	}

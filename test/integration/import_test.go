@@ -111,3 +111,25 @@ func TestImportResumesAfterACrashOfItselfAndOfAStore(t *testing.T) {
 	require.Equal(t, objectCount, listedCount)
 	cluster.waitUntilVerified()
 }
+
+func TestImportSpreadsOverCellsAndMovesNoExistingObject(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{Cells: 2, Caches: 1})
+	importBuckets := func(buckets ...string) {
+		var input strings.Builder
+		for number := range 6000 {
+			fmt.Fprintf(&input, `{"bucket":%q,"key":"%d","user_metadata":{"padding":"%08000d"}}`+"\n", buckets[number%len(buckets)], number, number)
+		}
+		cluster.runClientCommand("import", writeInput(t, input.String()), "--max-rate", "1000000").requireSuccess(t)
+	}
+	getCell := func(name string) string {
+		rows := strings.Split(cluster.runClientCommand("ranges", "--key", name).requireSuccess(t), "\n")
+		return strings.Fields(rows[1])[1]
+	}
+	_, err := cluster.dialClient().Put(newContext(t), client.PutRequest{Bucket: "existing", Key: "key"})
+	require.NoError(t, err)
+	importBuckets("a", "b", "c", "d", "f")
+	require.Equal(t, "1", getCell("existing/key"))
+	importBuckets("g", "h", "i", "j", "k")
+	require.Equal(t, [2]string{"1", "2"}, [2]string{getCell("g/0"), getCell("k/4")})
+}

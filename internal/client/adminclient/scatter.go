@@ -38,9 +38,9 @@ func ListCells(ctx context.Context, client zephyrv1connect.AdminServiceClient) (
 }
 
 // Scatter prepares a bulk load. It starts a range at each of boundaries, which are storage keys in any
-// order, and assigns those ranges to cells round-robin in key order. The highest boundary only ends
-// the last range, so no key outside the boundaries moves. Scatter is idempotent, and returns the
-// number of ranges.
+// order, and assigns those ranges to cells round-robin in key order. Cell 0 leaves a range where it is.
+// The highest boundary only ends the last range, so no key outside the boundaries moves. Scatter is
+// idempotent, and returns the number of ranges.
 func Scatter(ctx context.Context, client zephyrv1connect.AdminServiceClient, boundaries [][]byte, cells []uint32) (int, error) {
 	boundaries = slices.CompactFunc(slices.SortedFunc(slices.Values(boundaries), bytes.Compare), bytes.Equal)
 	if len(boundaries) < 2 || len(cells) == 0 {

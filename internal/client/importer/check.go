@@ -27,6 +27,10 @@ type bucketCheck struct {
 	incompleteSpans                []storage.Span
 	existingCount, incompleteCount int64
 
+	// gapEnd is the first existing key from the start of the check to the end of the range there, or else
+	// keys.UserEnd.
+	gapEnd []byte
+
 	// The batch has encoded records, and the start and end of each of their buckets. A batch answers
 	// for the keys up to the first record of the next one.
 	records     []byte
@@ -101,6 +105,7 @@ func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error
 			if c.target, err = c.loader.prepareImport(ctx, &wire.PrepareImport{Key: resumeKey, ReadBounds: c.bounds}, c.target); err != nil {
 				return err
 			}
+			c.recordGapEnd()
 			for key, value := range listRecords(c.target.ReadRecords) {
 				if unmatched, err = consumeMatch(unmatched, key, value); err != nil {
 					return err
@@ -115,6 +120,15 @@ func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error
 		c.addIncompleteSpan(span)
 	}
 	return err
+}
+
+func (c *bucketCheck) recordGapEnd() {
+	if c.gapEnd != nil {
+		return
+	}
+	if c.gapEnd = c.target.GapEnd; bytes.Equal(c.gapEnd, c.target.SpanEnd) {
+		c.gapEnd = []byte(keys.UserEnd)
+	}
 }
 
 func (c *bucketCheck) addIncompleteSpan(span storage.Span) {

@@ -11,6 +11,8 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -31,6 +34,7 @@ const (
 	maxConcurrentStreams = 32
 	// minStreamBytes keeps a small import from splitting ranges.
 	minStreamBytes   = 16 << 20
+	rateBatchSize    = 128
 	progressInterval = 2 * time.Second
 )
 
@@ -46,7 +50,9 @@ type Config struct {
 	Loader *Loader
 	// TemporaryDirectory needs about the size of the input.
 	TemporaryDirectory string
-	Progress           io.Writer
+	// MaxRate, unless it is 0, is the most objects that are loaded per second.
+	MaxRate  int
+	Progress io.Writer
 }
 
 // Result counts the objects of the input. ExistingCount of them were there from an earlier run.
@@ -93,7 +99,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
 			return err
 		}
-		return loadParts(ctx, config.Loader, sorted, parts, count)
+		return loadParts(ctx, config, sorted, parts, count)
 	})
 }
 
@@ -106,32 +112,44 @@ func runParts(ctx context.Context, parts []*bucketCheck, work func(context.Conte
 	return group.Wait()
 }
 
-// scatterParts gives each of several parts a range.
+// scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where
+// that would move existing objects.
 func scatterParts(ctx context.Context, admin zephyrv1connect.AdminServiceClient, parts []*bucketCheck, cells []uint32) error {
 	if len(parts) == 1 {
 		return nil
 	}
-	firstBucket, _ := keys.Decode(parts[0].span.Start)
-	boundaries := [][]byte{keys.Encode(string(firstBucket), ""), getBucketSpan(parts[len(parts)-1].span.End).End}
-	for _, part := range parts[1:] {
-		boundaries = append(boundaries, part.span.Start)
+	end := getBucketSpan(parts[len(parts)-1].span.End).End
+	starts, partCells := make([][]byte, len(parts)), make([]uint32, len(parts))
+	for index, part := range parts {
+		if starts[index] = part.span.Start; bytes.Compare(part.gapEnd, end) >= 0 {
+			partCells[index] = cells[index%len(cells)]
+		}
 	}
-	_, err := adminclient.Scatter(ctx, admin, boundaries, cells)
+	starts[0] = getBucketSpan(starts[0]).Start
+	_, err := adminclient.Scatter(ctx, admin, append(starts, end), partCells)
 	return err
 }
 
-func loadParts(ctx context.Context, loader *Loader, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
-	now := time.Now().UnixNano()
-	return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error {
+func loadParts(ctx context.Context, config Config, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
+	now, limiter := time.Now().UnixNano(), rate.NewLimiter(cmp.Or(rate.Limit(config.MaxRate), rate.Inf), rateBatchSize)
+	newSource := func(ctx context.Context, span storage.Span) Source {
 		var value []byte
+		var recordCount int
+		return func(start []byte, visit func(key, value []byte) error) error {
+			return sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, span.Start), End: span.End}, func(r *record) error {
+				if recordCount++; recordCount%rateBatchSize == 0 {
+					if err := limiter.WaitN(ctx, rateBatchSize); err != nil {
+						return err
+					}
+				}
+				value = r.appendValue(value[:0], 1, now)
+				return visit(r.key, value)
+			})
+		}
+	}
+	return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error {
 		for _, span := range part.incompleteSpans {
-			source := func(start []byte, visit func(key, value []byte) error) error {
-				return sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, span.Start), End: span.End}, func(r *record) error {
-					value = r.appendValue(value[:0], 1, now)
-					return visit(r.key, value)
-				})
-			}
-			if err := loader.Load(ctx, Stream{Source: source, LoadedCount: count}); err != nil {
+			if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, span), LoadedCount: count}); err != nil {
 				return fmt.Errorf("import from %s: %w", keys.Format(span.Start), err)
 			}
 		}

@@ -30,7 +30,7 @@ type nativeNetwork struct {
 
 // Connect returns a loader for the cluster of admin. An empty certificateDirectory means plaintext.
 // The caller must close it.
-func Connect(_ context.Context, admin zephyrv1connect.AdminServiceClient, certificateDirectory string, timeout time.Duration) (*Loader, error) {
+func Connect(admin zephyrv1connect.AdminServiceClient, certificateDirectory string, timeout time.Duration) (*Loader, error) {
 	credentials, err := adminclient.LoadCredentials(certificateDirectory, certs.RoleAdmin)
 	if err != nil {
 		return nil, err

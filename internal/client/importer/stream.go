@@ -15,8 +15,11 @@ import (
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
-// maxEntryBytes of records, and one more of any size, fit in a frame.
-const maxEntryBytes = rpc.MaxAdminFrameBytes - 64<<10
+const (
+	// maxEntryBytes of records, and one more of any size, fit in a frame.
+	maxEntryBytes       = rpc.MaxAdminFrameBytes - 64<<10
+	progressRecordCount = 1024
+)
 
 // Source calls visit with ascending storage keys and their stored values, from start or earlier, and
 // returns the first error of visit. start is nil in the first call, and the next calls follow failures.
@@ -29,7 +32,7 @@ type Stream struct {
 	// Without KeepsVersions, a value's version says how far it lies at least above all earlier versions
 	// of its range. It is never 0.
 	KeepsVersions bool
-	// LoadedCount, unless it is nil, counts the records that are durable.
+	// LoadedCount, unless it is nil, counts the records that have been sent. A failure takes some back.
 	LoadedCount *atomic.Int64
 }
 
@@ -61,6 +64,8 @@ type streamLoader struct {
 	// The current part is either records, as in wire.Import, or upload.
 	records []byte
 	upload  *upload
+	// sentCount is what Stream.LoadedCount has of the records that are not durable yet.
+	sentCount int
 	// uploadBytes halves with each failed upload, so that one succeeds between frequent failures.
 	uploadBytes int
 	// fencedRangeID is a range in whose generation no earlier attempt or run has an unanswered call.
@@ -83,6 +88,9 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err er
 		}
 	}
 	if s.upload != nil {
+		if s.upload.recordCount%progressRecordCount == 0 {
+			s.reportSent(s.upload.recordCount)
+		}
 		return s.upload.addRecord(key, value)
 	}
 	s.records = protowire.AppendBytes(protowire.AppendBytes(s.records, key), value)
@@ -151,9 +159,15 @@ func (s *streamLoader) sendRecords() (err error) {
 }
 
 func (s *streamLoader) recordProgress(lastKey []byte, recordCount int) {
-	if s.resumeKey = slices.Concat(lastKey, []byte{0}); s.LoadedCount != nil {
-		s.LoadedCount.Add(int64(recordCount))
+	s.reportSent(recordCount)
+	s.resumeKey, s.sentCount = slices.Concat(lastKey, []byte{0}), 0
+}
+
+func (s *streamLoader) reportSent(sentCount int) {
+	if s.LoadedCount != nil {
+		s.LoadedCount.Add(int64(sentCount - s.sentCount))
 	}
+	s.sentCount = sentCount
 }
 
 // discardPart prepares the next attempt, after one has ended with cause.
@@ -164,6 +178,7 @@ func (s *streamLoader) discardPart(cause error) {
 	if s.upload != nil {
 		s.uploadBytes = max(s.uploadBytes/2, s.getMinUploadBytes())
 	}
+	s.reportSent(0)
 	s.previousKey, s.target, s.records, s.upload = nil, nil, s.records[:0], nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
-// DumpManifest prints the runs and extents of the engine in directory. It changes nothing.
+// DumpManifest prints the runs, extents and staged files of the engine in directory. It changes nothing.
 func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
 	names, err := fs.List(directory)
 	if err != nil {
@@ -40,6 +40,20 @@ func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
 			}
 			fmt.Fprintf(&text, "  [%q, %q): %s %s (%d bytes, %d records, %d deletions)\n",
 				e.Start, e.End, part, table.FormatName(e.file.Number), e.file.GetSize(), e.file.RecordCount, e.file.DeletionCount)
+		}
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, fileListSuffix) {
+			continue
+		}
+		list, err := readFile(fs, fs.PathJoin(directory, name))
+		if err != nil {
+			return err
+		}
+		label, files := decodeFileList(list)
+		fmt.Fprintf(&text, "file list %s, label %x\n", name, label)
+		for _, f := range files {
+			fmt.Fprintf(&text, "  [%q, %q]: %s (%d bytes, %d records)\n", f.FirstKey, f.LastKey, table.FormatName(f.Number), f.GetSize(), f.RecordCount)
 		}
 	}
 	_, err = io.WriteString(w, text.String())

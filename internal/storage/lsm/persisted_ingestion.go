@@ -72,7 +72,7 @@ func (e *Engine) loadPersistedIngestions(names []string, isUsed map[string]bool)
 		if !strings.HasSuffix(name, fileListSuffix) {
 			continue
 		}
-		content, err := readFile(e.treeWriter.manifest.directory, name)
+		content, err := readFile(e.options.FS, e.treeWriter.manifest.getPath(name))
 		if err != nil {
 			return fmt.Errorf("read the list of staged files: %w", err)
 		}
@@ -93,8 +93,8 @@ func (e *Engine) loadPersistedIngestions(names []string, isUsed map[string]bool)
 	return nil
 }
 
-func readFile(d *directory, name string) ([]byte, error) {
-	input, err := d.fs.Open(d.getPath(name))
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	input, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,9 @@ func TestPersistedIngestionSurvivesCrashesUntilItIsInstalled(t *testing.T) {
 	expectedSpan := mustOpen(t, fs).persistKeys().GetSpan()
 
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	var dump strings.Builder
+	require.NoError(t, DumpManifest(&dump, fs, testDirectory))
+	require.Contains(t, dump.String(), string(formatKey(persistedKeyCount-1)))
 	e := mustOpen(t, fs)
 	require.NoError(t, e.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte("other"), Value: bytes.Repeat([]byte{1}, 10)}}}))
 	e.mustFlush() // must not reuse the number of a staged file
