@@ -19,6 +19,18 @@ Option 2, as `zephyr split --cell` and `zephyr scatter`. The preload's window al
 | 240 | 20 | 100 | 4.3 to 5.7 s | 20 million in about 20 to 33 s |
 | 984 | 82 | 410 | 7.7 s | 82 million; 7 sampled generators of 246 took 11 to 33 s |
 
-## Open
-The controllers balance during and after the load, on sizes and write rates that are still changing. On 984 machines they made about
-1,050 exports in that minute, scattering included, and the 410 ranges became 956. An import would be cheaper if balancing waited for it.
+## Balancing during the load
+The controllers balanced during and after the load, on sizes and write rates that are still changing. On 984 machines they made about
+1,050 exports in that minute, scattering included, and the 410 ranges became 956.
+
+So stores now report that they receive uploads. While any does, and for 30 s, neither bytes nor counts move a range between cells. Balancing
+within a cell continues, because one stream would otherwise fill three disks.
+
+## Preload by import
+
+The generators' streams divide the keys in the order of cell and then class. All cells fill at the same rate, and the ranges number cells times
+classes, plus streams. Giving each stream a share of every class would multiply the streams by the classes too.
+
+Files need strictly ascending keys, and one account can have 50 million. A generator sorts one chunk at a time, which has the keys with some adjacent values of
+the template's first placeholder. At `--key-scale 100`, five sampled generators of 2,000 each used 2.3 to 4.8 s of CPU for about a million keys, start included, and 290 to 410 MB.
+Three generators loaded 8 million keys into four local cells in 6.5 s. The only 19 exports were those of the scattering, also 45 s later.

@@ -128,8 +128,8 @@ func TestImportSpreadsOverCellsAndMovesNoExistingObject(t *testing.T) {
 	}
 	_, err := cluster.dialClient().Put(newContext(t), client.PutRequest{Bucket: "existing", Key: "key"})
 	require.NoError(t, err)
-	importBuckets("a", "b", "c", "d", "f")
+	importBuckets("a", "b", "c", "f1", "f2")
 	require.Equal(t, "1", getCell("existing/key"))
 	importBuckets("g", "h", "i", "j", "k")
-	require.Equal(t, [2]string{"1", "2"}, [2]string{getCell("g/0"), getCell("k/4")})
+	require.Equal(t, [2]string{"1", "2"}, [2]string{getCell("g/0"), getCell("j/0")})
 }
