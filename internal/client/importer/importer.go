@@ -119,14 +119,14 @@ func scatterParts(ctx context.Context, admin zephyrv1connect.AdminServiceClient,
 		return nil
 	}
 	end := getBucketSpan(parts[len(parts)-1].span.End).End
-	starts, partCells := make([][]byte, len(parts)), make([]uint32, len(parts))
+	boundaries, partCells := make([][]byte, len(parts)+1), make([]uint32, len(parts))
 	for index, part := range parts {
-		if starts[index] = part.span.Start; bytes.Compare(part.gapEnd, end) >= 0 {
+		if boundaries[index] = part.span.Start; bytes.Compare(part.gapEnd, end) >= 0 {
 			partCells[index] = cells[index%len(cells)]
 		}
 	}
-	starts[0] = getBucketSpan(starts[0]).Start
-	_, err := adminclient.Scatter(ctx, admin, append(starts, end), partCells)
+	boundaries[0], boundaries[len(parts)] = getBucketSpan(boundaries[0]).Start, end
+	_, err := adminclient.Scatter(ctx, admin, boundaries, partCells)
 	return err
 }
 
