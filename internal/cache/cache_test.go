@@ -13,6 +13,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -169,16 +170,22 @@ func TestMetricsCountOutcomes(t *testing.T) {
 	}
 }
 
+// postCountingLoop discards each batch that is posted to it.
 type postCountingLoop struct {
 	event.Loop
+	queue     *submissionQueue
 	postCount int
 }
 
-func (l *postCountingLoop) Post(func()) { l.postCount++ }
+func (l *postCountingLoop) Post(func()) {
+	l.postCount++
+	l.queue.takeAll(0)
+}
 
 func TestSubmittedRequestsGoToEachLoopInRuns(t *testing.T) {
 	var first, second postCountingLoop
 	c := &Cache{workers: []*worker{{loop: &first}, {loop: &second}}}
+	first.queue, second.queue = &c.submissions, &c.submissions
 	submitGets := func(count int) {
 		for range count {
 			c.Submit(newGet("key"), nil)
@@ -188,4 +195,17 @@ func TestSubmittedRequestsGoToEachLoopInRuns(t *testing.T) {
 	require.Equal(t, [2]int{10, 0}, [2]int{first.postCount, second.postCount})
 	submitGets(2*submitRunLength - 10)
 	require.Equal(t, [2]int{submitRunLength, submitRunLength}, [2]int{first.postCount, second.postCount})
+}
+
+func TestOnlyConcurrentSubmissionsArePaced(t *testing.T) {
+	for batchSize, expected := range map[int]time.Duration{1: 0, 100: batching.SubmittedIntake.MaxInterval} {
+		var queue submissionQueue
+		for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
+			for range batchSize {
+				queue.push(submission{})
+			}
+			require.Len(t, queue.takeAll(now), batchSize)
+		}
+		require.Equal(t, expected, queue.getDelay(time.Second))
+	}
 }

@@ -22,6 +22,9 @@ type Stage struct {
 // and the witnesses.
 var CacheIntake = Stage{MaxInterval: 1500 * time.Microsecond, FullRate: 7500}
 
+// SubmittedIntake is CacheIntake for gRPC and JSON calls. Each call is an arrival, for all loops together.
+var SubmittedIntake = Stage{MaxInterval: CacheIntake.MaxInterval, FullRate: 30000}
+
 var proposalRounds = Stage{MaxInterval: 5 * time.Millisecond, FullRate: 5000}
 
 const (

@@ -29,6 +29,8 @@ type conn struct {
 	// isClaimed is set while a request is being served, and for good by a drain that finds it unset.
 	isClaimed atomic.Bool
 
+	readDeadline, writeDeadline deadline
+
 	request unary.Request
 	body    bodyReader
 	output  responseWriter
@@ -54,7 +56,8 @@ func (c *conn) serve() net.Conn {
 	if config.ConnContext != nil {
 		ctx = config.ConnContext(ctx, c.socket)
 	}
-	_ = c.socket.SetDeadline(getDeadline(time.Now(), cmp.Or(config.ReadHeaderTimeout, config.ReadTimeout)))
+	c.readDeadline.update(time.Now(), cmp.Or(config.ReadHeaderTimeout, config.ReadTimeout), c.socket.SetDeadline)
+	c.writeDeadline = c.readDeadline
 	secured, isTLS := c.socket.(*tls.Conn)
 	// net/http repeats Handshake, and reports its error.
 	if isTLS && (secured.HandshakeContext(ctx) != nil || secured.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS) {
@@ -94,9 +97,9 @@ func (c *conn) serveRequest(ctx context.Context) error {
 	}
 	config, startedAt := c.server.fallback, time.Now()
 	if int64(c.input.Buffered()-len(head)) < c.request.ContentLength {
-		_ = c.socket.SetReadDeadline(getDeadline(startedAt, config.ReadTimeout))
+		c.readDeadline.update(startedAt, config.ReadTimeout, c.socket.SetReadDeadline)
 	}
-	_ = c.socket.SetWriteDeadline(getDeadline(startedAt, config.WriteTimeout))
+	c.writeDeadline.update(startedAt, config.WriteTimeout, c.socket.SetWriteDeadline)
 	c.body, c.request.Body = bodyReader{c.input, len(head), c.request.ContentLength}, &c.body
 	if !c.server.handler.TryServe(ctx, &c.request, &c.output) {
 		return errDeclined
@@ -104,7 +107,8 @@ func (c *conn) serveRequest(ctx context.Context) error {
 	if err := cmp.Or(c.output.err, c.body.discardRest()); err != nil {
 		return err
 	}
-	return c.socket.SetReadDeadline(getDeadline(time.Now(), cmp.Or(config.IdleTimeout, config.ReadTimeout)))
+	c.readDeadline.update(time.Now(), cmp.Or(config.IdleTimeout, config.ReadTimeout), c.socket.SetReadDeadline)
+	return nil
 }
 
 func (c *conn) closeIfIdle() {
@@ -113,12 +117,21 @@ func (c *conn) closeIfIdle() {
 	}
 }
 
-// getDeadline returns no deadline for a timeout of 0.
-func getDeadline(start time.Time, timeout time.Duration) time.Time {
-	if timeout <= 0 {
-		return time.Time{}
+// deadline is the current value of one of a socket's deadlines.
+type deadline struct{ time.Time }
+
+// update calls setDeadline unless the deadline is nearly right, which spares most requests the change
+// of a timer. A timeout of 0 means no deadline.
+func (d *deadline) update(now time.Time, timeout time.Duration, setDeadline func(time.Time) error) {
+	const toleranceDivisor = 64
+	var next time.Time
+	if timeout > 0 {
+		next = now.Add(timeout)
 	}
-	return start.Add(timeout)
+	if next.Sub(d.Time).Abs() > timeout/toleranceDivisor {
+		d.Time = next
+		_ = setDeadline(next) // It fails only for a closed socket.
+	}
 }
 
 // bodyReader leaves the request's head in input until the first Read, so that it can still be declined.

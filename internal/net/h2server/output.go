@@ -32,7 +32,9 @@ type output struct {
 	hasSpace sync.Cond
 	// isShared is set while several streams are open, so that more frames may soon follow.
 	isShared bool
-	isClosed bool
+	// isWriting is set while the writer or a handler writes to the socket.
+	isWriting bool
+	isClosed  bool
 }
 
 func (o *output) initialize(mutex *sync.Mutex) {
@@ -47,7 +49,9 @@ func (o *output) Write(frame []byte) (int, error) {
 	}
 	if o.pending == nil {
 		o.pending = outputBuffers.Get().(*bytes.Buffer)
-		o.hasPending.Signal()
+		if !o.isWriting {
+			o.hasPending.Signal()
+		}
 	}
 	return o.pending.Write(frame)
 }
@@ -97,32 +101,43 @@ func (o *output) close() {
 	o.hasSpace.Broadcast()
 }
 
-// writeTo runs until the output is closed. After an error it closes socket, which ends the reader.
+// writeTo runs until the output is closed and written.
 func (o *output) writeTo(socket net.Conn) {
-	for buffer := o.takePending(); buffer != nil; buffer = o.takePending() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for {
+		for o.isWriting || o.pending == nil && !o.isClosed {
+			o.hasPending.Wait()
+		}
+		if o.pending == nil {
+			return
+		}
+		if o.isWriting = true; o.isShared && o.getFreeBytes() > outputBytes/2 {
+			// The handlers that are already runnable add their frames to this write.
+			o.mutex.Unlock()
+			runtime.Gosched()
+			o.mutex.Lock()
+		}
+		o.writePending(socket)
+	}
+}
+
+// writePending releases the mutex during the write, and then clears isWriting, which the caller has set.
+// After an error it closes socket, which ends the reader.
+func (o *output) writePending(socket net.Conn) {
+	if buffer := o.pending; buffer != nil {
+		o.pending = nil
+		o.hasSpace.Signal()
+		o.mutex.Unlock()
 		if _, err := socket.Write(buffer.Bytes()); err != nil {
 			_ = socket.Close()
 		}
 		if buffer.Reset(); buffer.Cap() <= 4*outputBytes {
 			outputBuffers.Put(buffer)
 		}
-	}
-}
-
-// takePending waits for output, and returns nil at its end.
-func (o *output) takePending() (buffer *bytes.Buffer) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for o.pending == nil && !o.isClosed {
-		o.hasPending.Wait()
-	}
-	if o.isShared && o.getFreeBytes() > outputBytes/2 {
-		// The handlers that are already runnable add their frames to this write.
-		o.mutex.Unlock()
-		runtime.Gosched()
 		o.mutex.Lock()
 	}
-	buffer, o.pending = o.pending, nil
-	o.hasSpace.Signal()
-	return buffer
+	if o.isWriting = false; o.pending != nil || o.isClosed {
+		o.hasPending.Signal()
+	}
 }

@@ -58,8 +58,15 @@ func (w *responseWriter) Flush() {
 func (*responseWriter) SupportsTrailers() bool { return true }
 
 func (w *responseWriter) WriteResponse(response *unary.Response) {
-	w.conn.mutex.Lock()
-	defer w.conn.mutex.Unlock()
+	c := w.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// A connection's only response need not wake the writer, if it will wait for neither buffer space nor a window.
+	output := &c.output
+	if !output.isShared && !output.isWriting && output.pending == nil && len(response.Body) <= min(outputBytes*3/4, w.sendWindow, c.sendWindow) {
+		output.isWriting = true
+		defer output.writePending(c.socket)
+	}
 	w.status = response.Status
 	w.sendHeaders(response.Headers...)
 	_, _ = w.sendData(response.Body) // It fails only with the stream.

@@ -36,7 +36,8 @@ type Request struct {
 
 // Response is a whole response. The server adds the date.
 type Response struct {
-	Status  int
+	Status int
+	// Headers have at most 2 KiB in total.
 	Headers []Field
 	Body    []byte
 	// Trailers need a ResponseWriter that supports them.

@@ -1,11 +1,11 @@
 package httpapi
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +87,7 @@ type connection struct {
 	// pendingInputBytes is what has been read since a request last began or ended.
 	pendingInputBytes int
 	// waits holds the start time of each read or write that a handler is blocked in, oldest first.
-	waits list.List
+	waits []time.Time
 }
 
 func unwrapConnection(conn net.Conn) *connection {
@@ -172,25 +172,27 @@ func (c *connection) recordActivity() (*budget.Lease, error) {
 }
 
 // beginWait records that a handler waits for the client, until it passes the result to endWait.
-func (c *connection) beginWait() *list.Element {
+func (c *connection) beginWait() (startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	wait := c.waits.PushBack(time.Now())
+	startedAt = time.Now()
+	c.waits = append(c.waits, startedAt)
 	c.publishOldestWait()
-	return wait
+	return startedAt
 }
 
-func (c *connection) endWait(wait *list.Element) {
+func (c *connection) endWait(startedAt time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.waits.Remove(wait)
+	index := slices.Index(c.waits, startedAt)
+	c.waits = slices.Delete(c.waits, index, index+1)
 	c.publishOldestWait()
 }
 
 func (c *connection) publishOldestWait() {
 	var since time.Time
-	if oldest := c.waits.Front(); oldest != nil {
-		since = oldest.Value.(time.Time)
+	if len(c.waits) > 0 {
+		since = c.waits[0]
 	}
 	c.lease.SetBlockedSince(since)
 }

@@ -57,6 +57,7 @@ func newDirectMethod[Request, Response any](
 // directCall is the reusable memory of one call.
 type directCall struct {
 	reservation reservation
+	backendCall backendCall
 	body        limitedBody
 	boundedBody io.LimitedReader
 	input       bytes.Buffer
@@ -78,11 +79,6 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	if format == nil || format.isGRPC && !writer.SupportsTrailers() {
 		return false
 	}
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
 
 	c := directCalls.Get().(*directCall)
 	c.reservation.lease, _ = conn.recordActivity()
@@ -91,7 +87,8 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	var result message
 	err := c.readBody(conn, request)
 	if err == nil {
-		result, err = method(context.WithValue(ctx, reservationKey{}, &c.reservation), service{h.Backend}, format, c.input.Bytes())
+		c.backendCall.reservation, c.backendCall.timeout = &c.reservation, timeout
+		result, err = method(ctx, service{h.Backend, &c.backendCall}, format, c.input.Bytes())
 	}
 	format.encodeResponse(&c.response, result, err)
 	// While the client reads, the other copies of the request and of the reply are garbage.

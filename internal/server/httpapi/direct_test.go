@@ -112,7 +112,8 @@ func sendPut(t *testing.T, isHTTP2 bool, url string, body io.Reader, headers ...
 	defer response.Body.Close()
 	received, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	return string(received) + " status " + response.Trailer.Get("Grpc-Status"), response.Header.Get(directHeader) != ""
+	text = string(received) + " status " + response.Trailer.Get("Grpc-Status") + " " + response.Trailer.Get("Grpc-Message")
+	return text, response.Header.Get(directHeader) != ""
 }
 
 func TestDirectHandlerDeclinesWhatMiddlewareOrConnectMustSee(t *testing.T) {
@@ -167,12 +168,33 @@ func TestDirectHandlerRefusesInvalidBodies(t *testing.T) {
 	}
 }
 
-func TestDirectHandlerEnforcesTimeouts(t *testing.T) {
-	url := startDirectServer(t, silentBackend{}, silentBackend{})
-	text, isDirect := sendPut(t, false, url, strings.NewReader("{}"), "Connect-Timeout-Ms", "1")
-	require.True(t, isDirect)
-	require.Contains(t, text, "deadline_exceeded")
-	text, isDirect = sendPut(t, true, url, strings.NewReader("\x00\x00\x00\x00\x00"), "Content-Type", "application/grpc", "Grpc-Timeout", "1000u")
-	require.True(t, isDirect)
-	require.Contains(t, text, "status 4")
+func TestDirectHandlerPassesTimeoutsToTheBackend(t *testing.T) {
+	url := startDirectServer(t, silentBackend{}, backendFunc(func(request *wire.Message) *wire.Message {
+		return rpc.WrapError(&wire.Error{Code: wire.Code_CODE_DEADLINE_EXCEEDED, Message: "after " + rpc.GetTimeout(request).String()})
+	}))
+	text, _ := sendPut(t, false, url, strings.NewReader("{}"), "Connect-Timeout-Ms", "7")
+	require.Contains(t, text, "after 7ms")
+	text, _ = sendPut(t, false, url, strings.NewReader("{}"))
+	require.Contains(t, text, "after 5s")
+	text, _ = sendPut(t, true, url, strings.NewReader("\x00\x00\x00\x00\x00"), "Content-Type", "application/grpc", "Grpc-Timeout", "10u")
+	require.Contains(t, text, "status 4 after 1ms")
+}
+
+type scriptedBackend struct {
+	backendFunc
+	submit func(done func(*wire.Message))
+}
+
+func (f scriptedBackend) Submit(_ *wire.Message, done func(*wire.Message)) { f.submit(done) }
+
+func TestLateReplyDoesNotAnswerTheNextCall(t *testing.T) {
+	var call backendCall
+	var deliverLateReply func(*wire.Message)
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Nil(t, call.submitAndWait(cancelled, scriptedBackend{submit: func(done func(*wire.Message)) { deliverLateReply = done }}, &wire.Message{}))
+	deliverLateReply(&wire.Message{})
+
+	expected := &wire.Message{}
+	require.Same(t, expected, call.submitAndWait(t.Context(), scriptedBackend{submit: func(done func(*wire.Message)) { go done(expected) }}, &wire.Message{}))
 }

@@ -17,7 +17,7 @@ import (
 
 // Backend answers requests. *cache.Cache implements it.
 type Backend interface {
-	// Submit calls done exactly once with the reply to request. done does not block.
+	// Submit calls done exactly once with the reply to request, by about its timeout. done does not block.
 	Submit(request *wire.Message, done func(reply *wire.Message))
 	// Address returns the address of the native protocol.
 	Address() string
@@ -31,7 +31,7 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	// Most HTTP and gRPC libraries accept gzip by default, and Connect would then compress every
 	// response, which costs more CPU than the rest of the call (journal/http-interfaces.md).
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
-	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend}, WithStrictInput(), withoutCompression,
+	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend: backend}, WithStrictInput(), withoutCompression,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors)))
 	mux.Handle(path, rejectOversized(handler))
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -62,6 +63,9 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	if !ok {
 		return fmt.Errorf("%T is not a protobuf message", value)
 	}
+	if get, isGet := message.(*zephyrv1.GetRequest); isGet && tryDecodeSimpleGet(data, get) {
+		return nil
+	}
 	if err := protojson.Unmarshal(data, message); err != nil {
 		return err
 	}
@@ -71,6 +75,32 @@ func (strictJSONCodec) Unmarshal(data []byte, value any) error {
 	default:
 		return rejectIgnoredValues(data)
 	}
+}
+
+// tryDecodeSimpleGet decodes data if it has just a bucket and then a key, without escapes. protojson
+// would be 5% of the cost of such a call.
+func tryDecodeSimpleGet(data []byte, request *zephyrv1.GetRequest) bool {
+	isSimple := true
+	skipTokens := func(tokens ...string) {
+		for _, token := range tokens {
+			var hasToken bool
+			data, hasToken = bytes.CutPrefix(bytes.TrimLeft(data, " "), []byte(token))
+			isSimple = isSimple && hasToken
+		}
+	}
+	readField := func(separator, name string) (value []byte) {
+		skipTokens(separator, name, ":", `"`)
+		length := findEscapeIndex(data)
+		value, data = data[:length], data[length:]
+		skipTokens(`"`)
+		return value
+	}
+	bucket, key := readField("{", `"bucket"`), readField(",", `"key"`)
+	if skipTokens("}"); !isSimple || len(data) > 0 || !utf8.Valid(bucket) || !utf8.Valid(key) {
+		return false
+	}
+	request.Bucket, request.Key = string(bucket), string(key)
+	return true
 }
 
 // rejectIgnoredValues returns an error if the JSON object in data has a field that the protobuf

@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 )
@@ -40,4 +43,19 @@ func TestJSONAcceptsHarmlessNullsAndEmptyStrings(t *testing.T) {
 	} {
 		require.NotContains(t, sendRequest(t, server, http.MethodPost, procedure, "application/json", body), "invalid_argument")
 	}
+}
+
+func FuzzSimpleGetAgreesWithProtoJSON(f *testing.F) {
+	const simple = `{"bucket": "b", "key":" é/k " }`
+	require.True(f, tryDecodeSimpleGet([]byte(simple), &zephyrv1.GetRequest{}))
+	for _, suffix := range []string{`"k"}`, `"k\""}`, `"k\"}`, `"k"}}`, `"k","key":"l"}`, `"k","account":"a"}`, "\"\xff\"}", "\"\n\"}", `null}`, `"k`} {
+		f.Add([]byte(`{"bucket":"b","key":` + suffix))
+	}
+	f.Add([]byte(simple))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if actual, expected := new(zephyrv1.GetRequest), new(zephyrv1.GetRequest); tryDecodeSimpleGet(data, actual) {
+			require.NoError(t, protojson.Unmarshal(data, expected))
+			require.True(t, proto.Equal(expected, actual))
+		}
+	})
 }

@@ -24,7 +24,48 @@ const (
 )
 
 // service implements zephyrv1connect.MetadataServiceHandler.
-type service struct{ backend Backend }
+type service struct {
+	backend Backend
+	// call is nil if the timeout and the reservation are in each call's context.
+	call *backendCall
+}
+
+// backendCall is the state of a wait for the backend. It can be reused for the next.
+type backendCall struct {
+	reservation *reservation
+	// timeout is 0 for the backend's default.
+	timeout time.Duration
+	// deliverReply sends to replies. Both are nil until they are needed.
+	replies      chan *wire.Message
+	deliverReply func(*wire.Message)
+}
+
+func newBackendCall(ctx context.Context) *backendCall {
+	call := &backendCall{reservation: getReservation(ctx)}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		call.timeout = max(1, time.Until(deadline))
+	}
+	return call
+}
+
+// submitAndWait returns nil if ctx ends before the reply.
+func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, request *wire.Message) *wire.Message {
+	if c.timeout > 0 {
+		request.TimeoutMilliseconds = uint32(min(max(1, c.timeout.Milliseconds()), math.MaxUint32))
+	}
+	if c.replies == nil {
+		replies := make(chan *wire.Message, 1)
+		c.replies, c.deliverReply = replies, func(reply *wire.Message) { replies <- reply }
+	}
+	backend.Submit(request, c.deliverReply)
+	select {
+	case reply := <-c.replies:
+		return reply
+	case <-ctx.Done():
+		c.replies, c.deliverReply = nil, nil // The late reply must not answer the next call.
+		return nil
+	}
+}
 
 func (s service) Get(ctx context.Context, request *connect.Request[zephyrv1.GetRequest]) (*connect.Response[zephyrv1.GetResponse], error) {
 	reply, err := s.callBackend(ctx, &wire.Message{Body: &wire.Message_Get{Get: request.Msg}})
@@ -83,33 +124,28 @@ func (s service) List(
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
-	// Without a timeout in the message, the backend applies its default.
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		request.TimeoutMilliseconds = uint32(min(max(1, time.Until(deadline).Milliseconds()), math.MaxUint32))
+	call := s.call
+	if call == nil {
+		call = newBackendCall(ctx)
 	}
-	reservation := getReservation(ctx)
-	replyBytes := estimateReplyBytes(request)
+	reservation, replyBytes := call.reservation, estimateReplyBytes(request)
 	if !reservation.tryGrow(metadataEntryBytes*len(request.GetPut().GetUserMetadata()) + replyBytes) {
 		return nil, newMemoryError()
 	}
-	replies := make(chan *wire.Message, 1)
-	s.backend.Submit(request, func(reply *wire.Message) { replies <- reply })
-	select {
-	case reply := <-replies:
-		if failure := reply.GetError(); failure != nil {
-			return nil, convertError(failure)
-		}
-		// Only a read may still be refused.
-		reservation.shrink(replyBytes)
-		if heldBytes := replyCopyCount * reply.SizeVT(); reply.GetWriteReply() != nil {
-			reservation.grow(heldBytes)
-		} else if !reservation.tryGrow(heldBytes) {
-			return nil, newMemoryError()
-		}
-		return reply, nil
-	case <-ctx.Done():
+	reply := call.submitAndWait(ctx, s.backend, request)
+	if reply == nil {
 		return nil, ctx.Err() // becomes unavailable or deadline_exceeded
+	} else if failure := reply.GetError(); failure != nil {
+		return nil, convertError(failure)
 	}
+	// Only a read may still be refused.
+	reservation.shrink(replyBytes)
+	if heldBytes := replyCopyCount * reply.SizeVT(); reply.GetWriteReply() != nil {
+		reservation.grow(heldBytes)
+	} else if !reservation.tryGrow(heldBytes) {
+		return nil, newMemoryError()
+	}
+	return reply, nil
 }
 
 // estimateReplyBytes returns the memory that the backend may use for the reply to request.

@@ -1,0 +1,13 @@
+package simulation
+
+func init() { mutants = append(mutants, httpMutants...) }
+
+// httpMutants remove the rules of the handlers that bypass net/http and Connect.
+var httpMutants = []mutant{
+	{"direct-handler-serves-anonymous-client", "internal/server/httpapi", replace("server/httpapi/direct.go", " || !conn.isClient()", "")},
+	{"direct-handler-serves-any-host", "internal/server/httpapi", replace("server/httpapi/direct.go", " || !h.IsHostAllowed(request.Host)", "")},
+	{"direct-handler-serves-browser", "internal/server/httpapi", replace("server/httpapi/protocol.go", `case "origin", `, "case ")},
+	{"direct-handler-takes-late-reply", "internal/server/httpapi", replace("server/httpapi/service.go", "c.replies, c.deliverReply = nil, nil", "")},
+	{"direct-handler-ignores-transfer-encoding", "internal/net/h1server", replace("net/h1server/head.go", `"transfer-encoding", `, "")},
+	{"direct-handler-parses-unread-body", "internal/net/h1server", replace("net/h1server/conn.go", " + int(b.remainingBytes)", "")},
+}
