@@ -45,7 +45,7 @@ func (r *localReplica) ReportSnapshot(replicaID uint32, isInstalled bool) {
 // checkOffer accepts a snapshot for a busy replica, because the install checks again.
 func (s *Store) checkOffer(offered *wire.RangeState) error {
 	switch err := s.checkInstall(offered); {
-	case !s.acceptsImports && s.isImport(offered.Range):
+	case !s.acceptsMigrations && s.isMigration(offered.Range):
 		return fmt.Errorf("store %d accepts no range from another cell", s.self.Id)
 	case s.disk.isFull:
 		return snapshot.ErrNoCapacity
@@ -56,12 +56,12 @@ func (s *Store) checkOffer(offered *wire.RangeState) error {
 	}
 }
 
-// isImport reports whether a snapshot with descriptor d starts a move from another cell.
+// isMigration reports whether a snapshot with descriptor d starts a move from another cell.
 //
 // A cell may be removed only if no range can arrive afterwards. Its controller cannot ensure that,
 // because a placement that it or a predecessor granted can be carried out at any later time. So the
 // stores refuse such moves, and the controller waits until each has reported that it does.
-func (s *Store) isImport(d *wire.Descriptor) bool {
+func (s *Store) isMigration(d *wire.Descriptor) bool {
 	return d.Cell != s.config.Node.Cell && routing.FindReplicaOnStore(d, s.self.Id).GetRole() == wire.ReplicaRole_REPLICA_ROLE_LEARNER
 }
 

@@ -85,7 +85,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report := s.reporter.takeReport(isFirst)
 	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered, s.uploads.IsActive()
 	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
-	report.RefusesMigrations = !s.acceptsImports && !s.receiver.IsReceiving(s.isImport)
+	report.RefusesMigrations = !s.acceptsMigrations && !s.receiver.IsReceiving(s.isMigration)
 	heartbeat.Store = report
 }
 
@@ -105,7 +105,7 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
-	s.acceptsImports = !response.RefusesMigrations
+	s.acceptsMigrations = !response.RefusesMigrations
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
 	if s.hasReachedController && response.IsFullyReplicated && !s.hasRemovedQuarantine {

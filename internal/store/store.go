@@ -57,8 +57,8 @@ type Store struct {
 	isStopping, isClosed bool
 	// hasRecovered is set once no replica has an inquiry, and at the latest after the dead timeout.
 	hasRecovered bool
-	// acceptsImports is from the last heartbeat response, and false before the first. See isImport.
-	acceptsImports                             bool
+	// acceptsMigrations is from the last heartbeat response, and false before the first. See isMigration.
+	acceptsMigrations                          bool
 	hasReachedController, hasRemovedQuarantine bool
 }
 

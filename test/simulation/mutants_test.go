@@ -49,7 +49,7 @@ var mutants = []mutant{
 	{"no-lease", simulationPackage, replace("witness/server.go", "hasLease := s.hasLease()", "hasLease := true")},
 	{"joint-configuration-is-fully-replicated", "internal/control/controller", replace("control/placement/assess.go", " || r.IsConfigurationPending", "")},
 	{"delayed-drain-undoes-cancellation", "internal/control/controller", replace("control/controller/drain.go", "if drain.IfOrderCount != nil &&", "if false &&")},
-	{"removed-cell-accepts-granted-migration", "internal/control/controller", replace("store/install.go", "case !s.acceptsImports &&", "case false &&")},
+	{"removed-cell-accepts-granted-migration", "internal/control/controller", replace("store/install.go", "case !s.acceptsMigrations &&", "case false &&")},
 	{"leader-alone-applies-final-configuration", "internal/control/controller", replace("control/controller/replication.go",
 		" || !haveSameVoters(store.replicas[d.RangeId], d)", "")},
 	{"revocation-without-wait", simulationPackage, replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
