@@ -34,18 +34,18 @@ const (
 	// LatencyPerClientTick divides the mean latency of a client's calls to give the interval of its loop.
 	LatencyPerClientTick = 8
 	MinClientDelay       = 250 * time.Microsecond
-	// FullClientLatency is the latency at which a client's delay equals it. See GetClientDelay.
-	FullClientLatency = 16 * time.Millisecond
+	// UnqueuedLatency is the mean latency of gets up to which a cache's packets do not queue. See GetClientDelay.
+	UnqueuedLatency = 4 * time.Millisecond
 
 	// rateTimeConstant is how long the mean arrival rate remembers an arrival.
 	rateTimeConstant = 100 * time.Millisecond
 )
 
-// GetClientDelay returns how long a call may wait for others to the same cache. It grows with the square
-// of the cache's mean latency: a fast cache loses little of it, and one whose packets queue gets far
+// GetClientDelay returns how long a call may wait for others to the same cache. It is the excess of the
+// cache's mean latency: a fast cache loses nothing, and one whose packets queue gets far
 // fewer, which shortens that queue by more than the delay. journal/fleet-hops.md has the measurements.
 func GetClientDelay(meanLatency time.Duration) time.Duration {
-	return max(meanLatency*meanLatency/FullClientLatency, MinClientDelay)
+	return max(meanLatency-UnqueuedLatency, MinClientDelay)
 }
 
 // pacer derives the interval of a stage from a moving average of its arrival rate.

@@ -72,7 +72,7 @@ func (b *batcher) submit(cache *cacheConn, o *Operation, outstandingCount int) {
 // recordReply records the end of an attempt of o. Writes and LIST pages are slow on an idle cache too.
 func (b *batcher) recordReply(cache *cacheConn, o *Operation) {
 	if state := &cache.batch; o.message.GetGet() != nil {
-		latency := min(b.loop.Now()-o.sentAt, batching.FullClientLatency+b.maxDelay)
+		latency := min(b.loop.Now()-o.sentAt, batching.UnqueuedLatency+b.maxDelay)
 		state.meanLatency += (latency - state.meanLatency) / smoothing
 	}
 }
