@@ -119,7 +119,7 @@ So repeat the command for each surviving disk, one at a time and in any order.` 
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().String("to", "", "`URL` of the backups")
-	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the replay, which needs about three times the size of the store's log")
+	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the replay, which needs about three times the size of the log, and for disk format 1 that of the state")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {

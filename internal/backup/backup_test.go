@@ -17,6 +17,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -338,4 +339,20 @@ func TestSmallPartsAreJoined(t *testing.T) {
 	require.Len(t, f.commit(f.runJob(backup.Incremental, [][]byte{getKey(10), getKey(20)})).Parts, 3)
 	require.Len(t, f.backUp().Parts, 1)
 	f.requireBackup(2, f.records)
+}
+
+// testdata/v1 has a backup after the first 200 writes, and an incremental one after the others.
+func TestFormatVersion1StaysReadable(t *testing.T) {
+	f, files := newFixture(t, 1, 200), repository.Directory("testdata/v1")
+	f.writeKey(7, true)
+	f.writeKey(101, false)
+	manifest, err := backup.FindManifest(t.Context(), files, 0)
+	require.NoError(t, err)
+	require.NotNil(t, manifest.Parts[0].Delta)
+	actual := map[string]string{}
+	require.NoError(t, backup.VisitParts(t.Context(), files, manifest.Parts, nil, func(key, value []byte) error {
+		actual[string(key)] = string(value)
+		return nil
+	}))
+	require.True(t, maps.Equal(f.records, actual), "the records differ")
 }

@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -107,4 +108,18 @@ func TestUncommittedSplitDoesNotOutrankANewerDisk(t *testing.T) {
 	s.RunFor(settleDelay)
 	s.requireSalvaged(expected, successor, deposed)
 	s.requireSalvaged(expected, deposed, successor)
+}
+
+func TestSalvageReadsEveryDiskFormat(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	for _, fixturePath := range paths {
+		t.Run(filepath.Base(fixturePath), func(t *testing.T) {
+			s, expected := newScenarioWithoutBootstrap(t, simulation.Options{}), map[string]simulation.Value{}
+			for _, object := range s.restoreFixture(fixturePath) {
+				expected[object.Key] = simulation.Value(object.Size)
+			}
+			s.requireSalvaged(expected, s.GetNodes(1, simulation.RoleStore)[:2]...)
+		})
+	}
 }

@@ -52,6 +52,7 @@ type Disk struct {
 func Open(config Config) (*Disk, error) {
 	options := storage.Options{
 		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, upgrade.StateDirectoryName), MemoryBytes: config.MemoryBytes, DisableMerges: true,
+		Logger: config.Logger,
 	}
 	if err := upgrade.Convert(lsm.Open, options); err != nil {
 		return nil, err
