@@ -27,7 +27,7 @@ var mutants = []struct {
 		File: "internal/store/dedup/table.go", Original: "\tcase r == nil:\n", Replacement: "case true:\n",
 	}},
 	{"snapshots lack request records", []promise{promiseAtMostOnce}, mutation.Mutation{
-		File: "internal/store/apply/snapshot_writer.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
+		File: "internal/store/apply/snapshotwriter.go", Original: "len(chunk.RequestRecords) == 0", Replacement: "true",
 	}},
 	{"a merge forgets the right range's versions", []promise{promiseVersions}, mutation.Mutation{
 		File: "internal/store/apply/apply.go", Original: "max(state.LastVersion, absorbed.LastVersion)", Replacement: "min(state.LastVersion, absorbed.LastVersion)",

@@ -12,7 +12,7 @@ var clockMutants = []mutant{
 	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
 	{"snapshot-omits-history", statePackage, replace("store/apply/snapshot.go", "history: m.requests.table.GetHistory(),", "")},
 	{"history-is-not-loaded", statePackage, replace("store/apply/requests.go", "s.table.MergeHistory(s.history.committed)", "")},
-	{"future-horizon-is-kept", statePackage, replace("store/apply/request_history.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
+	{"future-horizon-is-kept", statePackage, replace("store/apply/requesthistory.go", "min(horizon, wallTime.Add(-dedup.Window).UnixMilli())", "horizon")},
 	{"span-grows-into-the-future", dedupPackage, replace("store/dedup/history.go", " && times.last < windowStart", "")},
 	{"section-spans-any-times", dedupPackage, replace("store/dedup/blob.go", " || max(b.maxFirstSent, firstSent)-min(b.minFirstSent, firstSent) > maxSectionSpread", "")},
 	{"future-record-delays-eviction", dedupPackage, replace("store/dedup/table.go", "isInWindow(oldest.times.last, wallTime)", "oldest.times.last >= windowStart")},

@@ -130,7 +130,7 @@ var mutants = []mutant{
 	{"request-on-disk-is-new", "internal/store/apply", replace("store/dedup/table.go", "nil, nil, errUnknownBlob", "nil, nil, nil")},
 	{"slot-has-one-sequence", dedupPackage, replace("store/dedup/index.go", "sequence += 1 << sequenceBits", "sequence += 1 << 60")},
 	{"condition-misses-earlier-write", "internal/store/apply", replace("store/apply/apply.go", "b.writes.findWrite(write.Key); buffered != nil", "b.writes.findWrite(write.Key); false")},
-	{"snapshot-omits-position", "internal/store/apply", replace("store/apply/snapshot_writer.go", "putAppliedRecord(&records, w.state)",
+	{"snapshot-omits-position", "internal/store/apply", replace("store/apply/snapshotwriter.go", "putAppliedRecord(&records, w.state)",
 		"putAppliedRecord(&records, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: w.state.LastVersion})")},
 	{"floor-can-fall", "internal/witness", replace("witness/table.go", "= max(t.floor, position), ", "= position, ")},
 	{"max-position-can-fall", "internal/witness", replace("witness/table.go", "\tt.maxPosition = max(t.maxPosition, position)", "t.maxPosition = position")},
@@ -212,7 +212,7 @@ var mutants = []mutant{
 }
 
 func TestMutantsApply(t *testing.T) {
-	for _, m := range slices.Concat(mutants, leaseMutants, tableMutants) {
+	for _, m := range mutants {
 		assert.NoError(t, mutation.Check(t.Context(), m.mutations...), m.name)
 	}
 }
@@ -223,7 +223,7 @@ func TestMutantsFail(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("needs -mutants")
 	}
-	for _, m := range slices.Concat(mutants, leaseMutants, tableMutants) {
+	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			arguments := []string{"-vet=off", "-timeout=0", "./" + m.testPackage, "-failfast"}

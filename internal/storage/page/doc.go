@@ -7,7 +7,7 @@
 // The central idea is the template: literals, which a page stores once, alternating with columns,
 // which hold what differs between rows. A Reader only expands templates and knows nothing of
 // protobuf. The Builder finds them. It splits values into protobuf fields (shape.go) and keys into
-// a head and a tail (keys.go), and gives each piece to the encoder of a column (column_*.go).
+// a head and a tail (keys.go), and gives each piece to the encoder of a column (*column.go).
 //
 // Every encoder has the same three steps. update folds the rows added since its last call into its
 // statistics. measure computes the encoded size from the statistics alone, so a page fills up

@@ -4,6 +4,8 @@ import "slices"
 
 const leasesFile, registryFile = "control/controller/leases.go", "control/controller/registry.go"
 
+func init() { mutants = append(mutants, leaseMutants...) }
+
 // leaseMutants remove the rules of cache registrations and of revocation without a wait.
 var leaseMutants = []mutant{
 	{"revocation-without-confirmations", simulationPackage, replace(leasesFile, " && m.registry.haveAllConfirmed(n.intentVersion)", "")},

@@ -9,7 +9,7 @@ var fileMutants = []mutant{
 	{"log-omits-state-generation", scenariosPackage, replace("store/logwriter.go", "w.open.SetStateGeneration(generation)", "")},
 	{"install-keeps-generation", scenariosPackage, replace("store/logwriter.go", "generation > w.stateGeneration", "generation == 1 && w.stateGeneration == 0")},
 	{"recovery-keeps-generation", scenariosPackage, replace("store/recover.go", "s.machine.FlushGeneration()", "s.engine.Flush(0)")},
-	{"checkpoint-omits-state-generation", "internal/store/raftlog", replace("store/raftlog/store_state.go", "batch.SetStateGeneration(s.stateGeneration)", "")},
+	{"checkpoint-omits-state-generation", "internal/store/raftlog", replace("store/raftlog/storestate.go", "batch.SetStateGeneration(s.stateGeneration)", "")},
 	{"store-with-id-starts-without-log", scenariosPackage, replace("store/datadir/damage.go", "storeID != 0 && len(checkpointIDs) == 0", "false")},
 	{"identity-without-id-keeps-replicas", scenariosPackage, replace("store/datadir/damage.go", "storeID == 0 && (len(d.Groups) > 0 || !d.IsEmpty())", "false")},
 	{"format-1-state-may-be-empty", scenariosPackage, replace("store/datadir/damage.go", "d.IsEmpty() && group.Base > routing.InitialPosition", "group == nil")},
@@ -17,5 +17,5 @@ var fileMutants = []mutant{
 	{"damaged-state-is-opened-for-writing", "internal/store/apply", replace("store/apply/summary.go", "options.Metrics = true, nil", "options.Metrics = false, nil")},
 	{"access-failure-is-damage", "internal/store/upgrade", replace("storage/diskerror/diskerror.go", "hasErrno && errno != syscall.ENOENT", "hasErrno && errno == 0")},
 	{"lack-of-descriptors-is-fatal", scenariosPackage, replace("storage/diskerror/diskerror.go", "errors.Is(err, syscall.EMFILE) || ", "")},
-	{"recovery-trusts-page-cache", "internal/store/raftlog", replace("store/raftlog/segment_reader.go", "\tframeOffset := ", "\tr.lastFrame = nil\n\tframeOffset := ")},
+	{"recovery-trusts-page-cache", "internal/store/raftlog", replace("store/raftlog/segmentreader.go", "\tframeOffset := ", "\tr.lastFrame = nil\n\tframeOffset := ")},
 }

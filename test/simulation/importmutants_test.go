@@ -17,7 +17,7 @@ var importMutants = []mutant{
 		"; !isRefused || b.machine.FindUpload(load.Files.UploadId) == nil {")},
 	{"import-skips-missing-files", scenariosPackage, replace("store/apply/import.go", "return ErrUploadMissing", "return nil")},
 	{"import-staged-on-minority", scenariosPackage, replace("store/import.go", "slices.Contains(load.Files.StoreIds, member.Store.Id)", "true")},
-	{"import-files-end-with-boot", scenariosPackage, replace("store/apply/state_machine.go", "m.loadUploads()", "")},
+	{"import-files-end-with-boot", scenariosPackage, replace("store/apply/statemachine.go", "m.loadUploads()", "")},
 	{"import-files-expire", scenariosPackage, replace("store/staging/receiver.go", "case u.hasLastChunk:", "case false:")},
 	{"import-leader-without-files-stays", scenariosPackage, replace("store/import.go", "r.execute(r.leader.TransferTo(successor))", "")},
 }

@@ -2,6 +2,8 @@ package simulation
 
 const tablePackage, blockioPackage = "internal/storage/table", "internal/storage/blockio"
 
+func init() { mutants = append(mutants, tableMutants...) }
+
 var tableMutants = []mutant{
 	{"frame-checksum-omits-salt", tablePackage, replace("storage/table/frame.go", "(location[8:], id.Salt)", "(location[8:], 0)")},
 	{"frame-checksum-omits-block", tablePackage, replace("storage/table/frame.go", "(location[16:], block)", "(location[16:], 0)")},
