@@ -9,5 +9,6 @@ var httpMutants = []mutant{
 	{"direct-handler-serves-browser", "internal/server/httpapi", replace("server/httpapi/protocol.go", `case "origin", `, "case ")},
 	{"direct-handler-takes-late-reply", "internal/server/httpapi", replace("server/httpapi/service.go", "c.replies, c.deliverReply = nil, nil", "")},
 	{"direct-handler-ignores-transfer-encoding", "internal/net/h1server", replace("net/h1server/head.go", `"transfer-encoding", `, "")},
+	{"direct-handler-takes-truncated-body", "internal/server/httpapi", replace("net/h1server/conn.go", "err = io.ErrUnexpectedEOF", "")},
 	{"direct-handler-parses-unread-body", "internal/net/h1server", replace("net/h1server/conn.go", " + int(b.remainingBytes)", "")},
 }

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -165,6 +166,23 @@ func TestDirectHandlerRefusesInvalidBodies(t *testing.T) {
 		text, isDirect := sendPut(t, true, url, io.MultiReader(strings.NewReader(c.body)), "Content-Type", c.contentType)
 		require.True(t, isDirect)
 		require.Contains(t, text, c.expected)
+	}
+}
+
+// The first fields of a binary Put are a valid request without its condition.
+func TestHalfClosedConnectionIsServedOnlyWithItsWholeBody(t *testing.T) {
+	url := startDirectServer(t, silentBackend{}, backendFunc(answerRequest))
+	for body, expected := range map[string]string{"\x0a\x01b\x12\x01k": "200 OK", "\x0a\x01b": `"code":"unavailable"`} {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+		require.NoError(t, err)
+		_, err = io.WriteString(conn, "POST "+zephyrv1connect.MetadataServicePutProcedure+
+			" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/proto\r\nContent-Length: 6\r\n\r\n"+body)
+		require.NoError(t, err)
+		require.NoError(t, conn.(*net.TCPConn).CloseWrite())
+		response, err := io.ReadAll(conn)
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
+		require.Contains(t, string(response), expected)
 	}
 }
 
