@@ -255,7 +255,12 @@ func (w *Workload) NewDataset() (keyspace.Dataset, error) {
 func (w *Workload) GetDatasetDigest() []byte {
 	digest := sha256.New()
 	fmt.Fprintln(digest, w.Seed)
-	for _, t := range w.Tenants {
+	// Classes after the last preloaded one shift no account, so a later run may add them.
+	tenants := w.Tenants
+	for len(tenants) > 0 && tenants[len(tenants)-1].PreloadKeyCount == 0 {
+		tenants = tenants[:len(tenants)-1]
+	}
+	for _, t := range tenants {
 		if t.KeysOf == "" {
 			fmt.Fprintln(digest, t.Name, t.AccountCount, t.AccountSkew, t.PreloadKeyCount, t.KeyTemplate, t.UserMetadataBytes)
 		}
