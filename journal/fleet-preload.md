@@ -34,3 +34,4 @@ classes, plus streams. Giving each stream a share of every class would multiply 
 Files need strictly ascending keys, and one account can have 50 million. A generator sorts one chunk at a time, which has the keys with some adjacent values of
 the template's first placeholder. At `--key-scale 100`, five sampled generators of 2,000 each used 2.3 to 4.8 s of CPU for about a million keys, start included, and 290 to 410 MB.
 Three generators loaded 8 million keys into four local cells in 6.5 s. The only 19 exports were those of the scattering, also 45 s later.
+On separate machines, two cells of three 4-core stores took 80 million keys each in 45 s.
