@@ -6,6 +6,7 @@ func init() { mutants = append(mutants, importMutants...) }
 var importMutants = []mutant{
 	{"import-keeps-floor", scenariosPackage, replace("store/replica/entry.go", "command.GetImport() != nil || ", "")},
 	{"import-overwrites", scenariosPackage, replace("store/apply/import.go", "if !bytes.Equal(existingKey, key) {", "{")},
+	{"import-keeps-generation", scenariosPackage, replace("store/import.go", "l.IncrementGeneration(c)", "l.ProposeAdminCommand(c, &wire.Command{Import: load})")},
 	{"import-keeps-generation-of-unanswered-call", scenariosPackage, replace("client/importer/stream.go", "s.fencedRangeID = 0", "")},
 	{"import-of-files-keeps-generation", scenariosPackage, replace("store/replica/import.go", "l.newDescriptor()", "l.replica.GetDescriptor()")},
 	{"import-of-files-overwrites", scenariosPackage, replace("store/apply/import.go", "!bytes.Equal(gapEnd, span.End);", "gapEnd == nil;")},

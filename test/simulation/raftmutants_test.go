@@ -26,7 +26,7 @@ var raftMutants = []mutant{
 	{"heartbeat-commits-unmatched-entry", raftPackage, replace("store/raft/leader.go", "min(follower.matchIndex, n.log.Commit)", "min(follower.sentIndex, n.log.Commit)")},
 	{"unapplied-configuration-is-ignored", "internal/store/replica", replace("store/replica/configuration.go", "isCommitted && !hasSameRaftMembers", "!isCommitted && !hasSameRaftMembers")},
 	{"loss-does-not-advance-commit", scenariosPackage, replace("store/replica/absence.go", "r.log.Commit < r.log.GetLastIndex()", "r.index.hasAbsentVoter")},
-	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/replica/election.go", "transfer.ticksLeft == 0", "false")},
+	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/replica/electiontimer.go", "t.transfer.ticksLeft == 0", "false")},
 	{"follower-stays-awake-after-read", scenariosPackage, replace("store/replica/election.go", "\tif r.isLeaderQuiescent() && !hasWaitingRequests {",
 		"r.election.isLeaderQuiescent = r.election.isLeaderQuiescent && !hasWaitingRequests\nif r.isLeaderQuiescent() {")},
 	{"heartbeats-queue-behind-appends", scenariosPackage, replace("store/liveness/peer.go", "if isBulk {", "if false {")},

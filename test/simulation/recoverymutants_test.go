@@ -41,7 +41,7 @@ var recoveryMutants = []mutant{
 	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},
 	{"batch-from-before-boot-counts", scenariosPackage, replace("store/liveness/receive.go", "batch.BootEpoch < p.bootEpoch", "false")},
-	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/replica/message.go", "case r.hasForgottenAcknowledgement(message):", "case false:")},
+	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/replica/message.go", "case r.log.hasForgottenAcknowledgement(message):", "case false:")},
 	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applied.go", "if s.applier.isDeadlocked() {", "if false {")},
 	{"diverged-replica-goes-on", scenariosPackage, replace("store/replica/message.go", "case r.log.isCommitContradicted(message):", "case false:")},
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},
@@ -49,6 +49,6 @@ var recoveryMutants = []mutant{
 	{"no-voter-is-absent", scenariosPackage, replace("store/replica/leader.go", "\tl.updateAbsences()\n", "")},
 	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},
 	{"absent-voter-votes", scenariosPackage, replace("store/raft/election.go", "if n.host.IsIgnored(voter.ID) {", "if false {")},
-	{"absent-voter-never-counts", scenariosPackage, replace("store/replica/absence.go", " && !r.hasLostVoter()", "")},
+	{"absent-voter-never-counts", scenariosPackage, replace("store/replica/absence.go", " && !r.log.hasLostVoter(r.GetDescriptor(), r.env.IsLost)", "")},
 	{"store-is-ready-while-absent", scenariosPackage, replace("store/store.go", " s.hasRecovered &&", "")},
 }

@@ -27,23 +27,10 @@ func (r *Replica) isIgnored(replicaID uint32) bool {
 	if !r.mayHaveAbsentVoter() {
 		return false
 	}
-	isAbsent := false
-	for d := range r.log.listDescriptors(r.GetDescriptor()) {
-		isAbsent = isAbsent || routing.FindReplica(d, replicaID).GetIsAbsent()
-	}
-	return isAbsent && !r.hasLostVoter()
+	return r.log.isAbsent(r.GetDescriptor(), replicaID) && !r.log.hasLostVoter(r.GetDescriptor(), r.env.IsLost)
 }
 
 func (r *Replica) mayHaveAbsentVoter() bool { return r.index.hasAbsentVoter || len(r.log.changes) > 0 }
-
-func (r *Replica) hasLostVoter() bool {
-	for d := range r.log.listDescriptors(r.GetDescriptor()) {
-		if routing.HasLostVoter(d, r.env.IsLost) {
-			return true
-		}
-	}
-	return false
-}
 
 // updateAbsences proposes a descriptor that matches the voters' liveness.
 func (l *Leader) updateAbsences() {

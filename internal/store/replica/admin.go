@@ -54,8 +54,8 @@ func (l *Leader) finishAdminEntry() {
 		return
 	}
 	if l.adminEntry = nil; entry.onApplied != nil {
-		r.emit(entry.onApplied)
+		r.outbox.add(entry.onApplied)
 	} else {
-		r.replyWithRoute(entry.call)
+		r.outbox.addRouteReply(entry.call, r.GetRoute())
 	}
 }

@@ -2,78 +2,21 @@ package replica
 
 import "github.com/zephyrline/zephyr/internal/store/raft"
 
-// A replica campaigns at once when its leader's store fails, and after a timeout when a leader whose
-// store is live goes silent.
-const (
-	leaderTimeoutTicks = 30
-	// retryTicks doubles with each failed campaign, up to maxRetryDoublings times.
-	retryTicks        = 3
-	maxRetryDoublings = 4
-	// transferVoteTicks replaces retryTicks during a transfer. Its one candidate cannot split the
-	// vote, so on a busy store an early retry would only start the election over.
-	transferVoteTicks = 10
-	// transferWaitTicks ends before the leader proposes again. A later campaign would depose it, and
-	// then lose for lack of its entries.
-	transferWaitTicks = raft.QuorumTicks / 2
-)
-
-type electionCause uint8
-
-const (
-	causeFailover electionCause = iota
-	// causeSplit means that the replica is the first candidate of a new range.
-	causeSplit
-	// causeTransfer means that the replica is the candidate of a transfer, or was asked to vote for it.
-	causeTransfer
-)
-
-type electionTimer struct {
-	ticksLeft    int
-	failureCount int
-	cause        electionCause
-	// isLeaderQuiescent means that the leader has announced the end of its heartbeats.
-	isLeaderQuiescent bool
-	// hasIgnoredCandidate means that a vote request has arrived since the leader's last message.
-	hasIgnoredCandidate bool
-	transfer            *pendingTransfer
-}
-
-// pendingTransfer is a MsgTimeoutNow that waits until the replica has the leader's log and has applied
-// commitIndex, so that it wins and can take writes at once.
-type pendingTransfer struct {
-	request     raft.Message
-	commitIndex uint64
-	ticksLeft   int
-}
-
-func (r *Replica) setElectionTimeout(ticks int) {
-	r.election.ticksLeft = ticks + r.env.Random.IntN(ticks)
-}
-
 // ResetLeaderTimeout gives a leader the full timeout to contact the replica.
-func (r *Replica) ResetLeaderTimeout() { r.setElectionTimeout(leaderTimeoutTicks) }
+func (r *Replica) ResetLeaderTimeout() { r.election.setTimeout(leaderTimeoutTicks, r.env.Random) }
 
 // expectElection makes the replica campaign soon unless a leader appears.
 func (r *Replica) expectElection() {
-	if r.election.cause == causeTransfer {
-		r.setElectionTimeout(transferVoteTicks)
-	} else {
-		r.setElectionTimeout(retryTicks << min(r.election.failureCount, maxRetryDoublings))
-	}
+	r.election.setTimeout(r.election.getRetryTicks(), r.env.Random)
 	r.wake()
 }
 
 func (r *Replica) tickElection(hasWaitingRequests bool) {
-	if transfer := r.election.transfer; transfer != nil {
-		if transfer.ticksLeft--; transfer.ticksLeft == 0 {
-			r.election.transfer = nil
-		}
-	}
+	r.election.tickTransfer()
 	if r.isLeaderQuiescent() && !hasWaitingRequests {
 		r.lifecycle = Quiescent
 		r.ResetLeaderTimeout()
-	} else if r.election.ticksLeft--; r.election.ticksLeft <= 0 {
-		r.election.cause = causeFailover
+	} else if r.election.tickTimeout() {
 		r.campaign()
 	}
 }
@@ -155,7 +98,7 @@ func (r *Replica) StartFirstElection(parent *Replica) Actions {
 		r.election.cause = causeSplit
 		r.campaign()
 	} else if parent.leaderID != 0 {
-		r.setElectionTimeout(4 * retryTicks)
+		r.election.setTimeout(4*retryTicks, r.env.Random)
 	}
 	return r.getActions()
 }

@@ -45,9 +45,9 @@ type Environment struct {
 
 	// campaignCount counts the campaigns since StartTick.
 	campaignCount int
-	// idleQueues and entryBuffer are reusable memory. Sharing it keeps it in the CPU's cache.
-	idleQueues  []*actionQueue
-	entryBuffer []raft.Entry
+	// actionQueues and entryBuffer are reusable memory. Sharing it keeps it in the CPU's cache.
+	actionQueues actionQueuePool
+	entryBuffer  []raft.Entry
 }
 
 // StartTick must precede each round of calls to [Replica.Tick].

@@ -25,7 +25,7 @@ func (r *Replica) HandleImportRefused() {
 
 // RequestSnapshot asks a random live member for a snapshot, because the replica lacks the files of its
 // next entry. The replica keeps voting and acknowledging, because the member that has the files may
-// need it to learn that the entry is committed. It cannot lead.
+// need it to learn that the entry is committed. If it is elected, the store transfers the leadership.
 func (r *Replica) RequestSnapshot() Actions {
 	r.needsSnapshot = true
 	sources := slices.DeleteFunc(slices.Clone(r.GetDescriptor().Replicas), func(member *wire.Replica) bool {
@@ -37,7 +37,7 @@ func (r *Replica) RequestSnapshot() Actions {
 	}
 	if len(sources) > 0 {
 		source := sources[r.env.Random.IntN(len(sources))]
-		r.emit(SendNotice{source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.id, To: source.Id, IsMissing: true}})
+		r.outbox.add(SendNotice{source.Store.Id, &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.id, To: source.Id, IsMissing: true}})
 	}
 	return r.getActions()
 }

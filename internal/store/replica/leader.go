@@ -54,7 +54,7 @@ func (r *Replica) startLeadership() {
 		blockedGate: blockedGateTimer{limitTicks: blockedGateTicks},
 	}
 	r.leader = l
-	r.emit(StartLeadership{Leader: l, CommitIndex: l.witnessedIndex, IsFailover: r.election.cause == causeFailover})
+	r.outbox.add(StartLeadership{Leader: l, CommitIndex: l.witnessedIndex, IsFailover: r.election.cause == causeFailover})
 	// The acknowledgements of earlier terms are unknown, so every uncommitted entry is announced again.
 	for _, entry := range r.log.GetEntriesAfter(l.witnessedIndex) {
 		l.announce(entry.Position, MustDecodeCommand(entry))
@@ -68,9 +68,9 @@ func (r *Replica) endLeadership() {
 		return
 	}
 	l.phase, r.leader = phaseEnded, nil
-	r.emit(EndLeadership{})
+	r.outbox.add(EndLeadership{})
 	if l.adminEntry != nil {
-		r.fail(l.adminEntry.call, wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.GetRangeID())
+		r.outbox.addError(l.adminEntry.call, wire.Code_CODE_UNAVAILABLE, "range %d lost its leader during the change", r.GetRangeID())
 	}
 	if l.reconfiguration != nil {
 		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "it lost its leader")
@@ -107,9 +107,7 @@ func (l *Leader) announce(position routing.Position, command *wire.Command) {
 	if epoch := command.GetWitnessEpoch(); epoch != r.GetSummary().WitnessEpoch {
 		witnesses = r.log.findWitnesses(r.GetDescriptor(), epoch)
 	}
-	action := extend(&r.acquireQueue().announcements)
-	action.Index, action.Announcement, action.Witnesses = position.Index(), newAnnouncement(r.GetRangeID(), position, command), witnesses
-	r.emit(action)
+	r.outbox.addAnnounce(position.Index(), newAnnouncement(r.GetRangeID(), position, command), witnesses)
 }
 
 // HandleWitnessed lets the entries up to index commit, which have passed the commit gate.
@@ -136,7 +134,7 @@ func (l *Leader) broadcastUrgentCommit() {
 func (l *Leader) handleApplied() {
 	if l.phase == phaseElected && l.replica.applied.Term() == l.term {
 		l.phase = phaseEstablished
-		l.replica.emit(EstablishLeadership{})
+		l.replica.outbox.add(EstablishLeadership{})
 	}
 	l.advanceReconfiguration()
 	l.advanceMerge()
@@ -161,7 +159,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	r.raft.Tick()
 	r.handleRaftChanges()
 	if wasTransferring && l.CanPropose() {
-		r.emit(ResumeProposals{})
+		r.outbox.add(ResumeProposals{})
 	}
 }
 

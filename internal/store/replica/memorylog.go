@@ -82,6 +82,32 @@ func (l *memoryLog) findWitnesses(applied *wire.Descriptor, witnessEpoch uint32)
 	return nil
 }
 
+// isAbsent reports whether a descriptor from applied on records the voter with replicaID as absent.
+func (l *memoryLog) isAbsent(applied *wire.Descriptor, replicaID uint32) bool {
+	for d := range l.listDescriptors(applied) {
+		if routing.FindReplica(d, replicaID).GetIsAbsent() {
+			return true
+		}
+	}
+	return false
+}
+
+// hasLostVoter reports whether routing.HasLostVoter holds for a descriptor from applied on.
+func (l *memoryLog) hasLostVoter(applied *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
+	for d := range l.listDescriptors(applied) {
+		if routing.HasLostVoter(d, isLost) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasForgottenAcknowledgement catches a rollback that no durable position has revealed, at which Raft would
+// panic. A heartbeat commits only entries that its receiver has acknowledged.
+func (l *memoryLog) hasForgottenAcknowledgement(message *raft.Message) bool {
+	return message.Type == raft.MsgHeartbeat && message.Commit > l.GetLastIndex()
+}
+
 // isCommitContradicted reports whether an append has another entry than this log at a committed
 // index. Raft rules that out, unless a quorum has lost entries.
 func (l *memoryLog) isCommitContradicted(message *raft.Message) bool {

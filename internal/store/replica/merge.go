@@ -36,7 +36,7 @@ type pendingMerge struct {
 func (l *Leader) Freeze(call rpc.IncomingCall, freeze *wire.Freeze) Actions {
 	r, d := l.replica, l.replica.GetDescriptor()
 	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.reconfiguration != nil {
-		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
+		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
 		return r.getActions()
 	}
 	next := l.newDescriptor()
@@ -50,7 +50,7 @@ func (l *Leader) Freeze(call rpc.IncomingCall, freeze *wire.Freeze) Actions {
 func (l *Leader) Unfreeze(call rpc.IncomingCall, evidence *wire.Descriptor) Actions {
 	r, d := l.replica, l.replica.GetDescriptor()
 	if evidence == nil || !routing.IsMergeAborted(d, evidence) {
-		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d is not frozen, or its merge can still apply", d.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d is not frozen, or its merge can still apply", d.RangeId)
 		return r.getActions()
 	}
 	next := l.newDescriptor()
@@ -79,7 +79,7 @@ func (l *Leader) resumeAbandonedMerge() {
 		l.Unfreeze(rpc.IncomingCall{}, left.Range)
 	case l.frozenTicks%abandonedMergeTicks == 0 && isFrozenFor(d, left.Range):
 		if leader := routing.FindReplicaOnStore(left.Range, left.LeaderStoreId); leader != nil {
-			r.emit(SendRequest{leader.Store, &wire.StoreRequest{
+			r.outbox.add(SendRequest{leader.Store, &wire.StoreRequest{
 				RangeId: left.Range.RangeId, Operation: &wire.StoreRequest_CommitMerge{CommitMerge: &wire.CommitMerge{Right: d}},
 			}})
 		}
@@ -96,17 +96,17 @@ func (l *Leader) CommitMerge(call rpc.IncomingCall, right *wire.Descriptor) Acti
 	r, left := l.replica, l.replica.GetDescriptor()
 	switch {
 	case !isFrozenFor(right, left):
-		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d", left.Generation, left.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "the given range is not frozen for generation %d of range %d", left.Generation, left.RangeId)
 	case l.merge != nil:
-		r.fail(call, wire.Code_CODE_UNAVAILABLE, "range %d is already being merged", left.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_UNAVAILABLE, "range %d is already being merged", left.RangeId)
 	default:
 		l.merge = &pendingMerge{call: call, leftGeneration: left.Generation, right: right, deadline: r.env.Clock.Now() + freezeConfirmationTimeout}
-		r.emit(SetMergeTimer{freezeConfirmationTimeout})
+		r.outbox.add(SetMergeTimer{freezeConfirmationTimeout})
 		for _, member := range left.Replicas {
 			for _, d := range []*wire.Descriptor{left, right} {
 				action := ConfirmGeneration{member.Store, d.RangeId, d.Generation, l.merge.deadline}
 				l.merge.unconfirmed = append(l.merge.unconfirmed, action)
-				r.emit(action)
+				r.outbox.add(action)
 			}
 		}
 	}
@@ -136,13 +136,13 @@ func (l *Leader) advanceMerge() {
 	}
 	switch now := r.env.Clock.Now(); {
 	case l.HasEnded() || r.GetDescriptor().Generation != merge.leftGeneration:
-		r.fail(merge.call, wire.Code_CODE_FAILED_PRECONDITION, "range %d changed before the merge", r.GetRangeID())
+		r.outbox.addError(merge.call, wire.Code_CODE_FAILED_PRECONDITION, "range %d changed before the merge", r.GetRangeID())
 	case l.CanPropose() && len(merge.unconfirmed) == 0:
 		l.proposeChange(merge.call, l.newMerge(merge.right))
 	case l.CanPropose() && now >= merge.deadline:
 		l.IncrementGeneration(merge.call)
 	case now >= merge.deadline+freezeConfirmationTimeout:
-		r.fail(merge.call, wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", r.GetRangeID())
+		r.outbox.addError(merge.call, wire.Code_CODE_UNAVAILABLE, "range %d is busy with another change", r.GetRangeID())
 	default:
 		return
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"time"
 
@@ -20,31 +19,6 @@ const (
 	splitGracePeriod = 500 * time.Millisecond
 )
 
-// IsBulk reports whether the message belongs on the connection for appends.
-func (s *Send) IsBulk() bool { return s.Message.Type == raft.MsgAppend }
-
-// EncodeHeader sets all fields of encoded but its entries.
-func (s *Send) EncodeHeader(encoded *wire.RaftMessage, rangeID uint64) {
-	message := &s.Message
-	encoded.RangeId, encoded.Type, encoded.From, encoded.To = rangeID, uint32(message.Type), message.From, message.To
-	encoded.Term, encoded.Position, encoded.Index = message.Term, uint64(message.Position), message.Index
-	encoded.Commit, encoded.ReadRound = message.Commit, message.ReadRound
-	encoded.IsQuiescing, encoded.IsRejection, encoded.IsTransfer = message.IsQuiescing, message.IsRejection, message.IsTransfer
-	encoded.ReplicatedIndex, encoded.UnappliedCount = s.ReplicatedIndex, s.UnappliedCount
-}
-
-// decodeMessage appends the entries to buffer. It copies their data, so message can be recycled.
-func decodeMessage(message *wire.RaftMessage, buffer []raft.Entry) raft.Message {
-	for _, entry := range message.Entries {
-		buffer = append(buffer, raft.Entry{Position: routing.Position(entry.Position), Data: bytes.Clone(entry.Data)})
-	}
-	return raft.Message{
-		Type: raft.MessageType(message.Type), From: message.From, To: message.To, Term: message.Term,
-		Position: routing.Position(message.Position), Index: message.Index, Commit: message.Commit, ReadRound: message.ReadRound,
-		IsQuiescing: message.IsQuiescing, IsRejection: message.IsRejection, IsTransfer: message.IsTransfer, Entries: buffer,
-	}
-}
-
 // send emits message, unless it could not be of use.
 func (r *Replica) send(message *raft.Message) (isSent bool) {
 	if len(message.Entries) > 0 && r.leader != nil && r.leader.applyBacklogs[message.To] >= maxUnappliedEntries {
@@ -54,17 +28,13 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 	if !r.env.Peers.CanSend(storeID, isAppend) {
 		return false
 	}
-	q := r.acquireQueue()
-	action := extend(&q.sends)
-	action.StoreID, action.Message = storeID, *message
+	action := r.outbox.addSend(storeID, message)
 	if r.leader != nil {
 		action.ReplicatedIndex = r.replicatedIndex
 	} else {
 		action.UnappliedCount = r.countUnappliedEntries()
 	}
-	r.emit(action)
 	if isAppend {
-		action.Message.Entries = q.copyEntries(message.Entries)
 		r.wake() // until the follower has acknowledged the append
 	}
 	return true
@@ -110,20 +80,6 @@ func (r *Replica) recordUnlistedSender(storeID, replicaID uint32) {
 	r.unlistedSenders[replicaID] = storeID
 }
 
-// NewNoReplicaNotice returns what a store sends in place of the response to request, if its addressee
-// is destroyed or else does not exist yet. It returns nil if request expects no response.
-func NewNoReplicaNotice(request *wire.RaftMessage, isDestroyed bool) *wire.RaftMessage {
-	responseType := raft.MessageType(request.Type).GetResponseType()
-	if responseType == 0 {
-		return nil
-	}
-	return &wire.RaftMessage{
-		RangeId: request.RangeId, From: request.To, To: request.From, IsMissing: !isDestroyed, IsDestroyed: isDestroyed,
-		Type: uint32(responseType), Term: request.Term, ReadRound: request.ReadRound,
-		Index: routing.Position(request.Position).Index() + uint64(len(request.Entries)),
-	}
-}
-
 // handleMissing reacts to a notice that the store of member has no replica of the range.
 func (r *Replica) handleMissing(member *wire.Replica) {
 	if member == nil {
@@ -131,7 +87,7 @@ func (r *Replica) handleMissing(member *wire.Replica) {
 	}
 	r.wake()
 	if member.Role == roleLearner || r.env.Clock.Now()-r.createdAt >= splitGracePeriod {
-		r.emit(SendSnapshot{member.Id})
+		r.outbox.add(SendSnapshot{member.Id})
 	}
 }
 
@@ -160,12 +116,12 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 	switch {
 	case message.Term < r.log.Term:
 		r.step(message) // the response deposes the sender
-	case r.hasForgottenAcknowledgement(message):
-		r.emit(RetireStore{fmt.Sprintf("the disk is an old one: the leader of range %d has its acknowledgement of entry %d, and the log ends at %s",
+	case r.log.hasForgottenAcknowledgement(message):
+		r.outbox.add(RetireStore{fmt.Sprintf("the disk is an old one: the leader of range %d has its acknowledgement of entry %d, and the log ends at %s",
 			r.GetRangeID(), message.Commit, r.log.GetLastPosition())})
 	case r.log.isCommitContradicted(message):
 		// Nothing replaces or removes a stopped replica, so its data stays for the operator.
-		r.emit(ReportDivergence{message.Term})
+		r.outbox.add(ReportDivergence{message.Term})
 		r.Stop()
 	default:
 		r.step(message)
@@ -175,10 +131,4 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 		}
 		r.handleLeaderContact(message)
 	}
-}
-
-// hasForgottenAcknowledgement catches a rollback that no durable position has revealed, at which Raft would
-// panic. A heartbeat commits only entries that its receiver has acknowledged.
-func (r *Replica) hasForgottenAcknowledgement(message *raft.Message) bool {
-	return message.Type == raft.MsgHeartbeat && message.Commit > r.log.GetLastIndex()
 }

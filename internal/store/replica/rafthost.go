@@ -7,27 +7,16 @@ type raftHost struct{ *Replica }
 
 func (r raftHost) SaveEntries(entries []raft.Entry) {
 	r.log.recordChanges(entries)
-	q := r.acquireQueue()
-	action := extend(&q.entrySaves)
-	action.Entries = q.copyEntries(entries)
-	r.emit(action)
+	r.outbox.addSaveEntries(entries)
 }
 
-func (r raftHost) SaveHardState(mustSync bool) {
-	action := extend(&r.acquireQueue().hardStateSaves)
-	action.State, action.MustSync = r.log.HardState, mustSync
-	r.emit(action)
-}
+func (r raftHost) SaveHardState(mustSync bool) { r.outbox.addSaveHardState(r.log.HardState, mustSync) }
 
 func (r raftHost) Send(message raft.Message) bool { return r.send(&message) }
 
-func (r raftHost) SendAfterSync(message raft.Message) {
-	action := extend(&r.acquireQueue().syncs)
-	action.Message = message
-	r.emit(action)
-}
+func (r raftHost) SendAfterSync(message raft.Message) { r.outbox.addAwaitSync(&message) }
 
-func (r raftHost) SendSnapshot(to uint32) { r.emit(SendSnapshot{to}) }
+func (r raftHost) SendSnapshot(to uint32) { r.outbox.add(SendSnapshot{to}) }
 
 func (r raftHost) IsIgnored(id uint32) bool { return r.isIgnored(id) }
 
@@ -69,7 +58,7 @@ func (r *Replica) handleRaftChanges() {
 	}
 	if index := r.log.GetApplicableIndex(); index > r.applicableIndex {
 		r.applicableIndex = index
-		r.emit(Apply{})
+		r.outbox.add(Apply{})
 	}
 }
 
@@ -80,7 +69,7 @@ func (r *Replica) updateRole() {
 	if r.raft.IsLeader() {
 		r.startLeadership()
 	}
-	r.emit(ReportRoute{})
+	r.outbox.add(ReportRoute{})
 	if r.leaderID == 0 {
 		r.expectElection()
 		return

@@ -31,7 +31,7 @@ func (l *Leader) StartReadRound() Actions {
 
 func (l *Leader) finishReadRound() {
 	if l.readRound != (ReadRound{}) && l.replica.raft.IsReadRoundConfirmed() {
-		l.replica.emit(FinishReadRound{l.readRound})
+		l.replica.outbox.add(FinishReadRound{l.readRound})
 		l.readRound = ReadRound{}
 	}
 }
@@ -47,7 +47,7 @@ func (r *Replica) AwaitCommit(index uint64) Actions {
 	r.wake()
 	if r.leader == nil && r.leaderID != 0 && index > max(r.log.Commit, r.awaitedIndex) {
 		r.awaitedIndex = index
-		r.emit(SendNotice{r.getStoreID(r.leaderID), &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.id, To: r.leaderID, AwaitedIndex: index}})
+		r.outbox.add(SendNotice{r.getStoreID(r.leaderID), &wire.RaftMessage{RangeId: r.GetRangeID(), From: r.id, To: r.leaderID, AwaitedIndex: index}})
 	}
 	return r.getActions()
 }

@@ -37,11 +37,11 @@ func (l *Leader) Reconfigure(call rpc.IncomingCall, request *wire.Reconfigure) A
 	}
 	switch {
 	case request.GetGeneration() != d.Generation:
-		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
+		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d is in generation %d, not %d", d.RangeId, d.Generation, request.GetGeneration())
 	case l.reconfiguration != nil || !routing.IsSettled(d):
-		r.fail(call, wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case !IsPlacementValid(d, target.stores, target.witnesses):
-		r.fail(call, wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
+		r.outbox.addError(call, wire.Code_CODE_INVALID_ARGUMENT, "range %d cannot have %d stores and %d witnesses",
 			d.RangeId, len(target.stores), len(target.witnesses))
 	default:
 		l.reconfiguration = target
@@ -185,13 +185,13 @@ func (l *Leader) finishReconfiguration() {
 }
 
 func (l *Leader) abortReconfiguration(code wire.Code, reason string) {
-	l.replica.fail(l.reconfiguration.call, code, "range %d abandoned its move: %s", l.replica.GetRangeID(), reason)
+	l.replica.outbox.addError(l.reconfiguration.call, code, "range %d abandoned its move: %s", l.replica.GetRangeID(), reason)
 	l.reconfiguration = nil
 }
 
 func (l *Leader) reportReconfigured() {
 	if l.reconfiguration != nil {
-		l.replica.replyWithRoute(l.reconfiguration.call)
+		l.replica.outbox.addRouteReply(l.reconfiguration.call, l.replica.GetRoute())
 		l.reconfiguration = nil
 	}
 }

@@ -12,7 +12,7 @@ import (
 const RangeTombstone uint32 = math.MaxUint32
 
 func (r *Replica) sendRemovalNotice(storeID, replicaID uint32) {
-	r.emit(SendNotice{storeID, &wire.RaftMessage{RangeId: r.GetRangeID(), To: replicaID, RemovedBy: r.GetDescriptor()}})
+	r.outbox.add(SendNotice{storeID, &wire.RaftMessage{RangeId: r.GetRangeID(), To: replicaID, RemovedBy: r.GetDescriptor()}})
 }
 
 // Remove has the replica destroyed if evidence proves it obsolete. It first applies what it knows to be
@@ -20,22 +20,22 @@ func (r *Replica) sendRemovalNotice(storeID, replicaID uint32) {
 // already in the log.
 func (r *Replica) Remove(call rpc.IncomingCall, evidence *wire.Descriptor) Actions {
 	if evidence == nil || !routing.IsReplicaObsolete(r.GetDescriptor(), r.storeID, evidence) {
-		r.fail(call, wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.GetRangeID())
+		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.GetRangeID())
 		return r.getActions()
 	}
 	tombstone := r.id
 	if evidence.RangeId != r.GetRangeID() {
 		tombstone = RangeTombstone
 	}
-	r.emit(DestroyWhenIdle{tombstone})
-	r.reply(call, &wire.Message{})
+	r.outbox.add(DestroyWhenIdle{tombstone})
+	r.outbox.addReply(call, &wire.Message{})
 	return r.getActions()
 }
 
 // Destroy stops the replica and has it deleted. tombstone is the highest replica ID that must never return.
 func (r *Replica) Destroy(tombstone uint32) Actions {
 	r.Stop()
-	r.emit(Destroy{tombstone})
+	r.outbox.add(Destroy{tombstone})
 	return r.getActions()
 }
 

@@ -29,7 +29,7 @@ const (
 // Replica is a store's member of one range. It must not be copied after Start.
 type Replica struct {
 	env         *Environment
-	queue       *actionQueue
+	outbox      outbox
 	id, storeID uint32
 	lifecycle   Lifecycle
 	// needsSnapshot is set, for good, by RequestSnapshot.
@@ -68,6 +68,7 @@ type Replica struct {
 // log recovered, which may be nil. Unless fence admits the replica, it starts as [Recovering].
 func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState, recovered *raftlog.Recovered, fence recovery.Fence) Actions {
 	*r = Replica{env: env, id: routing.FindReplicaOnStore(state.Range, storeID).GetId(), storeID: storeID, fence: fence, createdAt: env.Clock.Now()}
+	r.outbox.pool = &env.actionQueues
 	r.setState(state)
 	r.index.update(state.Range)
 	if r.isRemoved() { // It applied its own removal before the last shutdown.
@@ -78,13 +79,13 @@ func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState
 	}
 	var isContinued bool
 	if r.log, isContinued = newMemoryLog(recovered, r.applied); !isContinued {
-		r.emit(ResetLog{r.log.GetBase()})
+		r.outbox.add(ResetLog{r.log.GetBase()})
 		raftHost{r}.SaveHardState(true)
 	}
 	r.raft.Start(r.id, &r.log.Log, getRaftMembers(state.Range), raftHost{r})
 	r.applicableIndex = r.applied.Index()
-	r.emit(StartTicks{})
-	r.emit(ReportRoute{})
+	r.outbox.add(StartTicks{})
+	r.outbox.add(ReportRoute{})
 	r.expectElection()
 	r.handleRaftChanges()
 	return r.getActions()
@@ -115,10 +116,12 @@ func (r *Replica) Stop() Actions {
 	if r.lifecycle != Stopped {
 		r.lifecycle = Stopped
 		r.endLeadership()
-		r.emit(StopServing{})
+		r.outbox.add(StopServing{})
 	}
 	return r.getActions()
 }
+
+func (r *Replica) getActions() Actions { return Actions{&r.outbox} }
 
 // wake records activity, which ends or postpones quiescence.
 func (r *Replica) wake() {
@@ -131,7 +134,7 @@ func (r *Replica) wake() {
 func (r *Replica) endQuiescence() {
 	if r.lifecycle == Quiescent {
 		r.lifecycle = Awake
-		r.emit(StartTicks{})
+		r.outbox.add(StartTicks{})
 	}
 }
 

@@ -17,20 +17,20 @@ func (l *Leader) Split(call rpc.IncomingCall, splitKeys [][]byte) Actions {
 	r, d := l.replica, l.replica.GetDescriptor()
 	switch {
 	case routing.IsSystem(d):
-		r.fail(call, wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot split", d.RangeId)
 	case len(splitKeys) > maxSplitKeys:
-		r.fail(call, wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
+		r.outbox.addError(call, wire.Code_CODE_INVALID_ARGUMENT, "a split has %d keys, and the limit is %d", len(splitKeys), maxSplitKeys)
 	case !routing.IsSettled(d) || l.reconfiguration != nil:
-		r.fail(call, wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
+		r.outbox.addError(call, wire.Code_CODE_UNAVAILABLE, "range %d is being moved or merged", d.RangeId)
 	case len(splitKeys) == 0:
-		r.emit(FindSplitKey{call})
+		r.outbox.add(FindSplitKey{call})
 	case !areSplitKeysValid(d, splitKeys):
-		r.emit(Redirect{call, splitKeys})
+		r.outbox.add(Redirect{call, splitKeys})
 	default:
 		if firstRangeID := r.env.AllocateRangeIDs(len(splitKeys)); firstRangeID != 0 {
 			l.proposeChange(call, l.newSplit(splitKeys, firstRangeID))
 		} else {
-			r.fail(call, wire.Code_CODE_UNAVAILABLE, "the store has yet to reserve range IDs for the split of range %d", d.RangeId)
+			r.outbox.addError(call, wire.Code_CODE_UNAVAILABLE, "the store has yet to reserve range IDs for the split of range %d", d.RangeId)
 		}
 	}
 	return r.getActions()
