@@ -14,6 +14,8 @@ import (
 // maxCheckpointTicks bounds the age of unflushed state, so that deletes reach compaction.
 const maxCheckpointTicks = int(2 * time.Minute / tickInterval)
 
+const logMemoryCheckTicks = 10
+
 // checkpointer bounds the Raft log on disk and in memory.
 //
 // A checkpoint starts a segment with everything above the applied positions, flushes the state
@@ -31,7 +33,7 @@ type checkpointer struct {
 }
 
 func (c *checkpointer) tick() {
-	if c.tickCount%10 == 0 {
+	if c.tickCount%logMemoryCheckTicks == 0 {
 		c.limitLogMemory()
 	}
 	if c.isRunning || c.log.bytesSinceCheckpoint == 0 {

@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
 	diskMonitorTicks = int(time.Second / tickInterval)
@@ -9,7 +13,7 @@ const (
 	diskReserveBytes = 512 << 20
 )
 
-// diskMonitor measures the free disk space. The same periodic job expires request records.
+// diskMonitor measures the free disk space.
 type diskMonitor struct {
 	*resources
 
@@ -32,27 +36,24 @@ func (m *diskMonitor) tick() {
 }
 
 func (m *diskMonitor) refresh() {
-	now, wallTime := m.loop.Now(), m.loop.WallTime()
-	var capacity, available uint64
+	var usage vfs.DiskUsage
 	m.isRefreshing = true
-	m.workers.Run(func() error {
-		if usage, err := m.config.FS.GetDiskUsage(m.config.Directory); err == nil { // Some file systems do not report it.
-			capacity, available = usage.TotalBytes, usage.AvailBytes
-		}
-		m.config.borrowMemory(m.engine, m.machine.GetRequestMemoryBytes())
-		return m.machine.ExpireRequests(now, wallTime)
+	m.workers.Run(func() (err error) {
+		usage, err = m.config.FS.GetDiskUsage(m.config.Directory)
+		return err
 	}, func(err error) {
-		m.isRefreshing = false
-		if err != nil {
-			m.logger.Warn("expiring request records failed", "error", err)
+		if m.isRefreshing = false; err == nil { // Some file systems do not report their usage.
+			m.setUsage(usage)
 		}
-		m.capacityBytes, m.availableBytes = capacity, available
-		if isFull := available < min(diskReserveBytes, capacity/8); isFull != m.isFull {
-			m.isFull = isFull
-			m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", available)
-		}
-		m.metrics.replicas.Set(float64(m.replicas.byID.Len()))
-		m.metrics.diskAvailableBytes.Set(float64(available))
-		m.metrics.diskCapacityBytes.Set(float64(capacity))
 	})
+}
+
+func (m *diskMonitor) setUsage(usage vfs.DiskUsage) {
+	m.capacityBytes, m.availableBytes = usage.TotalBytes, usage.AvailBytes
+	if isFull := m.availableBytes < min(diskReserveBytes, m.capacityBytes/8); isFull != m.isFull {
+		m.isFull = isFull
+		m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", m.availableBytes)
+	}
+	m.metrics.diskAvailableBytes.Set(float64(m.availableBytes))
+	m.metrics.diskCapacityBytes.Set(float64(m.capacityBytes))
 }

@@ -3,8 +3,8 @@
 //
 // # Threads
 //
-// All protocol state belongs to one event loop, so nothing here takes a lock. Whatever touches the
-// disk runs on a worker and reports back to the loop: log writes, applying entries, reads and
+// All protocol state belongs to one event loop, so nothing here takes a lock. Whatever waits for the
+// disk runs on a worker and reports back to the loop: log writes, applying entries, scans and
 // snapshots. At most one worker at a time changes the state of a given replica.
 //
 // # Decisions and effects
@@ -23,7 +23,8 @@
 // # A read
 //
 // The reader waits until the replica has reached the request's position, or has passed a ReadIndex
-// round, and then reads on the loop or, if that needs the disk, on a worker. Any replica can answer.
+// round. Lookups then run on the loop, which submits their disk reads asynchronously, and scans on
+// workers. Any replica can answer.
 //
 // # Ownership of keys
 //

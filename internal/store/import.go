@@ -4,22 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 )
 
-// This file has the leader's part of a bulk load, and connects the store to package staging.
+// This file has the leader's part of a bulk load.
 
-const (
-	// snapshotRequestInterval is how often a replica that lacks the files of an import asks for a snapshot.
-	snapshotRequestInterval = 250 * time.Millisecond
-	maxImportReadBytes      = 64 << 10
-)
+const maxImportReadBytes = 64 << 10
 
 // findImportSpan returns the span of the user range d that contains key.
 func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound bool) {
@@ -129,43 +123,3 @@ func checkImportBounds(d *wire.Descriptor, firstKey, lastKey []byte) error {
 	}
 	return nil
 }
-
-// awaitSnapshot replaces the state of a replica that lacks the files of its next entry.
-func (s *Store) awaitSnapshot(r *localReplica) {
-	if s.workers.IsHalted() || r.IsStopped() {
-		return
-	}
-	if !r.NeedsSnapshot() || !s.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }) {
-		r.execute(r.RequestSnapshot())
-		s.replicas.changed.Signal() // It now counts as idle.
-	}
-	if r.leader != nil {
-		if successor := r.leader.ChooseSuccessor(0); successor != nil {
-			r.execute(r.leader.TransferTo(successor))
-		}
-	}
-	s.loop.After(snapshotRequestInterval, func() { s.awaitSnapshot(r) })
-}
-
-// stagingHost implements staging.Host.
-type stagingHost struct {
-	replicas *replicaSet
-	calls    *rpc.Pool
-	disk     *diskMonitor
-}
-
-func (h stagingHost) FindDescriptor(rangeID uint64) *wire.Descriptor {
-	if r := h.replicas.get(rangeID); r != nil {
-		return r.GetDescriptor()
-	}
-	return nil
-}
-
-func (h stagingHost) RequestGenerationEnd(d *wire.Descriptor, generation uint64) {
-	request := &wire.StoreRequest{RangeId: d.RangeId, Operation: &wire.StoreRequest_Import{Import: &wire.Import{Generation: generation}}}
-	for _, member := range d.Replicas {
-		h.calls.GetMember(member.Store).Send(wrapStoreRequest(request))
-	}
-}
-
-func (h stagingHost) IsDiskFull() bool { return h.disk.isFull }

@@ -35,7 +35,7 @@ type logWriter struct {
 	syncedNumber uint64
 	writeTicks   int
 
-	// durable position is what the store advertises. It moves only with entries and votes: otherwise two
+	// durablePosition is what the store advertises. It moves only with entries and votes: otherwise two
 	// stores would keep syncing each other's durable positions for ever.
 	durablePosition *wire.DurableLogPosition
 	// stateGeneration is the newest generation of the state that a batch has recorded.
@@ -89,7 +89,7 @@ func (w *logWriter) markWritten(r *localReplica) {
 
 func (w *logWriter) isSynced(number uint64) bool { return number <= w.syncedNumber }
 
-// awaitBatch returns the batch with number, which must not be durable yet, and sees to its write.
+// awaitBatch returns the batch with number, which must not be durable yet, and schedules its write.
 func (w *logWriter) awaitBatch(number uint64) *logBatch {
 	if number != w.open.number {
 		return w.other

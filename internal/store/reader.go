@@ -29,30 +29,6 @@ const (
 	maxWaitingReads = 16 << 10
 )
 
-// read is one ReadRequest on its way through the store.
-type read struct {
-	readState
-	memory readMemory
-}
-
-type readState struct {
-	call    call
-	request *wire.ReadRequest
-	replica *localReplica
-	// minIndex is the result of the ReadIndex round, if the request asked for one.
-	minIndex uint64
-
-	// response.Position is the applied position from before the read. The data may be newer, which
-	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
-	response wire.ReadResponse
-	rangeEnd []byte
-	// pageBuffer is memory for the items of a scan.
-	pageBuffer []byte
-	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
-	unitCost, cost int
-	err            error
-}
-
 // reader serves lookups on the loop where it can, and other reads on workers.
 type reader struct {
 	*resources
@@ -108,13 +84,6 @@ func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
 	default:
 		r.wait(item)
 	}
-}
-
-func (i *read) getKeys() [][]byte {
-	if i.request.Scan != nil {
-		return [][]byte{i.request.Scan.StartKey}
-	}
-	return i.request.Keys
 }
 
 func (r *reader) redirect(item *read, code wire.Code) {
@@ -235,24 +204,6 @@ func (r *reader) admit(item *read) {
 	}
 	r.metrics.countShed(len(item.response.ShedIndexes))
 	r.queue = append(r.queue, item)
-}
-
-// forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
-func (i *read) forEachAdmitted(visit func(index int)) {
-	shed := i.response.ShedIndexes
-	for index := range i.request.Accounts {
-		if len(shed) > 0 && int(shed[0]) == index {
-			shed = shed[1:]
-		} else {
-			visit(index)
-		}
-	}
-}
-
-func (i *read) shedKey(index int) {
-	if i.response.ShedIndexes = append(i.response.ShedIndexes, uint32(index)); i.request.Scan == nil {
-		i.memory.lookups[index].IsDone = true
-	}
 }
 
 func (r *reader) startJobs() {

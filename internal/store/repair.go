@@ -130,7 +130,7 @@ func (p *repairer) watchAttempt() {
 		p.failureCount = 0
 		p.endAttempt(0)
 	case p.replicas.isReserved(r.GetDescriptor()):
-	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !p.receiver.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == r.GetRangeID() }):
+	case len(p.listSources(r)) == 0 || p.waitTicks == 0 && !p.receiver.IsReceivingRange(r.GetRangeID()):
 		p.logger.Warn("no snapshot has replaced a replica's damaged data", "range", r.GetRangeID())
 		p.failureCount++
 		p.restartReplica(r)

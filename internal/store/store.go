@@ -45,6 +45,7 @@ type Store struct {
 	load        *loadMonitor
 	disk        *diskMonitor
 	compactor   *compactor
+	expirer     *recordExpirer
 	repairer    *repairer
 	reporter    *reporter
 	controllers *controllerHost
@@ -115,6 +116,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.recovery = s.newEvidenceCollector()
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
 	s.checkpoints = &checkpointer{resources: s.resources, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
+	s.expirer = newRecordExpirer(s.resources)
 	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}
 	s.uploads = staging.NewReceiver(stagingHost{s.replicas, s.calls, s.disk}, s.machine, s.workers, s.config.MemoryBytes)

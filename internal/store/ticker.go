@@ -47,9 +47,11 @@ func (s *Store) tick(isCurrent bool) {
 	s.checkpoints.tick()
 	s.load.tick()
 	s.disk.tick()
+	s.expirer.tick()
 	s.compactor.tick()
 	s.repairer.tick()
 	s.uploads.Tick(tickInterval)
+	s.metrics.replicas.Set(float64(s.replicas.byID.Len()))
 	if s.onDrained != nil {
 		s.continueDrain()
 	}

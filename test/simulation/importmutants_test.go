@@ -20,5 +20,5 @@ var importMutants = []mutant{
 	{"import-staged-on-minority", scenariosPackage, replace("store/import.go", "slices.Contains(load.Files.StoreIds, member.Store.Id)", "true")},
 	{"import-files-end-with-boot", scenariosPackage, replace("store/apply/statemachine.go", "m.loadUploads()", "")},
 	{"import-files-expire", scenariosPackage, replace("store/staging/receiver.go", "case u.hasLastChunk:", "case false:")},
-	{"import-leader-without-files-stays", scenariosPackage, replace("store/import.go", "r.execute(r.leader.TransferTo(successor))", "")},
+	{"import-leader-without-files-stays", scenariosPackage, replace("store/uploads.go", "r.execute(r.leader.TransferTo(successor))", "")},
 }

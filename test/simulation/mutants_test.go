@@ -167,7 +167,7 @@ var mutants = []mutant{
 	{"id-is-reused", "internal/control/controller", replace("control/controller/membership.go", "\tm.record.LastIssuedId++",
 		"m.record.LastIssuedId = m.nodes[len(m.nodes)-1].Id + 1")},
 	{"retired-voter-is-not-readmitted", "internal/control/controller", replace("control/controller/membership.go", "n == nil && m.mustReadmit(heartbeat)", "false")},
-	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/reporter.go", "if s.reporter.changedRanges.Len() == 0 {", "{")},
+	{"store-retires-with-unreported-replica", "internal/control/controller", replace("store/heartbeat.go", "if s.reporter.changedRanges.Len() == 0 {", "{")},
 	{"other-cell-revokes", "internal/base/routing", replace("base/routing/descriptor.go", "GetIssuingCell(witnessID) == roster.GetCell() && ", "")},
 	{"apply-ignores-epoch", "internal/store/apply", replace("store/apply/apply.go", "command.WitnessEpoch != d.WitnessEpoch || ", "")},
 	{"read-quorum-of-one", "internal/cache", replace("cache/check.go", "case median == 0:", "case max(a, b, d) == 0:")},

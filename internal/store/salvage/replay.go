@@ -105,6 +105,7 @@ func (r *replayer) isCommitted(change *wire.Change, log *raftlog.Recovered, entr
 func (r *replayer) applyEntry(rangeID uint64, position routing.Position, command *wire.Command) error {
 	absorbedID := command.GetChange().GetAbsorbed().GetRangeId()
 	batch := r.machine.NewBatch()
+	defer batch.Abort()
 	outcome, err := batch.Apply(r.states[rangeID], position, command, r.states[absorbedID], false)
 	if err == nil {
 		err = batch.Commit()

@@ -14,7 +14,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
@@ -140,11 +139,8 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 func (d *Disk) exportBeforeDamage(
 	ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus, damage *storage.SpanError,
 ) (*zephyrv1.ExportPartResponse, error) {
-	start, end := damage.Span.Start, damage.Span.End
-	if keys.IsGarbage(start) {
-		start, end = keys.DecodeGarbageSpan(start, end)
-	}
-	start, end = backup.EncodeBound(start), backup.EncodeBound(end)
+	damaged := apply.GetOwnerSpan(damage.Span)
+	start, end := backup.EncodeBound(damaged.Start), backup.EncodeBound(damaged.End)
 	switch requested := (storage.Span{Start: request.StartBound, End: request.EndBound}); {
 	case !requested.Overlaps(storage.Span{Start: start, End: end}):
 		return nil, damage

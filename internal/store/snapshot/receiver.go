@@ -86,6 +86,11 @@ func (r *Receiver) IsReceiving(matches func(d *wire.Descriptor) bool) bool {
 	return slices.ContainsFunc(r.transfers, func(t *incomingTransfer) bool { return matches(t.state.Range) })
 }
 
+// IsReceivingRange is IsReceiving for the range with rangeID.
+func (r *Receiver) IsReceivingRange(rangeID uint64) bool {
+	return r.IsReceiving(func(d *wire.Descriptor) bool { return d.RangeId == rangeID })
+}
+
 // HandleOffer starts a transfer on the connection of call.
 func (r *Receiver) HandleOffer(call rpc.IncomingCall, offer *wire.OfferSnapshot) {
 	if self := r.loop.GetIdentity(); offer.GetState().GetRange() == nil || offer.ToStoreId != self.NodeID || offer.ClusterId != self.ClusterID {

@@ -8,6 +8,30 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
+// read is one ReadRequest on its way through the store.
+type read struct {
+	readState
+	memory readMemory
+}
+
+type readState struct {
+	call    call
+	request *wire.ReadRequest
+	replica *localReplica
+	// minIndex is the result of the ReadIndex round, if the request asked for one.
+	minIndex uint64
+
+	// response.Position is the applied position from before the read. The data may be newer, which
+	// is safe: it is committed, and a lower position only makes a cache reject it sooner.
+	response wire.ReadResponse
+	rangeEnd []byte
+	// pageBuffer is memory for the items of a scan.
+	pageBuffer []byte
+	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
+	unitCost, cost int
+	err            error
+}
+
 // readMemory backs the request and the values of a read.
 type readMemory struct {
 	request wire.ReadRequest
@@ -34,6 +58,31 @@ func newRead(c call, request *wire.ReadRequest, r *localReplica) *read {
 	}
 	item.readState = readState{call: c, request: &memory.request, replica: r}
 	return item
+}
+
+func (i *read) getKeys() [][]byte {
+	if i.request.Scan != nil {
+		return [][]byte{i.request.Scan.StartKey}
+	}
+	return i.request.Keys
+}
+
+// forEachAdmitted calls visit with the index of each key, or of the scan, that was not shed.
+func (i *read) forEachAdmitted(visit func(index int)) {
+	shed := i.response.ShedIndexes
+	for index := range i.request.Accounts {
+		if len(shed) > 0 && int(shed[0]) == index {
+			shed = shed[1:]
+		} else {
+			visit(index)
+		}
+	}
+}
+
+func (i *read) shedKey(index int) {
+	if i.response.ShedIndexes = append(i.response.ShedIndexes, uint32(index)); i.request.Scan == nil {
+		i.memory.lookups[index].IsDone = true
+	}
 }
 
 // copyValues keeps the values that have been read beyond the life of their batch.
