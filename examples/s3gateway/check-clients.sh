@@ -75,7 +75,7 @@ export S3GATEWAY_ACCESS_KEY=check S3GATEWAY_SECRET_KEY=$RANDOM$RANDOM$RANDOM
 start_server dev.log ./zephyr dev --dir cluster --port 0
 endpoint=$address
 for gateway in first second; do
-  start_server "$gateway.log" ./s3gateway --endpoint "$endpoint" --dir objects --listen 127.0.0.1:0
+  start_server "$gateway.log" ./s3gateway --endpoint "$endpoint" --dir objects --listen 127.0.0.1:0 --retention 0
   declare "${gateway}_url=http://$address"
   printf '%s\n' "[$gateway]" "type = s3" "provider = Other" "endpoint = http://$address" "region = us-east-1" \
     "access_key_id = $S3GATEWAY_ACCESS_KEY" "secret_access_key = $S3GATEWAY_SECRET_KEY" >>rclone.conf

@@ -29,6 +29,10 @@ const (
 
 const usageExitCode = 2
 
+// defaultRetention keeps the backups of a week restorable, and is below the threshold of the alert
+// ZephyrGarbageUncollected.
+const defaultRetention = 7 * 24 * time.Hour
+
 type options struct {
 	zephyr    client.Config
 	gateway   gateway.Config
@@ -37,7 +41,7 @@ type options struct {
 }
 
 func main() {
-	options, err := parseOptions()
+	options, err := parseOptions(os.Args[1:])
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "s3gateway:", err)
 		os.Exit(usageExitCode)
@@ -48,21 +52,23 @@ func main() {
 	}
 }
 
-func parseOptions() (options, error) {
+func parseOptions(arguments []string) (options, error) {
+	flags := flag.NewFlagSet("s3gateway", flag.ExitOnError)
 	var parsed options
-	endpoints := flag.String("endpoint", "127.0.0.1:7400", "HTTP `HOST:PORT,...` of Zephyr caches")
-	flag.StringVar(&parsed.zephyr.CertificateDirectory, "certs-dir", "", "connect to Zephyr with the client certificate in `DIR`")
-	flag.StringVar(&parsed.directory, "dir", "", "`DIR` for object bytes, shared by all gateways of the cluster (required)")
-	flag.StringVar(&parsed.gateway.Address, "listen", "127.0.0.1:9000", "`HOST:PORT` for S3 requests, in plain HTTP")
-	flag.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
-	flag.DurationVar(&parsed.retention, "retention", 0, "keep the bytes of replaced and deleted objects this long; exceed the retention of Zephyr's backups")
-	flag.Parse()
+	endpoints := flags.String("endpoint", "127.0.0.1:7400", "HTTP `HOST:PORT,...` of Zephyr caches")
+	flags.StringVar(&parsed.zephyr.CertificateDirectory, "certs-dir", "", "connect to Zephyr with the client certificate in `DIR`")
+	flags.StringVar(&parsed.directory, "dir", "", "`DIR` for object bytes, shared by all gateways of the cluster (required)")
+	flags.StringVar(&parsed.gateway.Address, "listen", "127.0.0.1:9000", "`HOST:PORT` for S3 requests, in plain HTTP")
+	flags.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
+	flags.DurationVar(&parsed.retention, "retention", defaultRetention,
+		"keep the bytes of replaced and deleted objects this long; an older backup of Zephyr may refer to deleted bytes")
+	_ = flags.Parse(arguments) // It exits after an error.
 	parsed.zephyr.Endpoints = strings.Split(*endpoints, ",")
 	parsed.gateway.AccessKey, parsed.gateway.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
 
 	switch {
-	case flag.NArg() > 0:
-		return parsed, fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	case flags.NArg() > 0:
+		return parsed, fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case parsed.directory == "":
 		return parsed, errors.New("--dir is required")
 	case parsed.retention < 0:
