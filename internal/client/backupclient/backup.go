@@ -16,6 +16,7 @@ import (
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 )
 
 // Source is a running cluster, or the data directory of a stopped store.
@@ -51,7 +52,7 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		return nil, err
 	}
 	r := &runner{source: source, options: options, job: job}
-	if err := reportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
+	if err := bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
 		return nil, err
 	}
 	manifest, err := job.Commit(ctx)
@@ -92,7 +93,7 @@ func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error 
 	group, ctx := errgroup.WithContext(ctx)
 	for _, requests := range requestsByStore {
 		group.Go(func() error {
-			return forEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
+			return bulkjob.ForEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
 				return r.exportSpan(ctx, request, findRange(ranges, request))
 			})
 		})
@@ -149,19 +150,4 @@ func (r *runner) formatProgress() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return fmt.Sprintf("finished %d of %d spans, %d objects, wrote %d MiB", r.finishedCount, r.spanCount, r.objectCount, r.writtenBytes>>20)
-}
-
-// forEach calls work for each of items, in order and concurrency at a time, until a call fails.
-func forEach[Item any](ctx context.Context, items []Item, concurrency int, work func(context.Context, Item) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for _, item := range items {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return work(ctx, item)
-		})
-	}
-	return group.Wait()
 }

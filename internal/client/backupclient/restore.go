@@ -17,6 +17,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 )
 
@@ -128,8 +129,8 @@ func (r *restorer) verifyFiles(ctx context.Context) error {
 	formatProgress := func() string {
 		return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, r.summary.TotalBytes>>20)
 	}
-	return reportProgress(r.Progress, formatProgress, func() error {
-		return forEach(ctx, r.manifest.Parts, maxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
+	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
+		return bulkjob.ForEach(ctx, r.manifest.Parts, maxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
 			defer byteCount.Add(countBytes(part, 0))
 			return backup.VerifyPart(ctx, r.files, part)
 		})
@@ -154,8 +155,8 @@ func (r *restorer) loadParts(ctx context.Context) error {
 	formatProgress := func() string {
 		return fmt.Sprintf("loaded %d of %d records", recordCount.Load(), r.summary.ObjectCount+r.summary.GarbageCount)
 	}
-	return reportProgress(r.Progress, formatProgress, func() error {
-		return forEach(ctx, streams, min(streamCount, maxConcurrentStreams), func(ctx context.Context, parts []*zephyrv1.BackupPart) error {
+	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
+		return bulkjob.ForEach(ctx, streams, min(streamCount, maxConcurrentStreams), func(ctx context.Context, parts []*zephyrv1.BackupPart) error {
 			source := func(start []byte, visit func(key, value []byte) error) error {
 				return backup.VisitParts(ctx, r.files, parts, start, visit)
 			}

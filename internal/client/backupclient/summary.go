@@ -3,15 +3,12 @@ package backupclient
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
-
-const progressInterval = 2 * time.Second
 
 // Summary describes a backup.
 type Summary struct {
@@ -65,18 +62,4 @@ func countBytes(part *zephyrv1.BackupPart, minBackupNumber uint32) (byteCount ui
 		}
 	}
 	return byteCount
-}
-
-// reportProgress prints a line from format at intervals, while work runs.
-func reportProgress(output io.Writer, format func() string, work func() error) error {
-	result := make(chan error)
-	go func() { result <- work() }()
-	for ticks := time.Tick(progressInterval); ; {
-		select {
-		case <-ticks:
-			fmt.Fprintln(output, format())
-		case err := <-result:
-			return err
-		}
-	}
 }

@@ -19,12 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -33,9 +33,8 @@ const (
 	streamsPerCell       = 8
 	maxConcurrentStreams = 32
 	// minStreamBytes keeps a small import from splitting ranges.
-	minStreamBytes   = 16 << 20
-	rateBatchSize    = 128
-	progressInterval = 2 * time.Second
+	minStreamBytes = 16 << 20
+	rateBatchSize  = 128
 )
 
 // Input is a file of JSON lines.
@@ -86,7 +85,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	}
 	parts[0].isFirst, parts[len(parts)-1].isLast = true, true
 	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
-		return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })
+		return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })
 	})
 	var remainingCount int64
 	for _, part := range parts {
@@ -101,15 +100,6 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		}
 		return loadParts(ctx, config, sorted, parts, count)
 	})
-}
-
-func runParts(ctx context.Context, parts []*bucketCheck, work func(context.Context, *bucketCheck) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentStreams)
-	for _, part := range parts {
-		group.Go(func() error { return work(ctx, part) })
-	}
-	return group.Wait()
 }
 
 // scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where
@@ -147,7 +137,7 @@ func loadParts(ctx context.Context, config Config, sorted *sortedRuns, parts []*
 			})
 		}
 	}
-	return runParts(ctx, parts, func(ctx context.Context, part *bucketCheck) error {
+	return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error {
 		for _, span := range part.incompleteSpans {
 			if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, span), LoadedCount: count}); err != nil {
 				return fmt.Errorf("import from %s: %w", keys.Format(span.Start), err)
@@ -160,24 +150,17 @@ func loadParts(ctx context.Context, config Config, sorted *sortedRuns, parts []*
 // ReportProgress prints the count of objects that work has finished, of total unless that is 0.
 func ReportProgress(output io.Writer, verb string, total int64, work func(count *atomic.Int64) error) error {
 	var count atomic.Int64
-	startedAt, result := time.Now(), make(chan error)
-	printCount := func() {
+	startedAt := time.Now()
+	formatCount := func() string {
 		done := fmt.Sprint(count.Load())
 		if total > 0 {
 			done += fmt.Sprint(" of ", total)
 		}
-		fmt.Fprintf(output, "%s %s objects, %.0f per second\n", verb, done, float64(count.Load())/time.Since(startedAt).Seconds())
+		return fmt.Sprintf("%s %s objects, %.0f per second", verb, done, float64(count.Load())/time.Since(startedAt).Seconds())
 	}
-	go func() { result <- work(&count) }()
-	for ticks := time.Tick(progressInterval); ; {
-		select {
-		case <-ticks:
-			printCount()
-		case err := <-result:
-			if err == nil {
-				printCount()
-			}
-			return err
-		}
+	err := bulkjob.ReportProgress(output, formatCount, func() error { return work(&count) })
+	if err == nil {
+		fmt.Fprintln(output, formatCount())
 	}
+	return err
 }
