@@ -99,7 +99,7 @@ func getLinearTicks(_, highest float64) (ticks []plot.Tick) {
 	return ticks
 }
 
-// newLinearPanel has an axis that starts at 0, with room for labels above the curves.
+// newLinearPanel has an axis that starts at 0, with space for labels above the curves.
 func newLinearPanel(title string, curves ...curve) *plot.Plot {
 	panel := newPanel(title, curves)
 	panel.Y.Min, panel.Y.Max = 0, 1.25*panel.Y.Max
@@ -114,7 +114,7 @@ func newLatencyPanel(title string, curves ...curve) *plot.Plot {
 	panel := newPanel(title, curves)
 	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
 	panel.Y.Min = math.Pow(10, math.Floor(math.Log10(min(panel.Y.Min, 1))))
-	panel.Y.Max = math.Pow(10, math.Ceil(math.Log10(3*max(panel.Y.Max, 1)))) // with room for the legend
+	panel.Y.Max = math.Pow(10, math.Ceil(math.Log10(3*max(panel.Y.Max, 1)))) // with space for the legend
 	return panel
 }
 

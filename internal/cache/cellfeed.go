@@ -60,7 +60,7 @@ func (f *cellFeed) removeWatcher(conn event.Conn) {
 	}
 }
 
-// sendSnapshot omits the spans, which only save hops, if the memory budget has no room for them.
+// sendSnapshot omits the spans, which only save hops, if the memory budget has no space for them.
 func (f *cellFeed) sendSnapshot(watcher cellWatcher) {
 	snapshot := &wire.RoutingUpdate{Cells: f.cells.Cells(), IsComplete: true}
 	if watcher.includesSpans && watcher.conn.TryReserve(routing.MaxSnapshotBytes) {

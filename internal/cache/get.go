@@ -19,9 +19,9 @@ type get struct {
 	// passes the barrier, no write to the key lies between the two.
 	advanceTo routing.Position
 	// lookup says what the entry table had. It becomes a miss cause if a store is asked.
-	lookup        lookupOutcome
-	cachedVersion uint64
-	hasAskedStore bool
+	lookup          lookupOutcome
+	cachedVersion   uint64
+	hasQueriedStore bool
 
 	storage inlineStorage // of key, accountName and valueBuffer
 }
@@ -37,7 +37,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 	}
 	g := w.getPool.take()
 	g.initialize(w, g, r, account, getCost)
-	g.reader, g.hasAskedStore, g.lastInheritedTag = g, false, routing.Tag{}
+	g.reader, g.hasQueriedStore, g.lastInheritedTag = g, false, routing.Tag{}
 	g.key = keys.Append(g.storage[:0], body.Bucket, body.Key)
 	g.accountName = append(getSpareCapacity(g.key), body.Account...)
 	g.valueBuffer = pickLastBuffer(g.accountName, g.valueBuffer)
@@ -53,7 +53,7 @@ func (g *get) startAttempt() {
 	}
 	g.advanceTo = g.target.knownPosition
 	entry, outcome := g.loadEntry()
-	if !g.hasAskedStore {
+	if !g.hasQueriedStore {
 		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
 	}
 	if !g.reserveValue(len(g.valueBuffer)) || outcome == missOtherTag && g.startInheritance(entry) {
@@ -62,7 +62,7 @@ func (g *get) startAttempt() {
 	handle := g.getHandle()
 	g.startCheck()
 	if handle.isCurrent() && g.candidate.position == 0 {
-		g.hasAskedStore = true
+		g.hasQueriedStore = true
 		g.worker.fetcher.startFetch(&g.read, 0)
 	}
 }
@@ -86,7 +86,7 @@ func (g *get) loadEntry() (entrytable.Entry, lookupOutcome) {
 // handleStaleCandidate implements reader. A write or a fetch may have renewed the entry meanwhile.
 func (g *get) handleStaleCandidate() {
 	g.loadEntry()
-	g.hasAskedStore = g.hasAskedStore || g.candidate.position < g.check.getBarrier()
+	g.hasQueriedStore = g.hasQueriedStore || g.candidate.position < g.check.getBarrier()
 }
 
 // serveCandidate implements reader.
@@ -103,11 +103,11 @@ func (g *get) serveCandidate(barrier routing.Position) {
 func (g *get) classifyOutcome() lookupOutcome {
 	isUnchanged := keys.GetVersion(g.candidate.value) == g.cachedVersion
 	switch {
-	case !g.hasAskedStore && !g.isFallback:
+	case !g.hasQueriedStore && !g.isFallback:
 		return cacheHit
 	case g.lookup == missOtherTag && isUnchanged:
 		return missOtherTagUnchanged
-	case g.lookup == missBelowBarrier && !g.hasAskedStore:
+	case g.lookup == missBelowBarrier && !g.hasQueriedStore:
 		return missUnchecked
 	case g.lookup == missBelowBarrier && isUnchanged:
 		return missBelowBarrierUnchanged

@@ -32,7 +32,7 @@ func (r *read) startInheritance(entry entrytable.Entry) bool {
 	}
 	r.inheritance, r.lastInheritedTag = inheritance{from: entry.Tag, to: lineage[index+1]}, entry.Tag
 	r.candidate = candidate{position: entry.Position, value: entry.Value}
-	r.askWitnesses(witnessNotQueried) // A split keeps the witnesses.
+	r.queryWitnesses(witnessNotQueried) // A split keeps the witnesses.
 	r.evaluateInheritance()
 	return true
 }

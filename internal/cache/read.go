@@ -94,7 +94,7 @@ func (r *read) startCheck() {
 	spareIndex := r.worker.checker.pickSpareWitness(r.target.witnesses)
 	for index := range routing.WitnessCount {
 		if index != spareIndex {
-			r.askWitness(index)
+			r.queryWitness(index)
 		}
 	}
 	if r.check.countStatus(witnessPending) < routing.WitnessQuorum {
@@ -102,7 +102,7 @@ func (r *read) startCheck() {
 	}
 }
 
-func (r *read) askWitness(index int) {
+func (r *read) queryWitness(index int) {
 	if witness := r.target.witnesses[index]; !witness.grant.includes(witness.id) || !witness.peer.CheckResponsiveness() {
 		r.worker.checker.grants.requestIfMissing(witness, r.worker.loop.Now())
 		r.check.statuses[index] = witnessFailed
@@ -112,10 +112,10 @@ func (r *read) askWitness(index int) {
 	r.worker.checker.enqueueCheck(r, index)
 }
 
-func (r *read) askWitnesses(status witnessStatus) {
+func (r *read) queryWitnesses(status witnessStatus) {
 	for index := range routing.WitnessCount {
 		if r.check.statuses[index] == status {
-			r.askWitness(index)
+			r.queryWitness(index)
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (r *read) awaitTieBreaker() bool {
 		return false
 	}
 	if r.check.statuses[index] == witnessNotQueried {
-		r.askWitness(index)
+		r.queryWitness(index)
 	}
 	return r.isAnswerExpected(index)
 }
@@ -213,7 +213,7 @@ func (r *read) seekQuorum() {
 	if countLive() >= routing.WitnessQuorum {
 		return
 	}
-	r.askWitnesses(witnessNotQueried)
+	r.queryWitnesses(witnessNotQueried)
 	if countLive() >= routing.WitnessQuorum {
 		return
 	}
@@ -262,9 +262,9 @@ func (r *read) hedgeCheck(now time.Duration) {
 	spareIndex := slices.Index(r.check.statuses[:], witnessNotQueried)
 	if spareIndex >= 0 && now-r.checkedAt >= r.target.witnesses[spareIndex].getHedgeDelay() {
 		r.overdueCheckedAt, r.hedgeIndex = r.checkedAt, uint8(spareIndex)
-		r.askWitness(spareIndex)
+		r.queryWitness(spareIndex)
 	}
-	r.askWitnesses(witnessUninitialized)
+	r.queryWitnesses(witnessUninitialized)
 }
 
 // penalizePendingWitness is called when the hedge of the check, at winner, has completed the quorum.

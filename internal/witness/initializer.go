@@ -38,8 +38,8 @@ type initializer struct {
 	queue []*tagState
 
 	windowEndsAt time.Duration
-	// allowance is how many more tags may be requested before windowEndsAt.
-	allowance int
+	// tokenCount is how many more tags may be requested before windowEndsAt.
+	tokenCount int
 }
 
 func newInitializer(loop event.Loop, tags *tagSet, metrics *metrics) *initializer {
@@ -85,11 +85,11 @@ func (i *initializer) handleResponse(response *wire.InitResponse) {
 func (i *initializer) sendRequests() {
 	now := i.loop.Now()
 	if now >= i.windowEndsAt {
-		i.windowEndsAt, i.allowance = now+initWindow, initBurst
+		i.windowEndsAt, i.tokenCount = now+initWindow, initBurst
 	}
 	var batch []*tagState
-	for ; len(i.queue) > 0 && len(batch) < i.allowance; i.queue = i.queue[1:] {
-		if state := i.queue[0]; !state.isInitialized && !state.isForgotten {
+	for ; len(i.queue) > 0 && len(batch) < i.tokenCount; i.queue = i.queue[1:] {
+		if state := i.queue[0]; !state.isInitialized && !state.isEvicted {
 			batch = append(batch, state)
 		}
 	}
@@ -97,7 +97,7 @@ func (i *initializer) sendRequests() {
 		i.sender.ScheduleAfter(i.windowEndsAt - now)
 	}
 	if len(batch) > 0 {
-		i.allowance -= len(batch)
+		i.tokenCount -= len(batch)
 		i.broadcastBatch(batch)
 		delay := maxInitRetryDelay
 		for _, state := range batch {

@@ -258,7 +258,7 @@ func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint6
 	bounds, uninitializedCount := buffer[:0], 0
 	for _, key := range keys {
 		switch {
-		case key.state == nil || key.state.isForgotten: // A later key of the request can have displaced the tag.
+		case key.state == nil || key.state.isEvicted: // A later key of the request can have displaced the tag.
 			bounds = append(bounds, 0)
 			uninitializedCount++
 		case key.isTagEnded:

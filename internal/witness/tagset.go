@@ -38,7 +38,7 @@ type tagState struct {
 	// isInitRequested is set while the initializer holds the tag.
 	isInitRequested bool
 	initRetryDelay  time.Duration // of the last request
-	isForgotten     bool
+	isEvicted       bool
 	lastCheckedAt   time.Duration
 	// recentWrites is a decaying count of announced keys.
 	recentWrites float64
@@ -207,7 +207,7 @@ func (s *tagSet) forgetAll() {
 func (s *tagSet) forget(state *tagState) {
 	s.untagged.raise(state.tag.RangeID, state.getBarrierBound(0))
 	state.releasePages()
-	state.isForgotten = true
+	state.isEvicted = true
 	if delete(s.ended, state.tag); s.byRange.Get(state.tag.RangeID) == state {
 		s.byRange.Set(state.tag.RangeID, nil)
 	}

@@ -210,7 +210,7 @@ func TestForgottenChildOfASplitNeedsItsOwnEvidence(t *testing.T) {
 			s.RunFor(settleDelay)
 
 			child := s.getRoute(rightKey).Range
-			questions := s.holdMessages(func(p *simloop.Packet) bool {
+			evidenceRequests := s.holdMessages(func(p *simloop.Packet) bool {
 				return p.From == restored.Address && slices.Contains(p.Message.GetEvidenceRequest().GetRangeIds(), child.RangeId)
 			})
 			for _, peer := range s.GetNodes(1, simulation.RoleStore) {
@@ -222,7 +222,7 @@ func TestForgottenChildOfASplitNeedsItsOwnEvidence(t *testing.T) {
 			s.pollUntil("the store has the child", func() bool { return s.inspectReplica(restored, child.RangeId) != nil })
 			s.RunFor(settleDelay)
 			require.NotNil(t, s.inspectReplica(restored, parentID))
-			require.True(t, questions.hasMatched())
+			require.True(t, evidenceRequests.hasMatched())
 			require.True(t, offers.hasMatched() || name == "split")
 			s.requireError(s.startRead(restored, child, rightKey, 0), wire.Code_CODE_UNAVAILABLE)
 		})
@@ -453,13 +453,13 @@ func TestAnswerFromBeforeAnotherVotersBootDoesNotCount(t *testing.T) {
 	restarted.Start()
 	s.RunFor(settleDelay)
 
-	questions := s.holdMessages(func(p *simloop.Packet) bool {
+	evidenceRequests := s.holdMessages(func(p *simloop.Packet) bool {
 		return p.From == restarted.Address && p.To == early.Address && p.Message.GetEvidenceRequest() != nil
 	})
 	late.Start()
 	s.RunFor(settleDelay)
 	s.requireError(s.startRead(restarted, d, leftKey, 0), wire.Code_CODE_UNAVAILABLE)
-	questions.release()
+	evidenceRequests.release()
 	s.RunFor(settleDelay)
 	s.requireSuccess(s.startRead(restarted, d, leftKey, 0))
 }

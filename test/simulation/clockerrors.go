@@ -84,7 +84,7 @@ func (e *clockError) replaceStore() error {
 	if err := e.WaitUntilConsistent(); err != nil {
 		return err
 	}
-	if node := pick(e.Rand(), e.GetNodes(0, RoleStore)...); e.losses.canLoseStore() {
+	if node := pick(e.Rand(), e.GetNodes(0, RoleStore)...); e.losses.checkLossBudget() {
 		e.losses.recordLoss(node.GetID())
 		node.Wipe()
 		node.Start()

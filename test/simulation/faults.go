@@ -216,7 +216,7 @@ func (i *injector) jumpClock() {
 }
 
 func (i *injector) wipeStore() {
-	if node := i.pickNodeWithRole(RoleStore); i.losses.canLoseStore() {
+	if node := i.pickNodeWithRole(RoleStore); i.losses.checkLossBudget() {
 		i.losses.recordLoss(node.GetID())
 		node.Wipe()
 		i.scheduleRepair(node.Start)
@@ -227,7 +227,7 @@ func (i *injector) wipeStore() {
 func (i *injector) destroySpareNode() {
 	node := i.pickNode()
 	switch count := len(i.GetNodes(node.Cell, node.Role)); {
-	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.canLoseStore():
+	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.checkLossBudget():
 		i.losses.recordLoss(node.GetID())
 		node.Destroy()
 	case node.Role == RoleWitness && count > routing.WitnessCount && i.canLoseWitnessDisk():

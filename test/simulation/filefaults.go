@@ -29,7 +29,7 @@ func (i *injector) damageFile() {
 	case node.Role == RoleWitness && i.canLoseWitnessDisk():
 	case node.Role == RoleStore && isRollback && i.canRollBackStore(false):
 		i.losses.recordRollback(id)
-	case node.Role == RoleStore && !isRollback && i.losses.canLoseStore():
+	case node.Role == RoleStore && !isRollback && i.losses.checkLossBudget():
 		i.losses.recordLoss(id)
 	default:
 		return

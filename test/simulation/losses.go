@@ -58,8 +58,9 @@ func (t *lossTracker) recordAppliedState(node *Node) {
 	}
 }
 
-// canLoseStore reports whether one more lost store is still a minority of every range.
-func (t *lossTracker) canLoseStore() bool {
+// checkLossBudget forgets the lost stores that have been rebuilt, and reports whether
+// one more lost store is still a minority of every range.
+func (t *lossTracker) checkLossBudget() bool {
 	for _, node := range t.cluster.Nodes {
 		t.recordAppliedState(node)
 	}

@@ -22,12 +22,12 @@ func TestLossOfUnreportedVoterCountsUntilItIsReplaced(t *testing.T) {
 	s.RunFor(100 * time.Millisecond)
 	require.Nil(t, routing.FindReplicaOnStore(s.getRoute().Range, spare.GetID()), "the move was reported")
 
-	require.True(t, s.losses.canLoseStore())
+	require.True(t, s.losses.checkLossBudget())
 	s.losses.recordLoss(spare.GetID())
 	spare.Wipe()
-	require.False(t, s.losses.canLoseStore())
+	require.False(t, s.losses.checkLossBudget())
 
 	s.SetFilter(s.inspectPacket)
 	spare.Start()
-	require.True(t, s.RunUntil(s.losses.canLoseStore, time.Minute))
+	require.True(t, s.RunUntil(s.losses.checkLossBudget, time.Minute))
 }

@@ -76,7 +76,7 @@ func (i *injector) rollBackStore() {
 
 // canRollBackStore reports whether a store may now lose data and keep its ID.
 func (i *injector) canRollBackStore(isRevealedByWitnesses bool) bool {
-	return (isRevealedByWitnesses || i.options.Store.DeadTimeout == longDeadTimeout) && i.losses.canLoseStore()
+	return (isRevealedByWitnesses || i.options.Store.DeadTimeout == longDeadTimeout) && i.losses.checkLossBudget()
 }
 
 // canLoseWitnessDisk reports whether no rollback depends on the witnesses' durable positions.

@@ -44,10 +44,10 @@ type attempt struct {
 
 type attemptState struct {
 	cache *cacheConn
-	// operation is nil while the attempt is free, and after its twin has ended the operation.
+	// operation is nil while the attempt is free, and after its sibling has ended the operation.
 	operation *Operation
-	// twin is the operation's other attempt in flight, or nil. One of the two is a hedge.
-	twin                      *attempt
+	// sibling is the operation's other attempt in flight, or nil. One of the two is a hedge.
+	sibling                   *attempt
 	sentAt                    time.Duration
 	isGet, mayBeLost, isHedge bool
 }

@@ -183,12 +183,12 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	c.leaveWindow(o)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)
-	if twin := ended.twin; twin != nil {
-		if twin.twin = nil; isRetryable(failure.GetCode()) {
+	if sibling := ended.sibling; sibling != nil {
+		if sibling.sibling = nil; isRetryable(failure.GetCode()) {
 			return
 		}
-		c.longestAttempt = max(c.longestAttempt, c.loop.Now()-twin.sentAt)
-		twin.detachOperation()
+		c.longestAttempt = max(c.longestAttempt, c.loop.Now()-sibling.sentAt)
+		sibling.detachOperation()
 	}
 	switch {
 	case failure == nil && o.receiver.isExpectedReply(reply):

@@ -64,7 +64,7 @@ func (e Endpoints) Discover(ctx, lifetime context.Context) (Config, error) {
 
 // findCaches returns the cluster and the sorted native addresses of its caches among the endpoints.
 func (e Endpoints) findCaches(ctx context.Context) (clusterID uint64, addresses []string, err error) {
-	votes, err := e.askAllEndpoints(ctx)
+	votes, err := e.queryAllEndpoints(ctx)
 	clusterID = cmp.Or(e.ClusterID, votes.FindMajority(0))
 	switch {
 	case len(votes) == 0:
@@ -77,8 +77,8 @@ func (e Endpoints) findCaches(ctx context.Context) (clusterID uint64, addresses 
 	return clusterID, slices.Compact(slices.Sorted(slices.Values(votes[clusterID]))), nil
 }
 
-// askAllEndpoints returns the native addresses by cluster, and the failures of the other endpoints.
-func (e Endpoints) askAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVotes, failures error) {
+// queryAllEndpoints returns the native addresses by cluster, and the failures of the other endpoints.
+func (e Endpoints) queryAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVotes, failures error) {
 	ctx, cancel := context.WithTimeout(ctx, rpc.DefaultTimeout)
 	defer cancel()
 	type result struct {
@@ -88,7 +88,7 @@ func (e Endpoints) askAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVote
 	results := make(chan result, len(e.Addresses))
 	for _, endpoint := range e.Addresses {
 		go func() {
-			cache, err := e.askEndpoint(ctx, endpoint)
+			cache, err := e.queryEndpoint(ctx, endpoint)
 			if err != nil {
 				err = fmt.Errorf("discover the cache at %s: %w", endpoint, err)
 			}
@@ -115,8 +115,8 @@ type discoveredCache struct {
 	clusterID uint64
 }
 
-// askEndpoint waits for a cache that is starting, until ctx ends.
-func (e Endpoints) askEndpoint(ctx context.Context, endpoint string) (discoveredCache, error) {
+// queryEndpoint waits for a cache that is starting, until ctx ends.
+func (e Endpoints) queryEndpoint(ctx context.Context, endpoint string) (discoveredCache, error) {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.Credentials.ClientConfig(), DisableKeepAlives: true}}
 	location := url.URL{Scheme: "http", Host: endpoint, Path: discoveryPath}
 	if e.Credentials != nil {

@@ -31,7 +31,7 @@ func (c *Client) hedgeOverdueAttempts() {
 			continue
 		}
 		for _, a := range cache.attempts {
-			if o := a.operation; o != nil && a.twin == nil && o.sentAt <= latestSentAt && !c.isExpired(o) {
+			if o := a.operation; o != nil && a.sibling == nil && o.sentAt <= latestSentAt && !c.isExpired(o) {
 				c.hedgeIfOverdue(a)
 			}
 		}
@@ -50,7 +50,7 @@ func (c *Client) hedgeIfOverdue(first *attempt) {
 	o.cacheOrder = order
 	o.isOutcomeUnknown = o.firstSentAt != nil // One copy may be shed and the other applied.
 	hedge := next.startAttempt(o, false)
-	hedge.isHedge, hedge.twin, first.twin = true, first, hedge
+	hedge.isHedge, hedge.sibling, first.sibling = true, first, hedge
 }
 
 // recordSuccess learns from the attempt that has completed its operation.

@@ -77,7 +77,7 @@ func (o *operator) finishMerge(rightID uint64, done func()) {
 }
 
 // getMergeRequest returns the next step for right, or nil if it is not frozen or the table does
-// not show the fate of its merge yet.
+// not show the outcome of its merge yet.
 func (o *operator) getMergeRequest(right *wire.Descriptor) *wire.StoreRequest {
 	c, intent := o.cell, right.FrozenFor
 	if intent == nil {

@@ -43,8 +43,8 @@ type uplink struct {
 	lastChangeAt time.Duration
 	lastFailure  string
 	// timerID identifies the only timer that may still send a report.
-	timerID                 uint64
-	isInFlight, isExpedited bool
+	timerID              uint64
+	isInFlight, isUrgent bool
 }
 
 func newUplink(c *cellController) *uplink {
@@ -80,10 +80,10 @@ func (u *uplink) getSeeds(cell uint32) []string {
 
 // scheduleUrgentReport sends the next report as soon as possible.
 func (u *uplink) scheduleUrgentReport() {
-	if !u.isExpedited && !u.isInFlight {
+	if !u.isUrgent && !u.isInFlight {
 		u.scheduleReport(0)
 	}
-	u.isExpedited = true
+	u.isUrgent = true
 }
 
 func (u *uplink) scheduleReport(delay time.Duration) {
@@ -98,7 +98,7 @@ func (u *uplink) scheduleReport(delay time.Duration) {
 
 func (u *uplink) sendReport() {
 	c := u.cell
-	u.isInFlight, u.isExpedited = true, false
+	u.isInFlight, u.isUrgent = true, false
 	report := &wire.CellReport{
 		ClusterId: c.term.Bootstrap.ClusterId, FounderIncarnation: c.term.Bootstrap.Incarnations[0], Cell: c.caches.published,
 		Spans:            slices.Clone(u.unconfirmedSpans[:min(len(u.unconfirmedSpans), routing.SpansPerUpdate)]),
@@ -129,7 +129,7 @@ func (u *uplink) sendReport() {
 func (u *uplink) finishReport() {
 	u.isInFlight = false
 	switch {
-	case u.isExpedited:
+	case u.isUrgent:
 		u.scheduleReport(0)
 	case u.cell.loop.Now()-u.lastChangeAt < activePeriod:
 		u.scheduleReport(activeReportInterval)
@@ -152,7 +152,7 @@ func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	}
 	u.updateDirectory(response.Update, records...)
 	c.ranges.updateRoute(&wire.Route{Range: response.RootRange.CloneVT()})
-	u.isExpedited = u.isExpedited || !response.Update.GetIsComplete()
+	u.isUrgent = u.isUrgent || !response.Update.GetIsComplete()
 	c.checkReports()
 	if len(u.migrationTargets) > 0 {
 		c.scheduler.requestPlan()

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// HeartbeatInterval is the time from a response to the next heartbeat, unless it is expedited
+	// HeartbeatInterval is the time from a response to the next heartbeat, unless it is urgent
 	// or the response names another.
 	HeartbeatInterval = 250 * time.Millisecond
 	// DefaultDeadTimeout is the silence after which a store is presumed never to return.
@@ -71,10 +71,10 @@ type Link struct {
 	reportedIncarnation uint64
 
 	// timerID identifies the only timer that may still send a heartbeat.
-	timerID     uint64
-	isInFlight  bool
-	isExpedited bool
-	isClosed    bool
+	timerID    uint64
+	isInFlight bool
+	isUrgent   bool
+	isClosed   bool
 }
 
 // NewLink returns a link that sends its first heartbeat in a later iteration.
@@ -94,10 +94,10 @@ func NewLink(loop event.Loop, config LinkConfig) *Link {
 // ScheduleHeartbeat sends the next heartbeat as soon as possible. It does not shorten the delays of a
 // search for the controller.
 func (l *Link) ScheduleHeartbeat() {
-	if !l.isExpedited && !l.isInFlight && l.search == nil {
+	if !l.isUrgent && !l.isInFlight && l.search == nil {
 		l.scheduleHeartbeat(0)
 	}
-	l.isExpedited = true
+	l.isUrgent = true
 }
 
 // GetControllerAddresses returns the last known stores of the cell's system range, leader first.
@@ -182,7 +182,7 @@ func (l *Link) sendHeartbeat() {
 		l.handleFailure(&wire.Error{Message: "no join address is configured"})
 		return
 	}
-	l.isInFlight, l.isExpedited = true, false
+	l.isInFlight, l.isUrgent = true, false
 	identity := l.getIdentity()
 	clusterID := cmp.Or(identity.ClusterId, l.candidateClusterID)
 	if clusterID == 0 {
@@ -219,7 +219,7 @@ func (l *Link) sendHeartbeat() {
 }
 
 func (l *Link) finishHeartbeat(interval time.Duration) {
-	if l.isInFlight = false; l.isExpedited {
+	if l.isInFlight = false; l.isUrgent {
 		interval = 0
 	}
 	l.scheduleHeartbeat(interval)
@@ -275,11 +275,11 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		case l.isClosed:
 		case err != nil:
 			l.logger.Error("cannot save the node's identity", "error", err)
-			l.reportedIncarnation, l.isExpedited = 0, false
+			l.reportedIncarnation, l.isUrgent = 0, false
 			l.finishHeartbeat(HeartbeatInterval)
 		default:
 			// The controller gives a node work only once a heartbeat has carried its ID.
-			l.isExpedited = true
+			l.isUrgent = true
 			done()
 		}
 	})

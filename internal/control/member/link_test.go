@@ -87,7 +87,7 @@ func TestLinkRegistersAndReportsAnewAfterEachInterruption(t *testing.T) {
 	require.Equal(t, 4, f.firstCount)
 }
 
-func TestExpediteSendsOneHeartbeatAndCloseStopsThem(t *testing.T) {
+func TestScheduleHeartbeatSendsOneAndCloseStopsThem(t *testing.T) {
 	f := newLinkFixture(t)
 	f.RunFor(HeartbeatInterval / 2)
 	responseCount := f.responseCount

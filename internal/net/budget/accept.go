@@ -25,7 +25,7 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 	})
 }
 
-// Accept returns the next connection of listener, once the budget has room for its handshake. Later
+// Accept returns the next connection of listener, once the budget has space for its handshake. Later
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
 // connection's reads and writes, after which the caller closes it and the lease.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {

@@ -59,7 +59,7 @@ func New(config Config) *Budget {
 }
 
 // Open admits a connection that needs fixedBytes for as long as it is open. If the budget has no
-// room, it evicts the connections that have stalled longest, and fails if there are none. Fixed
+// space, it evicts the connections that have stalled longest, and fails if there are none. Fixed
 // bytes may take three quarters of the capacity, which leaves the rest to requests.
 //
 // evict must close the connection, and soon the lease. It must neither block nor call the budget.
@@ -126,7 +126,7 @@ func (b *Budget) scheduleReclaim() {
 }
 
 // reclaimMemory evicts connections that have been blocked for StallTimeout, until the budget is no
-// longer low. It evicts others only if the capacity is exceeded, or if buffers leave no room for
+// longer low. It evicts others only if the capacity is exceeded, or if buffers leave no space for
 // requests. Blocked connections go first, and among equals the largest.
 func (b *Budget) reclaimMemory() {
 	b.mutex.Lock()

@@ -187,13 +187,13 @@ func TestAcceptContinuesWhenALeaseCloses(t *testing.T) {
 	require.NoError(t, err)
 	defer dialed.Close()
 	b := New(Config{CapacityBytes: testCapacityBytes, MaxConnectionCount: 1, StallTimeout: time.Hour})
-	occupant, err := b.Open(1, func() {})
+	firstLease, err := b.Open(1, func() {})
 	require.NoError(t, err)
 	go func() {
 		for b.GetUsage().RefusalCount == 0 {
 			runtime.Gosched()
 		}
-		occupant.Close()
+		firstLease.Close()
 	}()
 	tcp, _, err := b.Accept(t.Context(), listener)
 	require.NoError(t, err)

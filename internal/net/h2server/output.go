@@ -28,7 +28,7 @@ type output struct {
 	// pending is nil if it would be empty.
 	pending    *bytes.Buffer
 	hasPending sync.Cond
-	// hasSpace wakes one waiter, which wakes the next. A broadcast would wake hundreds for the room of two.
+	// hasSpace wakes one waiter, which wakes the next. A broadcast would wake hundreds for the space of two.
 	hasSpace sync.Cond
 	// isShared is set while several streams are open, so that more frames may soon follow.
 	isShared bool
@@ -64,7 +64,7 @@ func (o *output) getFreeBytes() int {
 	return outputBytes - o.pending.Len()
 }
 
-// waitForSpace returns when there is room, or when *failure is set.
+// waitForSpace returns when there is space, or when *failure is set.
 func (o *output) waitForSpace(failure *error) {
 	hasWaited := false
 	for ; o.getFreeBytes() <= 0 && *failure == nil; hasWaited = true {

@@ -40,7 +40,7 @@ func (c *conn) handleInput(frame http2.Frame, err error) bool {
 	if err != nil && !c.handleError(err) {
 		return false
 	}
-	// Acknowledgements and resets do not wait for room, so a client that reads none must not cause more.
+	// Acknowledgements and resets do not wait for space, so a client that reads none must not cause more.
 	if c.output.getFreeBytes() < -outputBytes {
 		c.output.waitForSpace(new(error))
 	}

@@ -82,9 +82,9 @@ func (w *responseWriter) sendData(data []byte) (int, error) {
 		if w.failure != nil {
 			return len(data) - len(rest), w.failure
 		}
-		// Bytes beyond the room would take a TLS record and a system call of their own.
-		roomBytes := max(1, c.output.getFreeBytes()-frameHeaderBytes)
-		if length := min(len(rest), roomBytes, w.sendWindow, c.sendWindow); length > 0 {
+		// Bytes beyond the space would take a TLS record and a system call of their own.
+		freeBytes := max(1, c.output.getFreeBytes()-frameHeaderBytes)
+		if length := min(len(rest), freeBytes, w.sendWindow, c.sendWindow); length > 0 {
 			_ = c.output.framer.WriteData(w.id, false, rest[:length])
 			rest, w.sendWindow, c.sendWindow = rest[length:], w.sendWindow-length, c.sendWindow-length
 		} else {
@@ -138,7 +138,7 @@ func (w *responseWriter) addFields(fields []unary.Field, areTrailers bool) bool 
 }
 
 // finish ends the response and closes the stream, so that the client can open another at once. The last
-// frame does not wait for room, because there is one for each sendHeaders, which does.
+// frame does not wait for space, because there is one for each sendHeaders, which does.
 func (w *responseWriter) finish(trailers ...unary.Field) {
 	switch w.sendHeaders(); {
 	case w.failure != nil:

@@ -111,8 +111,8 @@ func registerBudgetMetrics(registerer prometheus.Registerer, name string, source
 		func() float64 { return float64(source.GetUsage().CapacityBytes) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts(describe("connections", "Open connections.")),
 		func() float64 { return float64(source.GetUsage().ConnectionCount) })
-	factory.NewCounterFunc(prometheus.CounterOpts(describe("refusals_total", "Attempts to admit a connection or request that found no room.")),
+	factory.NewCounterFunc(prometheus.CounterOpts(describe("refusals_total", "Attempts to admit a connection or request that found no space.")),
 		func() float64 { return float64(source.GetUsage().RefusalCount) })
-	factory.NewCounterFunc(prometheus.CounterOpts(describe("evictions_total", "Connections closed to make room.")),
+	factory.NewCounterFunc(prometheus.CounterOpts(describe("evictions_total", "Connections closed to make space.")),
 		func() float64 { return float64(source.GetUsage().EvictionCount) })
 }

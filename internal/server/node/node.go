@@ -65,7 +65,7 @@ type environment struct {
 	routes, adminRoutes *http.ServeMux
 	// apiBackend is set by a service that answers MetadataService.
 	apiBackend httpapi.Backend
-	// fatalErrors has room for the first error that the node cannot survive.
+	// fatalErrors has space for the first error that the node cannot survive.
 	fatalErrors chan error
 }
 

@@ -185,7 +185,7 @@ func (c *Cache) CopyBlock(destination []byte, key Key, isUse bool) bool {
 }
 
 // Insert copies the blocks of data into the cache, under consecutive keys from firstKey. It omits
-// those that are cached, or for which priority allows no room.
+// those that are cached, or for which priority allows no space.
 func (c *Cache) Insert(firstKey Key, data []byte, priority Priority) {
 	for key := firstKey; len(data) > 0; key, data = key+1, data[BlockBytes:] {
 		// The first touch of a huge page takes milliseconds, so the copy holds a pin and not the mutex.

@@ -72,7 +72,7 @@ func TestEssentialBlocksOutrankOthers(t *testing.T) {
 	require.EqualValues(t, 400/dataDivisor*BlockBytes, statistics.BlockBytes-statistics.EssentialBytes)
 }
 
-func TestIfRoomUsesOnlyFreeFrames(t *testing.T) {
+func TestIfSpaceIsFreeEvictsNothing(t *testing.T) {
 	cache := newCache(t, 100)
 	accessBlocks(t, cache, 0, 200, IfSpaceIsFree)
 	require.Equal(t, 100, accessBlocks(t, cache, 0, 100, IfSpaceIsFree))

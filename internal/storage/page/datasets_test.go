@@ -20,7 +20,7 @@ import (
 
 const (
 	blockBytes = 4096
-	// targetBytes leaves room for a checksum and a length.
+	// targetBytes leaves space for a checksum and a length.
 	targetBytes = blockBytes - 8
 
 	startTime = 1_790_000_000 * time.Second

@@ -130,7 +130,7 @@ func (it *PageIterator) prefetchNextPages() {
 	cache.PrefetchKey(it.prefetchedKey)
 }
 
-// resetBuffer empties the window, and returns room for blockCount blocks.
+// resetBuffer empties the window, and returns space for blockCount blocks.
 func (it *PageIterator) resetBuffer(blockCount uint32) []byte {
 	it.buffer.Release()
 	it.buffer, it.window = blockio.AcquireBuffer(int(blockCount)), extent{}

@@ -43,7 +43,7 @@ type Store struct {
 
 	mutex      sync.Mutex
 	limitBytes int64
-	// rootBytes is the size of the loaded roots. The cache leaves room for its peak, so that it does
+	// rootBytes is the size of the loaded roots. The cache leaves space for its peak, so that it does
 	// not shrink and grow with every merge.
 	rootBytes, peakRootBytes int64
 }

@@ -21,7 +21,7 @@ const MaxKeyBytes = 4000
 type WriterOptions struct {
 	// HasFilter lets lookups of absent keys skip the file, for 1.5 bytes of memory per key.
 	HasFilter bool
-	// IsHot makes the pages displace others from the cache. Otherwise they enter it only if there is room.
+	// IsHot makes the pages displace others from the cache. Otherwise they enter it only if there is space.
 	IsHot bool
 	// PageBytes is the target size of a page. The default is MaxPageBytes. A lower one wastes space,
 	// and gives tests many pages.
@@ -68,9 +68,6 @@ func (s *Store) NewWriter(id ID, options WriterOptions) (*Writer, error) {
 	w.packer.Reset(options.PageBytes, w.writeBuiltPage)
 	return w, nil
 }
-
-// SetHot changes WriterOptions.IsHot for the following pages.
-func (w *Writer) SetHot(isHot bool) { w.options.IsHot = isHot }
 
 // IsEmpty reports whether no record has been added.
 func (w *Writer) IsEmpty() bool { return w.file.RecordCount == 0 }

@@ -5,7 +5,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/raft"
 )
 
-// CanSend reports whether a message to storeID could be of use, and its connection has room. Appends
+// CanSend reports whether a message to storeID could be of use, and its connection has space. Appends
 // are bulk messages.
 func (t *Tracker) CanSend(storeID uint32, isBulk bool) bool {
 	p := t.findPeer(storeID)

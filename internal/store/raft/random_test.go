@@ -111,12 +111,12 @@ func (s *randomSchedule) deliverRandomMessage() {
 	if s.random.IntN(100) < s.reorderPercent {
 		index = s.random.IntN(len(s.network))
 	}
-	message, fate := s.network[index], s.random.IntN(20)
-	if fate != 0 {
+	message, outcome := s.network[index], s.random.IntN(20)
+	if outcome != 0 {
 		s.network = slices.Delete(s.network, index, index+1)
 	}
 	receiver := s.get(message.To)
-	if fate != 1 && message.From != s.isolatedID && message.To != s.isolatedID &&
+	if outcome != 1 && message.From != s.isolatedID && message.To != s.isolatedID &&
 		(message.Type != MsgTimeoutNow || !receiver.hasChangeUpTo(receiver.log.Commit)) {
 		s.deliver(message)
 		s.checkReadRound(receiver)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// pollTicks separates two rounds of questions, and two durable positions to a witness.
+	// pollTicks separates two rounds of requests, and two durable positions to a witness.
 	pollTicks = 5
 	// positionRepeatTicks separates two copies of an unchanged durable position, for a witness that has lost it.
 	positionRepeatTicks = 10 * pollTicks
@@ -49,7 +49,7 @@ type Collector struct {
 	sources []*source
 
 	// round rises whenever a store answers from a boot that is new to the collector. Only the answers
-	// to the questions of the current round count: before it crashed, that store may have committed an
+	// to the requests of the current round count: before it crashed, that store may have committed an
 	// entry which it had not synced itself, and which the others received only after their answers.
 	round int
 
@@ -77,7 +77,7 @@ func (c *Collector) Close() {
 // CountInquiries returns the number of replicas that have yet to recover.
 func (c *Collector) CountInquiries() int { return len(c.inquiries) }
 
-// Tick repeats failed calls and open questions.
+// Tick repeats failed calls and open requests.
 func (c *Collector) Tick() {
 	c.tickCount++
 	isPoll := c.tickCount%pollTicks == 0

@@ -62,7 +62,7 @@ func (c *Collector) Stop(rangeID uint64) {
 func (c *Collector) AddContact(rangeID uint64, store *wire.Member) {
 	if i := c.inquiries[rangeID]; i != nil && i.isWaiting() && !routing.ContainsMember(i.contacts, store.Id) {
 		i.contacts = append(i.contacts, store.CloneVT())
-		i.ask(store, false)
+		i.requestEvidence(store, false)
 	}
 }
 
@@ -117,7 +117,7 @@ func (i *Inquiry) record(s *source, evidence *wire.ReplicaEvidence) {
 }
 
 // ask queues the question for node, if it is new or isRepeated.
-func (i *Inquiry) ask(node *wire.Member, isRepeated bool) {
+func (i *Inquiry) requestEvidence(node *wire.Member, isRepeated bool) {
 	s := i.collector.useSource(node)
 	isNew := !slices.Contains(i.asked, s)
 	if isNew {
@@ -138,10 +138,10 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	v := evaluate(answers, c.getStoreState)
 	i.voters, i.veto = v.voters, ""
 	for _, store := range slices.Concat(v.voters, i.contacts) {
-		i.ask(store, repeatsRequests)
+		i.requestEvidence(store, repeatsRequests)
 	}
 	if len(v.timedOut) > 0 {
-		i.veto = i.consultWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
+		i.veto = i.queryWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
 	}
 	if !v.fence.IsAdmitted || i.veto != "" || !c.hasAskedWitnesses {
 		return
@@ -154,10 +154,10 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	i.closeIfRecovered()
 }
 
-// consultWitnesses returns why the timed-out voters of v must not be skipped, or "".
+// queryWitnesses returns why the timed-out voters of v must not be skipped, or "".
 //
 // Witnesses can only veto. They are never told of some entries, and a restart loses the others.
-func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repeatsRequests bool) (veto string) {
+func (i *Inquiry) queryWitnesses(v verdict, ownPosition routing.Position, repeatsRequests bool) (veto string) {
 	var rangeAddresses []string
 	for _, witness := range v.newest.Witnesses {
 		rangeAddresses = append(rangeAddresses, witness.Address)
@@ -168,7 +168,7 @@ func (i *Inquiry) consultWitnesses(v verdict, ownPosition routing.Position, repe
 	for _, addresses := range [][]string{i.collector.config.GetIdentity().WitnessAddresses, rangeAddresses} {
 		answerCount := 0
 		for _, address := range addresses {
-			i.ask(&wire.Member{Address: address}, repeatsRequests)
+			i.requestEvidence(&wire.Member{Address: address}, repeatsRequests)
 			position, hasAnswered := i.witnessPositions[address]
 			if hasAnswered {
 				answerCount++

@@ -77,7 +77,7 @@ type Sender struct {
 type sendPhase uint8
 
 const (
-	// sendWaiting means that the next chunk waits for room in the window.
+	// sendWaiting means that the next chunk waits for space in the window.
 	sendWaiting sendPhase = iota
 	// sendReading means that a worker has the view, or will once the throttle permits.
 	sendReading
@@ -205,7 +205,7 @@ func (s *Sender) sendRequest(transfer *outgoingTransfer, request *wire.StoreRequ
 	})
 }
 
-// sendChunk reads and sends the next chunk, if the window has room for it.
+// sendChunk reads and sends the next chunk, if the window has space for it.
 func (s *Sender) sendChunk(transfer *outgoingTransfer) {
 	if transfer.phase != sendWaiting || transfer.unansweredCount >= windowChunks {
 		return

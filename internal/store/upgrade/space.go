@@ -11,7 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
 
-// spareBytes leaves room for the Raft log and the first flush after the conversion.
+// spareBytes leaves space for the Raft log and the first flush after the conversion.
 const spareBytes = 64 << 20
 
 // CheckSpace returns an error if a store's data directory needs a conversion for which its disk lacks
