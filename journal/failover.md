@@ -54,6 +54,21 @@ Adding the lateness to the timeout, instead of taking the larger one, gave 0.5 s
 
 A kill is not noticed at once. In one run the peers saw the connections close about 150 ms after the signal, probably because the kernel first tears down the process's memory and AIO contexts.
 
+## A store returns
+**Wrong guess:** that handing leaderships back caused the slow second after a partition. A store with any apply backlog now accepts none, and scans leave a
+follower sooner, but the next run on a quiet machine, at 210,000 arrivals/s, still had that second. Timing the loops showed the cause: a leader encoded 4 MiB of missed
+entries for each of its ranges in one iteration, which took 40 to 55 ms, and did so again after each acknowledgement.
+
+| Window for committed entries | Worst get / write p99 after a pause, ms | After a partition |
+| --- | --- | --- |
+| 4 MiB | 35 / 145 | 42 / 434 |
+| 256 KiB | 4.3 / 12 | 4.2 / 13 |
+
+The window also grows with the write rate, and all ranges together get 512 KiB per iteration. Only tests show the need for these two.
+
+Callers return to a restarted node after a random 0.25 to 1.5 s, and a client no longer runs discovery at the first failure of its routing watch. Both are meant to
+spread TLS handshakes. On the busy machine their gain was within the noise.
+
 ## Rebuilds
 Each sender ran four snapshots without a pause. With one CPU per store and data beyond memory, at 30,000 arrivals/s:
 

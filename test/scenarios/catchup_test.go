@@ -1,12 +1,18 @@
 package scenarios
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -66,4 +72,32 @@ func TestStoreThatCatchesUpAcceptsNoOtherRangeYet(t *testing.T) {
 	s.RunFor(settleDelay)
 	require.Same(t, leader, s.getLeader(rightKey))
 	s.transferLeadership(s.getRoute(rightKey), follower)
+}
+
+func TestLeaderSendsTheMissedEntriesOfManyRangesInSmallBursts(t *testing.T) {
+	const rangeCount, putCount = 8, 30
+	s := newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20}})
+	leader, follower, _ := s.getReplicas(leftKey)
+	for index := range rangeCount {
+		s.splitRange(fmt.Sprint("range", index))
+	}
+	s.RunFor(settleDelay)
+	s.SetIsolated(follower, true)
+	s.RunFor(settleDelay)
+	metadata := map[string]string{"tag": strings.Repeat("x", 8000)}
+	for index := range rangeCount * putCount {
+		s.putObject(&zephyrv1.PutRequest{Key: fmt.Sprint("range", index%rangeCount, "/", index), UserMetadata: metadata})
+	}
+	bytesByTime, totalBytes := map[time.Duration]int{}, 0
+	s.observeMessages(func(p *simloop.Packet) bool {
+		if p.From == leader.Address && p.To == follower.Address && p.Message.GetStoreBatch().GetIsBulk() {
+			bytesByTime[p.SentAt] += p.Message.SizeVT()
+			totalBytes += p.Message.SizeVT()
+		}
+		return false
+	})
+	s.Heal()
+	s.RunFor(time.Second)
+	require.Greater(t, totalBytes, rangeCount*putCount*8000)
+	require.Less(t, slices.Max(slices.Collect(maps.Values(bytesByTime))), 800<<10)
 }

@@ -15,6 +15,8 @@ const (
 	pingIntervalBytes = 128 << 10
 	// maxBufferedBytes is the backlog of a connection at which it takes no more Raft messages.
 	maxBufferedBytes = 32 << 20
+	// maxCatchUpBytes takes a loop a millisecond or two to send, however many ranges a peer has missed.
+	maxCatchUpBytes = 512 << 10
 	// messageOverheadBytes approximates the encoded size of a message or an entry without data.
 	messageOverheadBytes = 48
 	// pingTimeout outlasts any silence that rpc.Peer tolerates.
@@ -40,7 +42,9 @@ func extendPool[T any](pool []*T) []*T {
 	return append(pool, new(T))
 }
 
-func (o *outbox) isFull() bool { return o.byteCount+o.conn.BufferedBytes() > maxBufferedBytes }
+func (o *outbox) countUnsentBytes() int { return o.byteCount + o.conn.BufferedBytes() }
+
+func (o *outbox) isFull() bool { return o.countUnsentBytes() > maxBufferedBytes }
 
 // addMessage returns a message with entries, for the caller to complete.
 func (o *outbox) addMessage(entries []raft.Entry) *wire.RaftMessage {

@@ -12,6 +12,11 @@ func (t *Tracker) CanSend(storeID uint32, isBulk bool) bool {
 	return p != nil && p.isLive && t.config.IsHealthy() && !p.getOutbox(isBulk).isFull()
 }
 
+// CanSendCatchUp reports whether entries that are already committed may join the output to storeID. It requires CanSend.
+func (t *Tracker) CanSendCatchUp(storeID uint32) bool {
+	return t.findPeer(storeID).bulk.countUnsentBytes() < maxCatchUpBytes
+}
+
 // AddMessage queues a message with entries, and returns it for the caller to complete. It requires CanSend.
 func (t *Tracker) AddMessage(storeID uint32, isBulk bool, entries []raft.Entry) *wire.RaftMessage {
 	t.flusher.Schedule()

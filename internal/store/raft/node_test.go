@@ -170,6 +170,34 @@ func TestSlowFollowerIsSentOneWindowAndNoEntryTwice(t *testing.T) {
 	require.Equal(t, leader.log.GetLastIndex(), leader.GetReplicatedIndex())
 }
 
+func TestFollowerCatchesUpWithASmallWindowThatGrowsWithTheWrites(t *testing.T) {
+	const entryBytes = 32 << 10
+	g := newTestGroup(t, 3)
+	leader := g.elect(1)
+	propose := func() { leader.Propose(make([]byte, entryBytes-EntryOverheadBytes)) }
+	for range 100 {
+		propose()
+		g.settle(3)
+	}
+	sentCount := 0
+	dropEntries := func(m Message) bool {
+		if m.To == 3 {
+			sentCount += len(m.Entries)
+		}
+		return m.To != 3 || len(m.Entries) == 0
+	}
+	leader.sendHeartbeats()
+	g.settleMatching(dropEntries)
+	require.Equal(t, catchUpBytes/entryBytes, sentCount)
+	propose()
+	g.settleMatching(dropEntries)
+	require.Equal(t, catchUpBytes/entryBytes+catchUpFactor, sentCount)
+
+	leader.sendHeartbeats()
+	g.settle()
+	require.Equal(t, leader.log.GetLastIndex(), leader.GetReplicatedIndex())
+}
+
 func TestFollowerBehindTheBaseGetsOneSnapshot(t *testing.T) {
 	g := newTestGroup(t, 3)
 	leader := g.elect(1)

@@ -2,8 +2,12 @@ package raft
 
 const (
 	maxAppendBytes = 32 << 10
-	// maxInflightBytes is what one event may make the host encode for a follower that catches up.
+	// maxInflightBytes bounds what a follower has been sent and has not acknowledged.
 	maxInflightBytes = 4 << 20
+	// A follower that catches up gets only catchUpBytes, because encoding a whole window at once delays the
+	// leader's requests. catchUpFactor times the uncommitted bytes are added, so that it gains on any write rate.
+	catchUpBytes  = 256 << 10
+	catchUpFactor = 4
 )
 
 // sendEntries sends a matched follower what it has not been sent, as far as the window and the host permit.
@@ -13,7 +17,7 @@ func (n *Node) sendEntries(follower *progress) (isSent bool) {
 			n.sendEmptyAppend(follower)
 			return true
 		}
-		if n.log.getOffset(follower.sentIndex)-follower.matchOffset >= maxInflightBytes {
+		if n.log.getOffset(follower.sentIndex)-follower.matchOffset >= n.getWindowBytes(follower) {
 			break
 		}
 		entries := n.log.getBatch(follower.sentIndex, maxAppendBytes)
@@ -23,6 +27,13 @@ func (n *Node) sendEntries(follower *progress) (isSent bool) {
 		follower.sentIndex, isSent = follower.sentIndex+uint64(len(entries)), true
 	}
 	return isSent
+}
+
+func (n *Node) getWindowBytes(follower *progress) int {
+	if follower.sentIndex >= n.log.Commit {
+		return maxInflightBytes
+	}
+	return min(catchUpBytes+catchUpFactor*(n.log.lastOffset-n.log.getOffset(n.log.Commit)), maxInflightBytes)
 }
 
 // sendEmptyAppend carries the commit index. The follower rejects it if it lacks an entry that was sent.

@@ -29,6 +29,7 @@ type Peers interface {
 	IsLongDown(storeID uint32) bool
 	ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member) bool
 	CanSend(storeID uint32, isBulk bool) bool
+	CanSendCatchUp(storeID uint32) bool
 }
 
 // Environment has the inputs that the replicas of one store share. No input may pass an event to a replica.

@@ -94,6 +94,7 @@ func (g *group) WallTime() time.Time                              { return time.
 func (g *group) IsLive(id uint32) bool                            { return g.stores[id] == nil || !g.stores[id].isDown }
 func (g *group) CanLead(id uint32) bool                           { return g.IsLive(id) }
 func (g *group) CanSend(id uint32, _ bool) bool                   { return g.IsLive(id) }
+func (g *group) CanSendCatchUp(uint32) bool                       { return true }
 func (g *group) IsLongDown(id uint32) bool                        { return g.stores[id].isLongDown }
 func (g *group) IsDegraded(uint32) bool                           { return false }
 func (g *group) ReachesWitnessQuorum(uint32, []*wire.Member) bool { return true }

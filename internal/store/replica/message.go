@@ -25,7 +25,8 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 		return false
 	}
 	storeID, isAppend := r.getStoreID(message.To), message.Type == raft.MsgAppend
-	if !r.env.Peers.CanSend(storeID, isAppend) {
+	isCatchUp := len(message.Entries) > 0 && message.Position.Index() < message.Commit
+	if !r.env.Peers.CanSend(storeID, isAppend) || isCatchUp && !r.env.Peers.CanSendCatchUp(storeID) {
 		return false
 	}
 	action := r.outbox.addSend(storeID, message)
