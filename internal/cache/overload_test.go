@@ -101,7 +101,7 @@ func TestShortPausesOfDistantStoresShedNoRead(t *testing.T) {
 				h.world.After(60*time.Millisecond, store.Resume)
 			}
 		}
-		for range 20 {
+		for range 30 {
 			calls = append(calls, h.startGet(fmt.Sprint("cold", len(calls))))
 		}
 		h.world.RunFor(time.Millisecond)
