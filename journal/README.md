@@ -70,6 +70,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [What the controllers persist](controller-state.md)
 - [What limits a fleet](fleet-scaling.md)
 - [Routing state in a large fleet](fleet-routing.md)
+- [A simulated fleet](fleet-simulation.md)
 - [Where a get waits between machines](fleet-hops.md)
 - [Pacing between machines](fleet-pacing.md)
 - [Overload that spreads in a fleet](fleet-overload.md)

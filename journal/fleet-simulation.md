@@ -1,0 +1,29 @@
+# A simulated fleet
+
+## Problem
+On 984 machines the first release collapsed after a cold start, and kept failing 3 to 5% of the requests after the loss of a zone. No test reproduced either with the real cache, because
+everything in the simulation took no time.
+
+## The model
+`test/fleet` runs real clients and caches. Each process has a network thread with a cost per packet and byte, and costs per handshake, loop iteration and message. A connection has
+at most ten packets queued. Stores, witnesses and controllers are models without costs, caching is off, and there are no datagrams.
+
+**A wrong guess:** that 15,000 packets per second, the limit of a one-core machine with three peers, would show the collapse. Nothing failed for long. With the 8,400 that such a
+machine reached with 246 peers, one cell at 40,000 arrivals/s had no goodput from its cold start until the end of the run.
+
+## Causes
+| Cause | Change | Before | After |
+| --- | --- | --- | --- |
+| The congestion hold learned only from successful gets, and a collapsed cache has none. | Refusals and timeouts are samples. | No goodput for 14 s | No failure after 3 s |
+| A connection carries too few LISTs to estimate their latency, so behind a queue nearly all were hedged. | They wait at least as long as gets. | 73 MB/s into a cache, get p50 171 ms | 46 MB/s, 64 ms |
+| Caches that forward had no congestion hold. | They space their writes as clients do. | 150 of 18,000 operations/s | All |
+| A late loop shed operations as stalled that only it had delayed. | Its lateness does not count. | 21,500 operations/s at twice the capacity | 37,500 |
+| Short pauses kept a store's limit at 256, which a slow path fills by itself. This was found on machines. | The lowest limit grows with the path's latency. | 29% of the reads shed in its test | None |
+
+The first and the last change had [gained nothing on machines](fleet-overload.md#tried-against-that-and-dropped) earlier, in single noisy runs.
+
+The overload meter, which was meant to end the lasting errors, had not done so. Its test passed with its own seed and failed with 12 of 12 others. Hedging has replaced it.
+
+**A wrong guess:** that slow handshakes between caches would collapse a cold start, because a cache then serves the silent cell's keys itself. With 18 cells and handshakes 20 times
+as expensive, nothing failed. At 50 times, 48 requests did.
+
