@@ -73,24 +73,28 @@ func (i intent) abandon(ctx context.Context) {
 }
 
 // ResolveIntents deletes the intents that are older than IntentLifetime at now. Each blob that is not
-// in use enters the garbage queue. It is not removed at once, because a backup may refer to it.
-func (c *Catalog) ResolveIntents(ctx context.Context, now time.Time) error {
+// in use enters the garbage queue. It is not removed at once, because a backup may refer to it. An
+// intent that fails stays, and does not delay the others.
+func (c *Catalog) ResolveIntents(ctx context.Context, now time.Time) (firstErr error) {
 	for item, err := range c.metadata.ListAll(ctx, client.ListRequest{Bucket: intentsNamespace}) {
-		if err == nil && now.Sub(item.Object.ModifiedAt) > IntentLifetime {
-			err = c.resolveIntent(ctx, item.Object)
-		}
 		if err != nil {
-			return fmt.Errorf("resolve intents: %w", err)
+			return fmt.Errorf("list the intents: %w", err)
+		}
+		if now.Sub(item.Object.ModifiedAt) <= IntentLifetime {
+			continue
+		}
+		if err := c.resolveIntent(ctx, item.Object); err != nil && firstErr == nil {
+			firstErr = fmt.Errorf("resolve intent %s: %w", item.Object.Key, err)
 		}
 	}
-	return nil
+	return firstErr
 }
 
 func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) error {
 	namespace, key := record.UserMetadata[namespaceField], record.UserMetadata[keyField]
 	bucket, suffix := c.parseNamespace(namespace)
 	if bucket == nil {
-		return fmt.Errorf("the intent %q has the invalid namespace %q", record.Key, namespace)
+		return fmt.Errorf("the namespace %q is invalid", namespace)
 	}
 	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
 		// This resolves the claim of an interrupted completion, which would keep its parts.

@@ -225,3 +225,21 @@ func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
 	require.Len(t, invalid.Entries, 1)
 	require.NoError(t, zephyr.AckGarbage(ctx, client.AckGarbageRequest{Entries: invalid.Entries}))
 }
+
+func TestInvalidIntentDoesNotStopCollector(t *testing.T) {
+	const namespace, invalidKey = "_s3gateway_intents", "!" // The key sorts before every blob ID.
+	f, ctx := newFixture(t), t.Context()
+	zephyr := f.dialZephyr()
+	for key, target := range map[string]string{invalidKey: "invalid", "!valid": "deleted_AAAAAAAAAAAA"} {
+		_, err := zephyr.Put(ctx, client.PutRequest{
+			Bucket: namespace, Key: key, Location: make([]byte, 16), UserMetadata: map[string]string{"namespace": target, "key": "key"},
+		})
+		require.NoError(t, err)
+	}
+	err := f.collector.ResolveIntents(ctx, time.Now().Add(catalog.IntentLifetime+time.Minute))
+	require.ErrorContains(t, err, `"invalid"`)
+	_, err = zephyr.Delete(ctx, client.DeleteRequest{Bucket: namespace, Key: invalidKey})
+	require.NoError(t, err)
+	_, err = zephyr.Get(ctx, client.GetRequest{Bucket: namespace, Key: "!valid"})
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
