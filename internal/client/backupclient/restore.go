@@ -93,7 +93,11 @@ func (r *restorer) restore(ctx context.Context) error {
 	if err := r.loadParts(ctx); err != nil {
 		return err
 	}
-	return r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1)
+	// A repetition refuses a range that has lost its marker, so this error must not call for one.
+	if err := r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1); err != nil {
+		return fmt.Errorf("all records are restored, so do not repeat the command; only marking the restore as complete failed: %w", err)
+	}
+	return nil
 }
 
 func (r *restorer) checkCluster(ctx context.Context, marker uint64) error {
