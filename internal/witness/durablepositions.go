@@ -36,7 +36,7 @@ func newDurablePositionRegistry(loop event.Loop, identity *member.IdentityFile, 
 	return k
 }
 
-// exchange records durable position, which may be nil, and returns the newest one before it.
+// exchange records position, which may be nil, and returns the newest one before it.
 func (k *durablePositionRegistry) exchange(storeID uint32, position *wire.DurableLogPosition) *wire.DurableLogPosition {
 	previous := k.positions[storeID]
 	if routing.IsDurablePositionAfter(position, previous) {

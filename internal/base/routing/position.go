@@ -45,7 +45,7 @@ type Tag struct {
 	WitnessEpoch uint32
 }
 
-// IsDurablePositionAfter reports whether a store advertised durable position later than other. Either may be nil.
+// IsDurablePositionAfter reports whether a store advertised position later than other. Either may be nil.
 func IsDurablePositionAfter(position, other *wire.DurableLogPosition) bool {
 	return cmp.Or(cmp.Compare(position.GetBootEpoch(), other.GetBootEpoch()), cmp.Compare(position.GetSequence(), other.GetSequence())) > 0
 }

@@ -46,7 +46,7 @@ type Config struct {
 	TakeBacklogFlag func() bool
 
 	// CheckDurablePosition receives a durable position of the store that the peer at holderAddress has seen. It retires the
-	// store and returns false if the disk has not reached durable position.
+	// store and returns false if the disk has not reached durablePosition.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
 	OnLivenessChange     func(storeID uint32, isLive bool)
 	OnLongDown           func(storeID uint32)

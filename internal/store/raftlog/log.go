@@ -163,8 +163,8 @@ func (l *Log) BeginEpoch(wallTime time.Time) (*wire.DurableLogPosition, error) {
 	return l.Write(&batch, false)
 }
 
-// HasReached reports whether this log contains everything up to durable position, which may be nil. If the
-// store once advertised durable position, false means that its disk is old or damaged.
+// HasReached reports whether this log contains everything up to durablePosition, which may be nil. If the
+// store once advertised durablePosition, false means that its disk is old or damaged.
 func (l *Log) HasReached(durablePosition *wire.DurableLogPosition) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -35,6 +35,9 @@ func IsAdminEntry(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
 }
 
+// GetEncodedCommand returns the data of entry without its kind byte.
+func GetEncodedCommand(entry raft.Entry) []byte { return entry.Data[min(1, len(entry.Data)):] }
+
 // MustDecodeCommand is DecodeCommand for the loop. A checksum has covered entry since a leader encoded it.
 func MustDecodeCommand(entry raft.Entry) *wire.Command {
 	command, err := DecodeCommand(&wire.Command{}, entry)

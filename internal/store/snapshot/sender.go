@@ -251,7 +251,7 @@ func (t *outgoingTransfer) takeLogTail() (tail []byte) {
 		if replica.IsAdminEntry(entry) {
 			break
 		}
-		tail = apply.AppendTailEntry(tail, entry.Position, entry.Data[min(1, len(entry.Data)):])
+		tail = apply.AppendTailEntry(tail, entry.Position, replica.GetEncodedCommand(entry))
 		t.lastIndex++
 	}
 	return tail
