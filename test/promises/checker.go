@@ -24,6 +24,10 @@ const (
 	promiseContainment     promise = "containment"
 	promiseProgress        promise = "progress"
 	promiseEqualReplicas   promise = "equal replicas"
+	promiseNoLeak          promise = "no leak"
+	promiseNoLiveEntry     promise = "no live entry"
+	promiseImport          promise = "import"
+	promiseBackup          promise = "backup"
 	promiseNoCrash         promise = "no crash"
 	// harnessFailure means that something could not be checked, which also fails the run.
 	harnessFailure promise = "harness"
@@ -49,7 +53,9 @@ type observation struct {
 	// showsOnlyExistence means that the key exists, and that object is unknown.
 	showsOnlyExistence bool
 	isFromList         bool
-	endpoint           string
+	// isGarbage means that object has been replaced, and that the key's state is unknown.
+	isGarbage bool
+	endpoint  string
 }
 
 // checker holds the intermediate results for one history.
@@ -62,6 +68,8 @@ type checker struct {
 	objectsByID map[uint64]object
 	// idsByVersion has the write ID that a version of a key was first seen with.
 	idsByVersion map[keyVersion]uint64
+	// isEnqueued has the write IDs of the objects in garbageListings.
+	isEnqueued map[uint64]bool
 }
 
 type keyVersion struct {
@@ -81,6 +89,7 @@ func checkHistory(h *history) []finding {
 	}
 	c.checkWrites()
 	c.checkReads()
+	c.observeGarbage()
 	for index := range h.listings {
 		c.checkListing(&h.listings[index])
 	}
@@ -114,6 +123,19 @@ func (c *checker) checkReads() {
 		if r.code == codeOK || r.code == codeNotFound {
 			c.observations = append(c.observations,
 				observation{key: r.key, start: r.start, end: r.end, object: r.object, endpoint: r.endpoint})
+		}
+	}
+}
+
+// observeGarbage adds an observation for the first listing of each entry.
+func (c *checker) observeGarbage() {
+	c.isEnqueued = map[uint64]bool{}
+	for _, l := range c.garbageListings {
+		for _, entry := range l.entries {
+			if !c.isEnqueued[entry.writeID] {
+				c.isEnqueued[entry.writeID] = true
+				c.observations = append(c.observations, observation{key: entry.key, start: l.start, end: l.end, object: entry.object, isGarbage: true})
+			}
 		}
 	}
 }

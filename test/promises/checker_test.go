@@ -272,3 +272,12 @@ func TestOutageVerdicts(t *testing.T) {
 	o.after = []*zephyrv1.RangeStatus{{Id: 10, Generation: 3, Voters: []string{"s3", "s4", "s5"}}}
 	require.Empty(t, classify(probe{target: minority, isAcknowledged: true}), "the range had begun to move to running stores")
 }
+
+func TestProbeIsInsideItsRange(t *testing.T) {
+	for _, start := range []string{"\x02", "bucket\x00", "bucket\x00key", "bucket\x01"} {
+		probes := buildProbes([]*zephyrv1.RangeStatus{{StartKey: []byte(start), EndKey: []byte("c\x00")}})
+		require.Len(t, probes, 1)
+		require.Regexp(t, "^[a-z-]+$", probes[0].bucket)
+		require.GreaterOrEqual(t, probes[0].bucket+"\x00"+probes[0].key, start)
+	}
+}

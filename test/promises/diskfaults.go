@@ -3,6 +3,7 @@ package promises
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -38,6 +39,7 @@ func (i *injector) rollBackStore() error {
 	if err := i.cluster.SaveDisk(name); err != nil {
 		return err
 	}
+	i.startWrites(name)
 	time.Sleep(detectedRollbackAge)
 	// After a restart of all nodes, only the durable positions on the peers' disks reveal the rollback.
 	restartsAll := i.random.IntN(2) == 0
@@ -48,6 +50,17 @@ func (i *injector) rollBackStore() error {
 		}
 		return i.killAllNodes()
 	})
+}
+
+// startWrites sends a write to each range of the named store. A store with only imported keys is
+// otherwise idle, so that its saved disk would still be current.
+func (i *injector) startWrites(name string) {
+	for _, p := range buildProbes(i.ranges) {
+		if slices.Contains(p.target.Voters, name) {
+			target := pickElement(i.random, i.httpEndpoints)
+			go func() { _ = i.attemptProbe(p, target) }()
+		}
+	}
 }
 
 // rollBackStoreWithPeersAway restores a disk that is between milliseconds and seconds old.
@@ -98,6 +111,7 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 	time.Sleep(time.Second + pickDuration(i.random, i.maxHoldTime/4)) // for elections without the lagging voter
 	age = pickDuration(i.random, pickElement(i.random, maxRollbackAges))
 	err = errors.Join(err, i.cluster.SaveDisk(name))
+	i.startWrites(name)
 	time.Sleep(age)
 	err = errors.Join(err, i.cluster.Kill(name))
 	i.logAction("alter the disk of %s, saved %v ago", name, age)

@@ -20,6 +20,8 @@ type endpoint interface {
 	sendGet(ctx context.Context, bucket, key string) call
 	sendWrite(ctx context.Context, request *writeRequest) call
 	sendList(ctx context.Context, request listRequest, pageToken string) page
+	sendListGarbage(ctx context.Context, bucket string, maxEntries int, pageToken string) page
+	sendAckGarbage(ctx context.Context, bucket string, entries []listedObject) call
 }
 
 // measureCall runs send with a timeout and sets the times of its result.
@@ -104,7 +106,8 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	}
 	if r.isDelete {
 		response, err := e.client.Delete(ctx, client.DeleteRequest{
-			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, ReturnPrevious: r.returnsPrevious, RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+			Bucket: r.bucket, Key: r.key, IfVersion: ifVersion, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
+			RequestID: r.requestID, FirstSentAt: r.firstSentAt,
 		})
 		converted := newNativeCall(err)
 		if err == nil {
@@ -115,7 +118,8 @@ func (e nativeEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
 	payload := buildPayload(r.bucket, r.key, r.id)
 	response, err := e.client.Put(ctx, client.PutRequest{
 		Bucket: r.bucket, Key: r.key, Size: payload.Size, Checksum: payload.Checksum, Location: payload.Location, UserMetadata: payload.UserMetadata,
-		IfVersion: ifVersion, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, RequestID: r.requestID, FirstSentAt: r.firstSentAt,
+		IfVersion: ifVersion, IfAbsent: r.ifAbsent, ReturnPrevious: r.returnsPrevious, EnqueuePrevious: r.enqueuesPrevious,
+		RequestID: r.requestID, FirstSentAt: r.firstSentAt,
 	})
 	converted := newNativeCall(err)
 	if err == nil {
@@ -137,4 +141,24 @@ func (e nativeEndpoint) sendList(ctx context.Context, r listRequest, pageToken s
 		}
 	}
 	return converted
+}
+
+func (e nativeEndpoint) sendListGarbage(ctx context.Context, bucket string, maxEntries int, pageToken string) page {
+	response, err := e.client.ListGarbage(ctx, client.ListGarbageRequest{Bucket: bucket, MaxEntries: maxEntries, PageToken: pageToken})
+	converted := page{call: newNativeCall(err)}
+	if err == nil {
+		converted.nextPageToken = response.NextPageToken
+		for _, entry := range response.Entries {
+			converted.objects = append(converted.objects, listedObject{entry.Object.Key, verifyObject(bucket, entry.Object.Key, &entry.Object)})
+		}
+	}
+	return converted
+}
+
+func (e nativeEndpoint) sendAckGarbage(ctx context.Context, bucket string, entries []listedObject) call {
+	var request client.AckGarbageRequest
+	for _, entry := range entries {
+		request.Entries = append(request.Entries, client.GarbageEntry{Bucket: bucket, Object: client.Object{Key: entry.key, Version: entry.version}})
+	}
+	return newNativeCall(e.client.AckGarbage(ctx, request))
 }

@@ -27,11 +27,11 @@ const (
 )
 
 // nodeArguments shorten the controllers' delays, let ranges merge while they are in use, give
-// stores the smallest memtables, and make caches evict and shed.
+// stores small ranges and the smallest memtables, and make caches evict and shed.
 var nodeArguments = map[string][]string{
 	localcluster.RoleStore: {
 		"--memory=64MiB", "--dead-timeout=" + deadTimeout.String(), "--witness-lease=1500ms",
-		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s",
+		"--merge-delay=1s", "--merge-max-rate=100000", "--split-pin=5s", "--max-range-size=2MiB",
 	},
 	localcluster.RoleWitness: {"--memory=32MiB"},
 	localcluster.RoleCache:   {"--memory=64MiB", "--threads=2", "--max-entries=500", "--max-in-flight=100"},
@@ -39,6 +39,7 @@ var nodeArguments = map[string][]string{
 
 // environment is a running cluster, its clients and the records that they share.
 type environment struct {
+	binaryPath                     string
 	cluster                        *localcluster.Cluster
 	report                         *report
 	httpClient                     *http.Client
@@ -46,9 +47,11 @@ type environment struct {
 	nativeEndpoints, httpEndpoints []endpoint
 	admins                         []zephyrv1connect.AdminServiceClient
 
-	ledger      ledger
-	replayer    *replayer
-	lastWriteID atomic.Uint64
+	// Imported keys have their own ledger, because they outnumber those of the lanes.
+	ledger, importLedger ledger
+	timeline             *timeline
+	replayer             *replayer
+	lastWriteID          atomic.Uint64
 }
 
 // startEnvironment starts cells that have spare stores and a spare witness, for repairs and drains.
@@ -57,7 +60,7 @@ func startEnvironment(ctx context.Context, binaryPath string, runReport *report)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Binary: binaryPath, Directory: filepath.Join(runReport.directory, "cluster"),
 		Cells: cellCount, Stores: 5, Witnesses: 4, Caches: 2, TLS: true, EnableFaults: true, ExtraArguments: nodeArguments,
-		OnExit: func(_ localcluster.Node, err error) { runReport.addFindings(newFinding(promiseNoCrash, "%v", err)) },
+		OnExit: runReport.addCrash,
 	})
 	if err != nil {
 		return nil, err
@@ -66,7 +69,7 @@ func startEnvironment(ctx context.Context, binaryPath string, runReport *report)
 	if err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
-	e := &environment{cluster: cluster, report: runReport, httpClient: &http.Client{
+	e := &environment{binaryPath: binaryPath, timeline: newTimeline(), cluster: cluster, report: runReport, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: credentials.ClientConfig(), MaxIdleConnsPerHost: 256},
 	}}
 	for _, node := range cluster.Nodes() {
@@ -76,15 +79,19 @@ func startEnvironment(ctx context.Context, binaryPath string, runReport *report)
 		}
 	}
 	for range nativeCount {
-		native, err := client.Dial(ctx, client.Config{
-			Endpoints: cluster.Endpoints(), CertificateDirectory: cluster.CertificateDirectory(), Logger: slog.New(slog.DiscardHandler),
-		})
+		native, err := dialCluster(ctx, cluster)
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}
 		e.nativeClients, e.nativeEndpoints = append(e.nativeClients, native), append(e.nativeEndpoints, nativeEndpoint{native})
 	}
 	return e, nil
+}
+
+func dialCluster(ctx context.Context, cluster *localcluster.Cluster) (*client.Client, error) {
+	return client.Dial(ctx, client.Config{
+		Endpoints: cluster.Endpoints(), CertificateDirectory: cluster.CertificateDirectory(), Logger: slog.New(slog.DiscardHandler),
+	})
 }
 
 // Close stops the clients and the cluster.

@@ -71,6 +71,7 @@ type writeRequest struct {
 	id                                  uint64
 	bucket, key                         string
 	isDelete, ifAbsent, returnsPrevious bool
+	enqueuesPrevious                    bool
 	ifVersion                           uint64 // 0 for none
 	requestID                           string
 	firstSentAt                         time.Time // zero to omit the field
@@ -156,4 +157,6 @@ type history struct {
 	reads    []read
 	writes   []*write
 	listings []listing
+	// garbageListings is written only by the collector. The last one starts after all answers to writes.
+	garbageListings []garbageListing
 }

@@ -29,15 +29,20 @@ type jsonObject struct {
 	UserMetadata map[string]string `json:"userMetadata"`
 }
 
+type jsonGarbageEntry struct {
+	Object jsonObject `json:"object"`
+}
+
 // jsonResponse has the fields of all responses and errors.
 type jsonResponse struct {
-	Code           code         `json:"code"`
-	Message        string       `json:"message"`
-	Object         *jsonObject  `json:"object"`
-	Previous       *jsonObject  `json:"previous"`
-	Objects        []jsonObject `json:"objects"`
-	CommonPrefixes []string     `json:"commonPrefixes"`
-	NextPageToken  string       `json:"nextPageToken"`
+	Code           code               `json:"code"`
+	Message        string             `json:"message"`
+	Object         *jsonObject        `json:"object"`
+	Previous       *jsonObject        `json:"previous"`
+	Objects        []jsonObject       `json:"objects"`
+	Entries        []jsonGarbageEntry `json:"entries"`
+	CommonPrefixes []string           `json:"commonPrefixes"`
+	NextPageToken  string             `json:"nextPageToken"`
 }
 
 func (e httpEndpoint) postJSON(ctx context.Context, method string, fields map[string]any) (decoded jsonResponse) {
@@ -80,7 +85,9 @@ func (e httpEndpoint) sendGet(ctx context.Context, bucket, key string) call {
 }
 
 func (e httpEndpoint) sendWrite(ctx context.Context, r *writeRequest) call {
-	method, fields := "Delete", map[string]any{"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious}
+	method, fields := "Delete", map[string]any{
+		"bucket": r.bucket, "key": r.key, "return_previous": r.returnsPrevious, "enqueue_previous": r.enqueuesPrevious,
+	}
 	if r.requestID != "" {
 		fields["request_id"] = r.requestID
 	}
@@ -110,4 +117,22 @@ func (e httpEndpoint) sendList(ctx context.Context, r listRequest, pageToken str
 			listedObject{listed.Key, verifyObject(r.bucket, listed.Key, (*client.Object)(&listed))})
 	}
 	return converted
+}
+
+func (e httpEndpoint) sendListGarbage(ctx context.Context, bucket string, maxEntries int, pageToken string) page {
+	response := e.postJSON(ctx, "ListGarbage", map[string]any{"bucket": bucket, "max_entries": maxEntries, "page_token": pageToken})
+	converted := page{call: e.convertResponse(bucket, "", response), nextPageToken: response.NextPageToken}
+	for _, entry := range response.Entries {
+		converted.objects = append(converted.objects,
+			listedObject{entry.Object.Key, verifyObject(bucket, entry.Object.Key, (*client.Object)(&entry.Object))})
+	}
+	return converted
+}
+
+func (e httpEndpoint) sendAckGarbage(ctx context.Context, bucket string, entries []listedObject) call {
+	var versions []map[string]any
+	for _, entry := range entries {
+		versions = append(versions, map[string]any{"bucket": bucket, "key": entry.key, "version": strconv.FormatUint(entry.version, 10)})
+	}
+	return e.convertResponse(bucket, "", e.postJSON(ctx, "AckGarbage", map[string]any{"entries": versions}))
 }

@@ -30,8 +30,9 @@ type laneShape struct {
 type lane struct {
 	*environment
 	laneShape
-	bucket string
-	random *rand.Rand
+	bucket  string
+	random  *rand.Rand
+	garbage *garbageModel
 	// prefixNumber selects the keys. It rises when the lane passes its keys to the ledger.
 	prefixNumber atomic.Int64
 }
@@ -52,7 +53,9 @@ func (l *lane) getPrefix() string { return fmt.Sprintf("%06d/", l.prefixNumber.L
 func (l *lane) runRounds(ctx context.Context) {
 	states := map[string]keyState{}
 	for ctx.Err() == nil {
+		commitChanges := l.timeline.startRecording(l.bucket)
 		r := l.recordRound(ctx, states)
+		commitChanges(r.listChanges())
 		states = l.readFinalStates(r)
 		findings := checkHistory(&r.history)
 		l.report.addFindings(findings...)
@@ -84,9 +87,17 @@ func (l *lane) recordRound(ctx context.Context, initial map[string]keyState) *ro
 		s := &session{lane: l, round: r, random: forkRandom(l.random)}
 		readers.Go(func() { s.repeatOperation(readContext, s.runReadOperation) })
 	}
+	collector := &session{lane: l, round: r, random: forkRandom(l.random)}
+	readers.Go(func() { collector.collectGarbage(readContext) })
 	writers.Wait()
 	cancelReads()
 	readers.Wait()
+	if err := waitUntil(progressTimeout, func() error {
+		_, err := collector.runGarbageListing()
+		return err
+	}); err != nil {
+		l.report.addFindings(newFinding(promiseProgress, "list the garbage of %s: %v", l.bucket, err))
+	}
 	return r
 }
 

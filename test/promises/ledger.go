@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -46,10 +47,10 @@ func (e ledgerEntry) checkRead(audit call) []finding {
 	return []finding{newFinding(promiseDurability, "%s/%s: expected %+v, got %v", e.bucket, e.key, e.expected, audit)}
 }
 
-// auditRandomKeys reads keys of the ledger until ctx ends.
-func (e *environment) auditRandomKeys(ctx context.Context, random *rand.Rand) {
+// auditRandomKeys reads keys of source until ctx ends.
+func (e *environment) auditRandomKeys(ctx context.Context, random *rand.Rand, source *ledger) {
 	for ; ctx.Err() == nil; time.Sleep(auditInterval) {
-		if entries := e.ledger.getEntries(); len(entries) > 0 {
+		if entries := source.getEntries(); len(entries) > 0 {
 			entry := pickElement(random, entries)
 			if audit := callGet(pickElement(random, e.httpEndpoints), readTimeout, entry.bucket, entry.key); !audit.code.isRetryable() {
 				e.report.addFindings(entry.checkRead(audit)...)
@@ -59,9 +60,9 @@ func (e *environment) auditRandomKeys(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// auditAllKeys reads every key of the ledger. A key that stays unreadable counts as lost.
+// auditAllKeys reads every key of the ledgers. A key that stays unreadable counts as lost.
 func (e *environment) auditAllKeys() {
-	entries := e.ledger.getEntries()
+	entries := slices.Concat(e.ledger.getEntries(), e.importLedger.getEntries())
 	var auditors sync.WaitGroup
 	for offset := range auditConcurrency {
 		auditors.Go(func() {

@@ -45,16 +45,44 @@ func applyWrite(state keyState, w modelWrite, checksVersions bool) (bool, keySta
 	return true, keyState{current: w.stored, maxVersion: max(state.maxVersion, w.stored.version)}
 }
 
-func newModel(initial keyState, checksVersions bool) porcupine.Model {
+// modelRules selects the rules of a model. Each value includes those before it.
+type modelRules int
+
+const (
+	valueRules modelRules = iota
+	versionRules
+	liveEntryRules
+	allRules
+)
+
+func (c *checker) newModel(key string, rules modelRules) porcupine.Model {
 	return porcupine.Model{
-		Init: func() any { return initial },
-		Step: func(state, input, _ any) (bool, any) {
-			current := state.(keyState).current
+		Init: func() any { return c.initial[key] },
+		Step: func(untypedState, input, _ any) (bool, any) {
+			state := untypedState.(keyState)
 			if o, isObservation := input.(*observation); isObservation {
-				return o.object == current && !o.showsOnlyExistence || current.exists() && o.showsOnlyExistence, state
+				return o.matchesState(state) || o.isGarbage && rules < liveEntryRules, state
 			}
-			return applyWrite(state.(keyState), input.(modelWrite), checksVersions)
+			w := input.(modelWrite)
+			isValid, next := applyWrite(state, w, rules >= versionRules)
+			if rules == allRules && state.current.exists() && next.current != state.current {
+				// A write of unknown outcome may apply after the last listing.
+				isEnqueued := c.isEnqueued[state.current.writeID]
+				isValid = isValid && (isEnqueued == w.enqueuesPrevious || !isEnqueued && w.answer == nil)
+			}
+			return isValid, next
 		},
+	}
+}
+
+func (o *observation) matchesState(state keyState) bool {
+	switch {
+	case o.isGarbage:
+		return o.object != state.current && o.object.version <= state.maxVersion
+	case o.showsOnlyExistence:
+		return state.current.exists()
+	default:
+		return o.object == state.current
 	}
 }
 
@@ -87,10 +115,10 @@ func (c *checker) checkLinearizability() {
 	operationsByKey := c.buildOperations()
 	for _, key := range c.keys {
 		operations := operationsByKey[key]
-		searchOrder := func(checksVersions bool) porcupine.CheckResult {
-			return porcupine.CheckOperationsTimeout(newModel(c.initial[key], checksVersions), operations, searchTimeout)
+		searchOrder := func(rules modelRules) porcupine.CheckResult {
+			return porcupine.CheckOperationsTimeout(c.newModel(key, rules), operations, searchTimeout)
 		}
-		verdict := searchOrder(true)
+		verdict := searchOrder(allRules)
 		if verdict == porcupine.Unknown {
 			c.addFinding(harnessFailure, key, "the search over %d operations exceeded %v", len(operations), searchTimeout)
 		}
@@ -98,7 +126,15 @@ func (c *checker) checkLinearizability() {
 			continue
 		}
 		// The violated promise is the one without which an order exists.
-		if searchOrder(false) == porcupine.Ok {
+		if searchOrder(liveEntryRules) == porcupine.Ok {
+			c.addFinding(promiseNoLeak, key, "the garbage entries are not the objects that writes with enqueue_previous have replaced")
+			continue
+		}
+		if searchOrder(versionRules) == porcupine.Ok {
+			c.addFinding(promiseNoLiveEntry, key, "the garbage queue lists an object that had not been replaced")
+			continue
+		}
+		if searchOrder(valueRules) == porcupine.Ok {
 			c.addFinding(promiseVersions, key, "no valid order has strictly rising versions")
 			continue
 		}
@@ -106,7 +142,7 @@ func (c *checker) checkLinearizability() {
 			o, isObservation := operation.Input.(*observation)
 			return isObservation && o.isFromList
 		})
-		if searchOrder(true) == porcupine.Ok {
+		if searchOrder(allRules) == porcupine.Ok {
 			c.addFinding(promiseListFreshness, key, "a listing shows a state that the key did not have during the request")
 		} else {
 			c.addFinding(promiseLinearizability, key, "no order of the operations explains their results")
@@ -124,8 +160,8 @@ func (c *checker) describeKey(key string) string {
 	for _, w := range c.writes {
 		for _, attempt := range w.attempts {
 			if w.key == key {
-				lines = append(lines, line{attempt.start, fmt.Sprintf("write %d delete=%t if_absent=%t if_version=%d %v",
-					w.id, w.isDelete, w.ifAbsent, w.ifVersion, attempt)})
+				lines = append(lines, line{attempt.start, fmt.Sprintf("write %d delete=%t if_absent=%t if_version=%d enqueue_previous=%t %v",
+					w.id, w.isDelete, w.ifAbsent, w.ifVersion, w.enqueuesPrevious, attempt)})
 			}
 		}
 	}

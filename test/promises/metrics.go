@@ -15,7 +15,7 @@ const scrapeInterval = 2 * time.Second
 // requiredMetrics must each be positive on some node of their role. Otherwise the run has read only
 // memtables, or has used only TCP.
 var requiredMetrics = map[string][]string{
-	localcluster.RoleStore: {"store_flushed_bytes_total", "store_compacted_bytes_total"},
+	localcluster.RoleStore: {"store_flushed_bytes_total", "store_compacted_bytes_total", "store_file_reads_total"},
 	localcluster.RoleCache: {"transport_sent_datagrams_total"},
 }
 

@@ -35,6 +35,22 @@ var mutants = []struct {
 	{"an uncertain write is reported as shed", []promise{promiseNoEffect, promiseLinearizability}, mutation.Mutation{
 		File: "internal/cache/operation.go", Original: "o.hasUncertainAttempt = o.isWrite()", Replacement: "",
 	}},
+	{"snapshots lack garbage", []promise{promiseNoLeak}, mutation.Mutation{
+		File: "internal/store/apply/snapshot.go", Original: "remainingSpans: GetSpans(state.Range)", Replacement: "remainingSpans: GetSpans(state.Range)[:1]",
+	}},
+	{"a failed condition enqueues the object", []promise{promiseNoLiveEntry}, mutation.Mutation{
+		File: "internal/store/apply/apply.go", Original: "result.Code = wire.Code_CODE_FAILED_PRECONDITION",
+		Replacement: "if result.Code = wire.Code_CODE_FAILED_PRECONDITION; len(value) > 0 { b.enqueueGarbage(write.Key, value, unixNanoseconds) }",
+	}},
+	{"an import keeps cached misses valid", []promise{promiseImport}, mutation.Mutation{
+		File: "internal/store/replica/entry.go", Original: "command.GetImport() != nil || ", Replacement: "",
+	}},
+	{"a backup reuses the parts of changed ranges", []promise{promiseBackup}, mutation.Mutation{
+		File: "internal/backup/export.go", Original: "previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position", Replacement: "previous != nil",
+	}},
+	{"a restore reuses versions", []promise{promiseVersions}, mutation.Mutation{
+		File: "internal/client/backupclient/restore.go", Original: " + versionGap + uint64(r.manifest.StartedAt.GetNanos())", Replacement: " * 0",
+	}},
 }
 
 func TestMutantsApply(t *testing.T) {

@@ -36,7 +36,8 @@ func buildProbes(ranges []*zephyrv1.RangeStatus) (probes []*probe) {
 	for _, r := range ranges {
 		bucket, key, hasBucket := strings.Cut(string(r.StartKey), "\x00")
 		if !hasBucket || bucket == "" {
-			bucket, key = "-", "" // This sorts before every other bucket.
+			// The boundary is between buckets. "\x01" ends one, "\x02" precedes all, and no name sorts below "-".
+			bucket, key = strings.TrimRight(bucket, "\x01\x02")+"-", ""
 		}
 		if key += "\x00\x00probe"; !r.IsSystem && bucket+"\x00"+key < string(r.EndKey) {
 			probes = append(probes, &probe{target: r, bucket: bucket, key: key})

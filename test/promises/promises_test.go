@@ -20,6 +20,7 @@ var (
 	durationFlag = flag.Duration("duration", 0, "how long to inject faults; each kind runs at least once")
 	seedFlag     = flag.Uint64("seed", 0, "seed of the faults and the workload; 0 picks a new one")
 	loadFlag     = flag.Int("load", 2, "units of load, each of 14 clients")
+	preloadFlag  = flag.Int("preload", 4500, "objects to import first; 150000 give hundreds of ranges and exceed the stores' memory")
 	binaryFlag   = flag.String("binary", "", "zephyr binary to test; the default builds one")
 )
 
@@ -49,7 +50,10 @@ func buildBinary(t *testing.T, mutations ...mutation.Mutation) string {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	config := runConfig{binaryPath: *binaryFlag, seed: *seedFlag, faults: faults, duration: *durationFlag, maxHoldTime: 1500 * time.Millisecond, loadUnits: *loadFlag}
+	config := runConfig{
+		binaryPath: *binaryFlag, seed: *seedFlag, faults: faults, duration: *durationFlag, maxHoldTime: 1500 * time.Millisecond,
+		loadUnits: *loadFlag, preloadCount: *preloadFlag,
+	}
 	if config.binaryPath == "" {
 		config.binaryPath = buildBinary(t)
 	}
@@ -65,11 +69,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, kind := range requiredEvents {
 		assert.Positive(t, runReport.getCount(groupEvents, kind), "events of kind %q", kind)
 	}
-	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit"} {
+	for _, name := range []string{"get", "list page", "write retried", "write refused", "late replay", "final audit", "put after a restore"} {
 		assert.Positive(t, runReport.getCount(groupOperations, name), "operations of kind %q", name)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Values(requiredMetrics))...) {
 		assert.Positive(t, runReport.getCount(groupProbes, "scrapes with "+name), "scrapes in which %s is positive", name)
 	}
-	assert.Positive(t, runReport.getCount(groupProbes, "refused without a majority"))
+	for _, name := range []string{"refused without a majority", "listed garbage entries", "imported objects", "restored garbage entries"} {
+		assert.Positive(t, runReport.getCount(groupProbes, name), name)
+	}
 }

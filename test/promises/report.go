@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 )
 
 // maxDetailedFindings bounds the output, since one bug can cause thousands of findings.
@@ -19,6 +21,7 @@ const (
 	groupResponses  = "responses"
 	groupFaults     = "faults"
 	groupEvents     = "cluster events"
+	groupCommands   = "commands"
 	groupProbes     = "probes"
 )
 
@@ -105,6 +108,10 @@ func (r *report) addFindings(findings ...finding) {
 	}
 }
 
+func (r *report) addCrash(_ localcluster.Node, err error) {
+	r.addFindings(newFinding(promiseNoCrash, "%v", err))
+}
+
 func (r *report) getFindings() []finding {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -116,7 +123,7 @@ func (r *report) String() string {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var text strings.Builder
-	for _, group := range []string{groupOperations, groupResponses, groupFaults, groupEvents, groupProbes} {
+	for _, group := range []string{groupOperations, groupResponses, groupFaults, groupEvents, groupCommands, groupProbes} {
 		var parts []string
 		total := 0
 		for _, name := range slices.Sorted(maps.Keys(r.counts[group])) {

@@ -36,6 +36,8 @@ type runConfig struct {
 	duration    time.Duration
 	maxHoldTime time.Duration
 	loadUnits   int
+	// preloadCount is the number of objects that are imported before the first fault.
+	preloadCount int
 }
 
 // runCheck runs a cluster under load and faults, and adds what it finds to runReport.
@@ -45,6 +47,11 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 		return err
 	}
 	random := rand.New(rand.NewPCG(config.seed, 0))
+	if config.preloadCount > 0 {
+		if err := e.runImport(forkRandom(random), "preload", config.preloadCount); err != nil {
+			return errors.Join(err, e.Close())
+		}
+	}
 	faultInjector := &injector{environment: e, random: forkRandom(random), maxHoldTime: config.maxHoldTime}
 	stopLoad := e.startLoad(ctx, random, config.loadUnits)
 	err = faultInjector.runFaults(config)
@@ -62,7 +69,7 @@ func runCheck(ctx context.Context, config runConfig, runReport *report) error {
 	return e.Close()
 }
 
-// startLoad starts the lanes, the audit and the splits. stop returns once all is checked.
+// startLoad starts the lanes, audits, splits, imports and backups. stop returns once all is checked.
 func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCount int) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	e.replayer = &replayer{ctx: ctx, endpoints: slices.Concat(e.httpEndpoints, e.nativeEndpoints), report: e.report}
@@ -73,12 +80,18 @@ func (e *environment) startLoad(ctx context.Context, random *rand.Rand, unitCoun
 		if index%(1+backgroundLanesPerUnit) == 0 {
 			l.laneShape = contendedShape
 		}
+		l.garbage = newGarbageModel(l.bucket)
 		lanes = append(lanes, l)
 		workers.Go(func() { l.runRounds(ctx) })
 	}
-	splitRandom, auditRandom := forkRandom(random), forkRandom(random)
+	splitRandom, importRandom, backupRandom := forkRandom(random), forkRandom(random), forkRandom(random)
 	workers.Go(func() { e.splitRandomly(ctx, splitRandom, lanes) })
-	workers.Go(func() { e.auditRandomKeys(ctx, auditRandom) })
+	workers.Go(func() { e.importRandomly(ctx, importRandom, lanes) })
+	workers.Go(func() { e.backUpRepeatedly(ctx, backupRandom, lanes) })
+	for _, source := range []*ledger{&e.ledger, &e.importLedger} {
+		auditRandom := forkRandom(random)
+		workers.Go(func() { e.auditRandomKeys(ctx, auditRandom, source) })
+	}
 	workers.Go(func() { e.countEvents(ctx) })
 	workers.Go(func() { e.sampleMetrics(ctx) })
 	return func() {

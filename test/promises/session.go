@@ -114,7 +114,7 @@ func (s *session) buildWrite(keyIndex int) writeRequest {
 	id := s.lane.lastWriteID.Add(1)
 	request := writeRequest{
 		id: id, bucket: s.round.bucket, key: s.round.keys[keyIndex], requestID: fmt.Sprint("request-", id), firstSentAt: time.Now(),
-		isDelete: s.random.IntN(4) == 0, returnsPrevious: s.random.IntN(2) == 0,
+		isDelete: s.random.IntN(4) == 0, returnsPrevious: s.random.IntN(2) == 0, enqueuesPrevious: s.random.IntN(2) == 0,
 	}
 	if s.random.IntN(3) == 0 {
 		request.setCondition(s.round.seenVersions[keyIndex].Load())
@@ -155,6 +155,9 @@ func (s *session) runWrite(request writeRequest) *write {
 			time.Sleep(retryDelay)
 		}
 		w.attempts = append(w.attempts, callWrite(s.pickEndpoint(), writeTimeout, &request))
+	}
+	if answer := w.findAnswer(); answer != nil && w.enqueuesPrevious && answer.previous.exists() {
+		s.lane.garbage.addEntries(answer.end, listedObject{w.key, answer.previous})
 	}
 	if w.findAnswer() != nil && s.random.IntN(20) == 0 {
 		s.lane.replayer.scheduleReplay(w, deadline, forkRandom(s.random))

@@ -1,0 +1,148 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+)
+
+const (
+	backupDelayStep = 5 * time.Second
+	// overwriteCount is the number of keys that get a new version after a restore.
+	overwriteCount = 100
+)
+
+// backUpRepeatedly writes backups to one URL, so all but the first are incremental, and restores each.
+func (e *environment) backUpRepeatedly(ctx context.Context, random *rand.Rand, lanes []*lane) {
+	url := "file://" + filepath.Join(e.report.directory, "backups")
+	e.repeatTask(ctx, backupDelayStep, func(int) error {
+		start := readClock()
+		if err := e.runCommand(e.cluster, random, "backup", "--to="+url, "--keep=2"); err != nil {
+			return err
+		}
+		check := restoreCheck{environment: e, random: random, lanes: lanes, backup: interval{start, readClock()}}
+		return check.restoreBackup(context.WithoutCancel(ctx), url)
+	})
+}
+
+// restoreCheck compares one backup with the records of the run.
+type restoreCheck struct {
+	*environment
+	random *rand.Rand
+	lanes  []*lane
+	backup interval
+}
+
+// restoreBackup loads the newest backup at url into a temporary cluster, and checks that cluster.
+func (c restoreCheck) restoreBackup(ctx context.Context, url string) (err error) {
+	directory := filepath.Join(c.report.directory, "restored")
+	memory := []string{"--memory=256MiB"}
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Binary: c.binaryPath, Directory: directory, Caches: 1, OnExit: c.report.addCrash,
+		ExtraArguments: map[string][]string{localcluster.RoleStore: memory, localcluster.RoleWitness: memory, localcluster.RoleCache: memory},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, cluster.Stop()); err == nil {
+			err = os.RemoveAll(directory)
+		}
+	}()
+	if err := c.runCommand(cluster, c.random, "restore", "--from="+url); err != nil {
+		return err
+	}
+	native, err := dialCluster(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	for !c.timeline.isCompleteUntil(c.backup.end) {
+		time.Sleep(pollInterval)
+	}
+	return errors.Join(c.checkCluster(nativeEndpoint{native}), native.Close())
+}
+
+func (c restoreCheck) checkCluster(target endpoint) error {
+	maxVersions := c.timeline.getMaxVersions()
+	restored, isListed := map[objectName]object{}, map[string]bool{}
+	for name := range maxVersions {
+		if isListed[name.bucket] {
+			continue
+		}
+		isListed[name.bucket] = true
+		listed, err := listBucket(target, name.bucket)
+		if err != nil {
+			return err
+		}
+		for index, o := range listed {
+			if restored[objectName{name.bucket, o.key}] = o.object; index > 0 && listed[index-1].key >= o.key {
+				c.report.addFindings(newFinding(promiseBackup, "%s/%s is repeated or out of order after a restore", name.bucket, o.key))
+			}
+		}
+	}
+	c.report.addFindings(c.timeline.checkBackup(c.backup, restored)...)
+	c.report.addCount(groupProbes, "restored objects", len(restored))
+	return errors.Join(c.checkGarbage(target, restored), c.checkNewVersions(target, restored, maxVersions))
+}
+
+func (c restoreCheck) checkGarbage(target endpoint, restored map[objectName]object) error {
+	for _, l := range c.lanes {
+		var queue garbageListing
+		if err := waitUntil(progressTimeout, func() error {
+			var last call
+			if queue, last = listGarbage(l.bucket, 0, func() endpoint { return target }); last.code != codeOK {
+				return fmt.Errorf("list the restored garbage of %s: %v", l.bucket, last)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		c.report.addFindings(checkRestoredGarbage(l.garbage, garbageListing{c.backup, queue.entries}, restored)...)
+		c.report.addCount(groupProbes, "restored garbage entries", len(queue.entries))
+	}
+	return nil
+}
+
+// checkRestoredGarbage treats queue as a listing during the backup, which must also agree with the
+// restored objects.
+func checkRestoredGarbage(model *garbageModel, queue garbageListing, restored map[objectName]object) (findings []finding) {
+	for _, f := range model.checkListing(queue) {
+		findings = append(findings, newFinding(promiseBackup, "after a restore, %s", f.summary))
+	}
+	for _, entry := range queue.entries {
+		if current := restored[objectName{model.bucket, entry.key}]; current.exists() && current.version <= entry.version {
+			findings = append(findings, newFinding(promiseBackup, "%s is restored with the object %+v and the garbage %+v", model.bucket, current, entry))
+		}
+	}
+	return findings
+}
+
+// checkNewVersions overwrites keys whose highest version the backup lacks, because they were deleted
+// before it or written after it.
+func (c restoreCheck) checkNewVersions(target endpoint, restored map[objectName]object, maxVersions map[objectName]uint64) error {
+	maps.DeleteFunc(maxVersions, func(name objectName, version uint64) bool { return restored[name].version == version })
+	for _, name := range slices.Collect(maps.Keys(maxVersions))[:min(overwriteCount, len(maxVersions))] {
+		var put call
+		if err := waitUntil(progressTimeout, func() error {
+			if put = callWrite(target, writeTimeout, &writeRequest{bucket: name.bucket, key: name.key}); put.code != codeOK {
+				return fmt.Errorf("put %v after a restore: %v", name, put)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		if put.object.version <= maxVersions[name] {
+			c.report.addFindings(newFinding(promiseVersions, "%v had version %d, and after a restore: %v", name, maxVersions[name], put))
+		}
+		c.report.addCount(groupOperations, "put after a restore", 1)
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+)
+
+const (
+	// commandTimeout only turns a hang into a failure.
+	commandTimeout = 10 * time.Minute
+	// A command fails at once if its cache is down, so the retries must outlast a fault.
+	maxCommandFailures = 6
+	commandRetryDelay  = 3 * time.Second
+)
+
+var maxKillDelays = []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second}
+
+// runCommand repeats a zephyr command until it succeeds, and kills half of the runs after a random delay.
+func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Rand, arguments ...string) error {
+	var failures []error
+	for len(failures) < maxCommandFailures {
+		timeout := pickElement(random, []time.Duration{commandTimeout, pickDuration(random, pickElement(random, maxKillDelays))})
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		command := exec.CommandContext(ctx, e.binaryPath, arguments...)
+		command.Args = append(command.Args, "--endpoint="+pickElement(random, cluster.Endpoints()), "--certs-dir="+cluster.CertificateDirectory())
+		output, err := command.CombinedOutput()
+		isKilled := ctx.Err() != nil && timeout < commandTimeout
+		cancel()
+		switch {
+		case err == nil:
+			e.report.addCount(groupCommands, arguments[0], 1)
+			return nil
+		case isKilled:
+			e.report.addCount(groupCommands, arguments[0]+" killed", 1)
+		default:
+			failures = append(failures, fmt.Errorf("%v: %w\n%s", command.Args, err, output))
+			e.report.addCount(groupCommands, arguments[0]+" failed", 1)
+			e.report.logf("%v", failures[len(failures)-1])
+			time.Sleep(commandRetryDelay)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// repeatTask runs task at least once, and then until ctx ends or task fails. The delay grows by
+// delayStep with each run, which bounds the data of a long run.
+func (e *environment) repeatTask(ctx context.Context, delayStep time.Duration, task func(number int) error) {
+	for number := 1; ; number++ {
+		if sleepFor(ctx, time.Duration(number)*delayStep); number > 1 && ctx.Err() != nil {
+			return
+		}
+		if err := task(number); err != nil {
+			e.report.addFindings(newFinding(promiseProgress, "%v", err))
+			return
+		}
+	}
+}
