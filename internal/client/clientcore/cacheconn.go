@@ -65,7 +65,7 @@ func (c *cacheConn) getLatency(o *Operation) *rpc.LatencyEstimator {
 	switch {
 	case o.getAllocation != nil:
 		return &c.health.Latency
-	case o.firstSentAt != nil:
+	case o.isWrite():
 		return &c.writeLatency
 	default:
 		return &c.listLatency

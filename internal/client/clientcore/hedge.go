@@ -48,7 +48,7 @@ func (c *Client) hedgeIfOverdue(first *attempt) {
 		return
 	}
 	o.cacheOrder = order
-	o.isOutcomeUnknown = o.firstSentAt != nil // One copy may be shed and the other applied.
+	o.isOutcomeUnknown = o.isWrite() // One copy may be shed and the other applied.
 	hedge := next.startAttempt(o, false)
 	hedge.isHedge, hedge.sibling, first.sibling = true, first, hedge
 }

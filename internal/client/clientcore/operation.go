@@ -27,7 +27,7 @@ type Operation struct {
 	windowBytes int
 	latestStart time.Duration
 
-	// firstSentAt is nil for a read.
+	// firstSentAt is nil except for a Put or Delete.
 	firstSentAt  *timestamppb.Timestamp
 	failureCount int
 	// isOutcomeUnknown is set once an attempt of a write may have been applied.
@@ -44,6 +44,11 @@ type Operation struct {
 // A write that was already sent may still be applied. Cancel must not be called once the callback
 // has started, or twice, because the client reuses a finished operation.
 func (o *Operation) Cancel() { o.isCanceled = true }
+
+func (o *Operation) isWrite() bool {
+	_, isWrite := o.receiver.(writeReceiver)
+	return isWrite
+}
 
 func (o *Operation) complete(reply *wire.Message, failure *wire.Error) {
 	if !o.isCanceled {

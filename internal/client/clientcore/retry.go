@@ -79,7 +79,7 @@ func isRetryable(code wire.Code) bool {
 func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 	o, now := failed.operation, c.loop.Now()
 	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
-		o.isOutcomeUnknown = o.firstSentAt != nil
+		o.isOutcomeUnknown = o.isWrite()
 		o.skipCache(failed.cache, failed.sentAt)
 	}
 	switch {
