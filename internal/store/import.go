@@ -25,14 +25,14 @@ func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound boo
 	return storage.Span{}, false
 }
 
-// handlePrepareImport tells an importer where its next records go. The answer is only a hint, because
-// the entry checks every condition again.
-func (s *Store) handlePrepareImport(c call, l *leadership, request *wire.PrepareImport) {
-	key, state := request.GetKey(), l.replica.GetState()
+// handlePrepareImport tells an importer where its next records go. The entry checks every condition
+// again, but the importer skips the records that it is shown, so r must have the current state.
+func (s *Store) handlePrepareImport(c call, r *localReplica, request *wire.PrepareImport) {
+	key, state := request.GetKey(), r.GetState()
 	d := state.Range
 	span, isFound := findImportSpan(d, key)
 	switch {
-	case !isFound:
+	case !isFound || d.FrozenFor != nil:
 		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 		return
 	case slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }):

@@ -51,11 +51,31 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 		r.execute(r.Remove(c, operation.RemoveReplica.GetEvidence()))
 	case *wire.StoreRequest_ExportPart:
 		s.handleExportPart(c, r, operation.ExportPart)
+	case *wire.StoreRequest_PrepareImport:
+		s.awaitCurrentState(c, r, func() { s.handlePrepareImport(c, r, operation.PrepareImport) })
 	case *wire.StoreRequest_Recover:
 		s.handleRecover(c, r, operation.Recover)
 	default:
 		s.awaitLeader(c, r, func(l *leadership) { s.handleLeaderRequest(c, l, request) })
 	}
+}
+
+// awaitCurrentState calls done once a ReadIndex round has shown that r has applied every acknowledged
+// write, or else fails c.
+func (s *Store) awaitCurrentState(c call, r *localReplica, done func()) {
+	if r.leader == nil || r.leader.readIndex.isFull() {
+		s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
+		return
+	}
+	s.confirmer.confirm(r.leader, func(round confirmation) {
+		s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsStopped() || r.GetApplied().Index() >= round.CommitIndex }, func(isInTime bool) {
+			if !round.isConfirmed() || !isInTime || r.IsStopped() {
+				s.replicas.redirect(c, wire.Code_CODE_NOT_LEADER, r.GetRangeID())
+				return
+			}
+			done()
+		})
+	})
 }
 
 // awaitLeader calls done once the current leadership of r can propose, or else fails c.
@@ -91,8 +111,6 @@ func (s *Store) handleLeaderRequest(c call, l *leadership, request *wire.StoreRe
 		l.execute(l.CommitMerge(c, operation.CommitMerge.GetRight()))
 	case *wire.StoreRequest_Unfreeze:
 		l.execute(l.Unfreeze(c, operation.Unfreeze.GetEvidence()))
-	case *wire.StoreRequest_PrepareImport:
-		s.handlePrepareImport(c, l, operation.PrepareImport)
 	case *wire.StoreRequest_Import:
 		s.handleImport(c, l, operation.Import)
 	case *wire.StoreRequest_Verify:

@@ -384,3 +384,31 @@ func TestMalformedImportIsRefused(t *testing.T) {
 		s.requireError(s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Import{Import: load}}), wire.Code_CODE_INVALID_ARGUMENT)
 	}
 }
+
+// startImportCheck asks store whether key exists. An importer does not load the objects that it is shown.
+func (s *scenario) startImportCheck(store *node, rangeID uint64, key string) *pendingCall {
+	prepare := &wire.PrepareImport{Key: encodeKey(key), ReadBounds: [][]byte{encodeKey(key), []byte(keys.UserEnd)}}
+	return s.startStoreRequest(store, &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_PrepareImport{PrepareImport: prepare}}, callTimeout)
+}
+
+func TestDeposedLeaderShowsAnImporterNoDeletedObject(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	deposed, rangeID := s.getLeader(leftKey), s.getRangeID(leftKey)
+	s.waitForImport(s.startImport(throughLog))
+	require.NotEmpty(t, s.requireSuccess(s.startImportCheck(deposed, rangeID, firstImportedKey)).GetImportTarget().ReadRecords)
+	deposed.Process.Pause()
+	s.SetIsolated(deposed, true)
+	s.waitForNewLeader(leftKey, deposed)
+	for _, key := range importedKeys {
+		s.writeUnrecorded(key, true)
+	}
+	deposed.Process.Resume()
+	require.Empty(t, s.waitForReply(s.startImportCheck(deposed, rangeID, firstImportedKey)).GetImportTarget().GetReadRecords())
+}
+
+func TestFrozenRangeShowsAnImporterNothing(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	frozen := s.freezeRightRange()
+	s.requireError(s.startImportCheck(s.getLeader(rightKey), frozen.RangeId, rightKey), wire.Code_CODE_RANGE_MISMATCH)
+}

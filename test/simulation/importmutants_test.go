@@ -5,6 +5,9 @@ func init() { mutants = append(mutants, importMutants...) }
 // importMutants remove the rules of a bulk load.
 var importMutants = []mutant{
 	{"import-keeps-floor", scenariosPackage, replace("store/replica/entry.go", "command.GetImport() != nil || ", "")},
+	{"import-check-without-read-index", scenariosPackage, replace("store/request.go",
+		"s.awaitCurrentState(c, r, func() { s.handlePrepareImport", "s.awaitLeader(c, r, func(*leadership) { s.handlePrepareImport")},
+	{"import-check-of-frozen-range", scenariosPackage, replace("store/import.go", "!isFound || d.FrozenFor != nil", "!isFound")},
 	{"import-overwrites", scenariosPackage, replace("store/apply/import.go", "if !bytes.Equal(existingKey, key) {", "{")},
 	{"import-keeps-generation", scenariosPackage, replace("store/import.go", "l.IncrementGeneration(c)", "l.ProposeAdminCommand(c, &wire.Command{Import: load})")},
 	{"import-keeps-generation-of-unanswered-call", scenariosPackage, replace("client/importer/stream.go", "s.fencedRangeID = 0", "")},

@@ -116,7 +116,7 @@ var mutants = []mutant{
 		l.startCheck()
 	`)},
 
-	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore/hedge.go", "o.isOutcomeUnknown = o.firstSentAt != nil // One copy", "// One copy")},
+	{"repeated-write-is-reported-as-shed", "internal/client/clientcore", replace("client/clientcore/hedge.go", "o.isOutcomeUnknown = o.isWrite() // One copy", "// One copy")},
 	{"datagram-is-accepted-twice", "internal/net/transport", replace("net/transport/datagram.go", "number <= path.receivedNumber", "number < path.receivedNumber")},
 	{"nonce-omits-direction", "internal/net/transport", replace("net/transport/datagram.go", "n[0] = 1", "n[0] = 0")},
 	{"positions-order-by-index", "internal/base/routing", slices.Concat(
