@@ -22,6 +22,24 @@ Garbage records live in a second span. Read after its object, a record could lis
 
 The command sends the S3 credentials with each request. The alternative, each store's own environment, needs a restart of all stores for the first backup and for each rotation, and would let any admin certificate use the machines' cloud role.
 
+## Pacing
+
+The first version scanned at full speed, two parts per store. It was a wrong guess that short views would be gentle enough. Now the scan uses the engine's pacer, at the 20% duty cycle of a merge without a backlog.
+
+| 20 million keys | Unpaced | Paced |
+| --- | --- | --- |
+| Full backup, idle cluster | 2.4 and 4.5 s | 6.5 s |
+| Incremental backup, idle cluster | 1.2 s | 4.5 and 5.9 s |
+| Get p99 of the median second at 150,000 arrivals/s on 8 cores, during / outside backups | 58 / 9 ms | 7.5 / 5.8, 10.4 / 8.4 and 10.3 / 10.9 ms |
+| The same for writes | 98 / 18 ms | 18 / 15, 24 / 18 and 23 / 20 ms |
+| Get p99 of the worst second during backups | 266 ms, with 935 errors | 18, 33 and 32 ms, without errors |
+
+Each figure is that of the worst class. The machine had a load average of 30 to 70 from other jobs, and a run at 100,000 arrivals/s without any backup had a get p99 of 10.5 ms. So the target of 10 ms needs a quiet machine to be confirmed.
+
+Pacing makes an incremental backup almost as slow as a full one, because both decode every record. A hash of each stored page would let it skip the untouched ones. That was not tried.
+
+Stores with `--memory 256MiB` and 5 million keys peaked at 195 MiB before three backups, and at 206 MiB during them. The command holds the whole manifest, which has one entry per part of at most 64 MiB. That suits some hundreds of terabytes, and more would need a manifest per cell.
+
 ## Restore
 
 Records go through the importer, which encodes the pages again. Passing pages on would save the command's CPU, but needs a second path for deltas and range boundaries.
