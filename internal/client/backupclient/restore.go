@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -93,27 +94,38 @@ func (r *restorer) restore(ctx context.Context) error {
 	if err := r.loadParts(ctx); err != nil {
 		return err
 	}
-	// A repetition refuses a range that has lost its marker, so this error must not call for one.
-	if err := r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1); err != nil {
-		return fmt.Errorf("all records are restored, so do not repeat the command; only marking the restore as complete failed: %w", err)
+	return r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1)
+}
+
+// checkEmptiness returns an error unless the ranges are empty or belong to an interrupted restore, which
+// may have raised some of them beyond marker in its last step.
+func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
+	isInterrupted := slices.ContainsFunc(ranges, func(target *wire.ImportTarget) bool { return target.LastVersion == marker })
+	for _, target := range ranges {
+		switch {
+		case bytes.Equal(target.GapEnd, target.SpanEnd), isInterrupted && (target.LastVersion == marker || target.LastVersion == marker+1):
+		case keys.IsGarbage(target.GapEnd):
+			return errors.New("the cluster is not empty: its garbage queue has entries")
+		default:
+			return fmt.Errorf("the cluster is not empty: it has %s", keys.Format(target.GapEnd))
+		}
 	}
 	return nil
 }
 
 func (r *restorer) checkCluster(ctx context.Context, marker uint64) error {
-	checkRange := func(target *wire.ImportTarget) error {
-		switch {
-		case bytes.Equal(target.GapEnd, target.SpanEnd) || target.LastVersion == marker:
-			return nil
-		case keys.IsGarbage(target.GapEnd):
-			return errors.New("the cluster is not empty: its garbage queue has entries")
-		}
-		return fmt.Errorf("the cluster is not empty: it has %s", keys.Format(target.GapEnd))
+	var ranges []*wire.ImportTarget
+	addRange := func(target *wire.ImportTarget) error {
+		ranges = append(ranges, target)
+		return nil
 	}
-	if err := r.Loader.VisitRanges(ctx, userStart, userEnd, checkRange); err != nil {
+	if err := r.Loader.VisitRanges(ctx, userStart, userEnd, addRange); err != nil {
 		return err
 	}
-	if err := r.Loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), checkRange); err != nil {
+	if err := r.Loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), addRange); err != nil {
+		return err
+	}
+	if err := checkEmptiness(ranges, marker); err != nil {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
