@@ -50,3 +50,29 @@ How the loop sleeps during a tick, at 250,000 per second:
 | `time.Sleep`, which lasts 1 ms in an idle process. Chosen. | 25.0, 25.3, 27.2, 29.4 | 4 to 12 ms |
 
 Ticks whenever 16 calls were outstanding halved the throughput of 64 sequential callers, whose calls take 0.5 ms. Hence the condition on the latency.
+
+## 16 clients on the main job
+
+`main.json` with 1 million keys, on a 32-CPU guest: 12 CPUs for the servers, and 20 for one process with the generator and 16 clients. Each row is one run of 4 or 6 s.
+
+| Arrivals/s | Generator loops | Goodput | Shed | µs per operation | Get p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 340,000 | 8 | 346,400 | 0 | 33.6 | 2.5 / 12 |
+| 340,000 | 8 | 346,200 | 0 | 33.9 | 2.5 / 11 |
+| 340,000 | 5 | 346,100 | 0 | 34.3 | 2.7 / 16 |
+| 450,000, an earlier build | 15 | 410,000 | 185,739 | 35.9 | 10 / 109 |
+| 450,000, with the profiler | 8 | 469,100 | 3,626 | 32.3 | 5.1 / 133 |
+| 530,000 | 8 | 495,100 | 114,015 | 32.8 | 8.4 / 381 |
+| 450,000 through the asynchronous core | 15 | 458,500 | 0 | 16.6 | 1.8 / 5.2 |
+
+On 6 CPUs of another machine, the same process took 20 to 27 µs at 150,000 to 200,000 per second. In the profile, the client's calls, its loops and their share of the scheduler
+are about 45%, or 15 µs. Decoding pages is the largest part, with 11%. The rest is the generator, the checker and the adapter, which encodes each object again.
+
+At 340,000 the p99 of single seconds is either under 5 ms or near 20. The process allocates 5 KB per operation, and a collection every 2 s takes 15 to 20 ms, which probably explains that.
+The client's largest allocations are the map and the buffer of each object, which its API requires.
+
+Nothing was changed, because none of these helped clearly:
+
+- No batching delay while the loop ticks. The p50 stayed at 7.2 ms on 6 CPUs. On 20 it fell from 10 to 6.5 ms, in a single pair of overloaded runs.
+- No ticks in the generator's loops: 1.5 to 3 µs more. No ticks in the clients either: twice the p50.
+- No tick while a timer is due. I suspected the generator's limit on arrivals per iteration, which is never reached.

@@ -89,9 +89,48 @@ are throttled by the stores.
 | List, small | 278 | 437 | 612 | 655 |
 | List, 8 KiB | 381 | 1,260 | 1,220 | 1,206 |
 
+## A fourth pass: without net/http and Connect
+
+In a cache that served JSON gets, the handler chain with Connect had 28% of the samples, and `net/http` about 20% around it. Another 23% was the
+first touch of the heap, which earlier figures include. `benchmarks/callers` now warms the heaps first.
+
+| Option | Outcome |
+| --- | --- |
+| HTTP on the event loops | Not built. It needs a second HTTP/2 server, and a way to pass a TLS session to `net/http` for the other paths. |
+| fasthttp for HTTP/1.1 | Not measured. It would take over whole connections, and by default reads a body before a budget can refuse it. |
+| A handler that declines everything unusual (`net/unary`) | Chosen. HTTP/2 falls back for each stream, and HTTP/1.1 hands the connection to `net/http` for good. The price is about 900 lines, which repeat Connect's rules for plain unary calls. A test compares both paths, and two fuzz tests compare the parsers with the libraries'. |
+
+Server µs per small Get with 1,024 callers, on 12 CPUs of an otherwise idle 32-CPU guest. The first row alternated with the others, in two sessions.
+
+| Build | gRPC, 32 connections | gRPC, 1,024 connections | JSON over HTTP/1.1 |
+| --- | --- | --- | --- |
+| Before (`71124af`), six runs | 70 to 81 | 94 to 121 | 105 to 117 |
+| The direct handler | 60.9, 56.5, 59.2 | 84.9, 83.0, 88.1 | 81.0, 82.2, 82.4 |
+| And submissions paced by up to 1 ms | 54.6, 49.1, 50.7 | | 69.7, 65.6, 70.4 |
+| And 1.5 ms, with the small changes below (`c241607`) | 44.2, 44.4, 64.3 | 61.1, 65.9, 62.4 | 55.1, 56.5, 58.8 |
+
+The run with 64.3 came directly after the puts and deletes of another interface, so it probably includes the stores' merges.
+
+- **Small changes**, not measured alone. Each was 2 to 5% of the profile: a timer and a channel for each call, `protojson` for a get, the socket's deadlines, and
+  a list element for each wait. Also, a connection's only HTTP/2 response no longer wakes the writer.
+- **Pacing** gains where the cache has idle CPUs. A saturated cache forms batches by itself: the same build took 34 µs on 4 CPUs and 75 on 8.
+  It costs a few callers latency. On one connection, 16 callers fell from 16,000 to 12,700 gets per second, 64 rose from 16,800 to 20,900, and one was unchanged.
+- **What remains.** System calls are 47% of a JSON get. A quarter of that is an acknowledgement that the kernel sends during `read`, probably because Go's client sends
+  the head and the body as two segments. With a connection for each call, 30 µs is out of reach on this machine.
+
+### Pages of large objects
+
+They were the worst gap. With 1,024 callers listing objects of 8 KiB, gRPC calls ended with a broken connection. Each reply reserved three copies of 256 KiB
+while the client read it, which nearly fills the budget, and a low budget closes blocked connections. A direct call now reserves only the encoded reply, and the error has not recurred.
+
+- Encoding those objects as pages was 42% of the servers' CPU, at four objects per page. A store now sends a value of 2 KiB or more as it is. Through the Go client, in one run each,
+  a page fell from 857 to 782 µs with 64 callers, and from 1,687 to 1,269 with 1,024. gRPC did not gain with 64 callers (1,869 and 1,951).
+- A full HTTP/2 frame was 9 bytes larger than a TLS record, and so took two writes. Frames now fit. This was not measured alone.
+- I expected the copies of a page to matter, but allocation was only 5%.
+- 1,024 callers of such pages still overload 4 CPUs: gRPC served 820 pages per second, against 1,940 with 64 callers, and 38% of the calls had to be retried.
+
 ## Not done
 
 - Compression above a size threshold: the largest pages are where it costs most. A deployment whose
   clients are behind a slow link would need a proxy that compresses.
-- A connection for each call. Its reads and writes alone take about 25 µs in the kernel and 5 in TLS, so even a server without `net/http` would be near 55.
-- A handler that bypasses Connect for well-formed calls. It would save about 8 µs, and repeat Connect's protocol rules.
+- Returning an HTTP/1.1 connection from `net/http`. After one other request, such as `/discovery`, its calls cost as much as before.
