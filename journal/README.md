@@ -35,6 +35,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Table files, the block cache and direct reads](table-files.md)
 - [Page encoding](page-encoding.md)
 - [The merge policy of the storage engine](merge-policy.md)
+- [The main job beyond memory](beyond-memory.md)
 - [Listing behind deleted keys](deleted-keys.md)
 - [Reads and writes around Pebble](state-engine.md) (superseded)
 - [Pebble tuning for the miss path](pebble-tuning.md) (superseded)

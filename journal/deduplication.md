@@ -101,6 +101,22 @@ Peak anonymous memory of the three stores in MiB, one local run each:
 The last row is still 1.37 times `--memory`, because the shares add up to 4/3. Spilling from an eighth would lower that, but a lookup probes every spilled bucket, and
 retries would wait in normal operation. It was not tried. With every closed bucket spilled, 1,000 simulation seeds passed.
 
+## Only an index in memory
+This replaces spilling. At 72 bytes per record, stores of 512 MiB took 64,000 of 200,000 puts per second, and every store reserved a third of its memory.
+
+Nearly every lookup is for a new write, and needs only a proof of absence. So memory now has one slot of 8 bytes per record: 39 bits of a seeded hash and
+the number of a blob. With free slots that is 14 bytes. The objection to short hashes above is gone, because a match reads the blob, which decides. Blobs
+are cut at 1.3 KB for that. A retry usually finds its blob in a memtable. Otherwise it gets `UNAVAILABLE` once, while a worker reads it.
+
+The index borrows its memory from the page cache, up to a quarter of `--memory`. Three stores of 512 MiB then took 200,000 random puts per second for 75 s without an
+error, at a peak of 464 MiB, in one run. Their merges had begun to slow the commits, so that is near their limit.
+
+Counting previous values in full would have cut their rate to a fifth on the smallest stores, which a scenario caught. They take no memory now, and count a fifth.
+
+**Expiry stalled all writes.** Without a span in the [history](wrong-clocks.md), an eviction reads and sorts its whole bucket, and it held the lock that commits need. For 400,000
+records that takes 204 ms. It happens once on each store, 35 s after its first writes, which fits the single slow seconds of earlier floods. Two local runs
+did not reproduce those seconds with either build, so that is not proven. Commits now wait only while a bucket is closed.
+
 ## Design notes
 - A blob per batch and range would be nearly one Pebble key per write when many ranges are active. A
   blob therefore has one section per range.

@@ -125,4 +125,4 @@ without an operator. The checker found no violation in 8.9 million operations, a
 - **A flood on small stores is mostly shed.** They acknowledged 64,000 of 200,000 puts per second. The other tenants had no error.
 - **The three restarts in a row raised the get p99 from about 25 to 115 ms for 20 s.** The likely cause is that a restarted store takes its leaderships back with an empty page cache.
 - **A cold page cache also costs the in-memory score.** On one machine with 20 million keys, 12 s after a start, the get p99 at 330,000 arrivals/s was 19 ms, and at
-  420,000, 2% of the requests were shed. Pebble's files stayed in the kernel's cache across a restart. The next step is to read files into free cache memory after a boot.
+  420,000, 2% of the requests were shed. Pebble's files stayed in the kernel's cache across a restart. Stores now [read files into free cache memory](beyond-memory.md#a-cold-cache) after a boot.

@@ -78,7 +78,10 @@ func TestResourcesAreDividedAmongNodes(t *testing.T) {
 		"cache-1": {0, 1, 2}, "cache-2": {3, 4, 5}, "store-1": {6, 7}, "store-2": {20, 21}, "store-3": {22, 23},
 		"witness-1": {6, 7}, "witness-2": {20, 21}, "witness-3": {22, 23},
 	}, divided.cpusByName)
-	require.Equal(t, []int{2, 3, 4, 5}, assignCPUs(options.ServerCPUs[:6], &nodes, 1)["store-2"])
+	for cpuCount, expected := range map[int][2][]int{5: {{2, 3, 4}, {2, 3, 4}}, 6: {{3}, {5}}, 7: {{3, 5}, {6}}} {
+		assigned := assignCPUs(options.ServerCPUs[:cpuCount], &nodes, 1)
+		require.Equal(t, expected, [2][]int{assigned["store-2"], assigned["witness-2"]})
+	}
 	require.Nil(t, assignCPUs(options.ServerCPUs[:3], &nodes, 1))
 	require.EqualValues(t, 500, divided.entriesPerCache)
 	var totalMiB int64

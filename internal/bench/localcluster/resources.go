@@ -10,8 +10,9 @@ import (
 const (
 	minNodeBytes    = 32 << 20
 	maxCacheThreads = 8
-	// With fewer CPUs per store, the stores share theirs, or a store's workers would queue behind its loop.
+	// A store with fewer CPUs has no time left for a witness.
 	minCPUsPerStore = 2
+	witnessesPerCPU = 3
 )
 
 // memoryWeights are the relative memory sizes of the roles, up to maxMemoryBytes. Scarce memory saves more
@@ -66,13 +67,16 @@ func divideResources(options *Options, layout *layout) (resources, error) {
 }
 
 // assignCPUs gives the nodes CPUs of their own, as on separate machines. The caches come first. The
-// stores divide the rest, and each witness shares the CPUs of a store.
+// stores divide the rest, and each witness shares the CPUs of a store. If there are too few for that, each
+// store gets one, the witnesses get their own, and the stores share any others. Loops that share all their
+// CPUs often queue behind each other while one is idle (journal/beyond-memory.md).
 func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 	cacheCPUCount, storeCount := layout.countNodes(RoleCache)*cpusPerCache, layout.countNodes(RoleStore)
 	if 2*cacheCPUCount > len(cpus) {
 		return nil
 	}
 	remaining := cpus[cacheCPUCount:]
+	witnessStart := len(remaining) - (layout.countNodes(RoleWitness)+witnessesPerCPU-1)/witnessesPerCPU
 	assigned, counts := map[string][]int{}, map[string]int{}
 	for _, node := range layout.Nodes {
 		index := counts[node.Role]
@@ -80,11 +84,15 @@ func assignCPUs(cpus []int, layout *layout, cpusPerCache int) map[string][]int {
 		switch {
 		case node.Role == RoleCache:
 			assigned[node.Name] = cpus[index*cpusPerCache:][:cpusPerCache]
-		case len(remaining) < storeCount*minCPUsPerStore:
-			assigned[node.Name] = remaining
-		default:
+		case len(remaining) >= storeCount*minCPUsPerStore:
 			index %= storeCount
 			assigned[node.Name] = remaining[index*len(remaining)/storeCount : (index+1)*len(remaining)/storeCount]
+		case witnessStart < storeCount:
+			assigned[node.Name] = remaining
+		case node.Role == RoleWitness:
+			assigned[node.Name] = remaining[witnessStart:]
+		default:
+			assigned[node.Name] = append([]int{remaining[index]}, remaining[storeCount:witnessStart]...)
 		}
 	}
 	return assigned

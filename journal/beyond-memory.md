@@ -1,0 +1,68 @@
+# The main job beyond memory
+
+## Problem
+With 20 million keys, 6 cores and 1,400 MiB for all nodes, the main job met its limits only at 30,000 arrivals/s. The target is 75,000.
+At that rate the stores took 28.5 µs per operation on a CPU with AVX-512, and 39 on an older one. The caches hit 28% of the gets.
+
+**All figures are from single runs on a shared host that was often overloaded.** Where variants took turns every second within one
+run, the noise hit them alike. Other comparisons only show large effects.
+
+## Roofline
+The disk served 133,000 random reads/s. At 40,000 their p99 was 0.13 ms, and 0.28 ms beside three syncing logs and a writer of 40 MB/s.
+**Wrong guess:** that reads wait behind merges or syncs. A read costs 7 µs in the kernel and 3 to verify, cache and search, so half a read per
+operation is 5 µs. The rest was messages, scans, writes and thread switches.
+
+## Changes
+
+| Change | Gain |
+| --- | --- |
+| The caches get 303 MiB each instead of 120, and the stores 202 instead of 240. A quarter of the cap had been left to the kernel's page cache. | The hit rate of the first minute rose from 28% to 38%. An object takes 245 bytes in a cache, and 4 KiB in a store. |
+| [Deduplication](deduplication.md#only-an-index-in-memory) borrows its memory instead of reserving a third. | A store of 202 MiB caches 55 MB of pages. One of 240 MiB had 32. |
+| The reads of an iteration share one job, where four keys had been enough for one. | Not measured apart. |
+| The loop submits the disk reads of lookups and takes their results. | The stores took 2.15 cores instead of 2.43, taking turns at 75,000 arrivals/s. The p99 did not change. |
+| The log is written directly. | `fio` took 48 to 62 µs of CPU per write and sync instead of 75 to 86. |
+| Each store has one CPU, and the witnesses share the fourth. | See below. |
+
+The loop's reads carry `RWF_NOWAIT`. A read that would block or that fails goes to a worker, so errors still have one path, which the simulation covers.
+
+**A failure on the way:** the unused part of the deduplication budget had been the garbage collector's headroom. Without it a store collected
+six times per second, which emptied its pools and so made more garbage. The headroom is now a budget of its own.
+
+## Which CPUs
+At 110,000 arrivals/s, three stores and three witnesses used 2.8 of the four CPUs that they shared. Yet a store's timed wait ended 3.6 ms late at the p99,
+and a pinned cache's 0.3 ms. Two runs at 100,000 arrivals/s changed the layout every second, 12 s each. The table has the get p99 of the median second.
+
+| Stores | Witnesses | First run, ms | Second run, ms | Stores' cores in the second |
+| --- | --- | --- | --- | --- |
+| Share four CPUs | The same | 14.4 | 47 | 2.44 |
+| The same, with 200 µs time slices | The same | 16.5 | | |
+| The same, with 100 µs slices for the loops | The same | 17.8 | | |
+| The same, with `GOMAXPROCS` 2 | The same | | 18 | 2.53 |
+| One each, and the fourth | The fourth | 10.2 | 14 | 2.33 |
+| **One each** | **The fourth** | 6.8 | 12 | 2.14 |
+| The same, with 100 µs slices for the loops | The fourth | 11.2 | | |
+| The same, with `GOMAXPROCS` 3, 2 or 1 | The fourth | | 12, 18, 178 | 2.19, 2.49, 2.13 |
+
+## A cold cache
+A store now reads its files into free cache memory after a boot, indexes and filters first, at 60% of one thread's time. Three stores of 2.3 GB
+each made no disk read for requests in a run that began to measure about 30 s after their start.
+
+## Disk reads per get
+Stores with `--memory 96MiB` give their engine 25 MB, which is a 93rd of their 2.3 GB. After 30 s of the main job they had five or six runs. Uniform
+gets with caching off then caused 1.006 reads of the device each.
+
+## The engine's CPU
+`BenchmarkMainJob` with 64 MiB memtables, the builds side by side, in µs per write:
+
+| Build | Commit | Flush and merge |
+| --- | --- | --- |
+| Before | 0.81, 0.90, 0.88 | 1.02, 1.10, 1.14 |
+| A memtable node is searched without jumps on the key's bits. A page is measured only near its end. | 0.68, 0.77, 0.74 | 0.93, 0.99, 1.00 |
+| And iterators follow the memtable's leaves, and prefetch values and the next page | 0.74 | 0.89 |
+
+Comparing bounds by their first 16 bytes, and prefetching files and roots, changed nothing there: a get stayed at 1.9 µs. That benchmark has
+few files in warm CPU caches, while in a running store those steps were a quarter of a lookup. Passing pages on within the delta was not measured apart.
+
+## Left
+25,000 operations per second per core is out of reach of the stores alone. At 75,000 arrivals/s each cache already uses 0.55 to 0.75 of
+its one CPU, half of it to send. A read that lands directly in a cache frame would save about 3% of the stores' CPU.
