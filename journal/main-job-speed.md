@@ -220,3 +220,32 @@ The generator's 17 to 20 µs in [benchmark-generator.md](benchmark-generator.md)
 1. A fetch has a p99 of 3 to 4 ms while a store's iterations stay under 0.8 ms. Measure how long a store's loop waits for a CPU behind its own apply and merge workers.
 2. The caches take half of the CPU, and `sendmmsg` 40% of that. With 256 clients, nearly every reply is a packet of its own.
 3. Encoded LIST pages cost 0.8 µs per operation on loopback, and the new engine's stores are no cheaper in memory than Pebble with its own index.
+
+## Fourth round: the tail follows the CPU after all
+
+The first step above was a wrong guess. A scheduler trace did show a store's threads waiting over 1 ms for a CPU for 11 to 17% of the time, and a witness for 6 to 9%.
+But no priority turned that into a better tail ([scheduling.md](scheduling.md#priorities-within-a-store)). Only less work and an even load did.
+
+The experiments switched one setting every 500 ms within one run, in random order, and compared the medians of the CPU in use and of the get p99 of 100 ms windows.
+That resolves about 0.05 cores, and about 0.5 ms on a quiet host. They ran `main.json` with 20 million keys on 12 cores without AVX-512, unless a row says otherwise.
+On guests that lost 2 to 4% of their CPU time to the host, the p99 followed that loss whatever the setting.
+
+| Kept change | Evidence |
+| --- | --- |
+| A scan looks for the delimiter in a page's header, and no longer decodes the keys of a page that it copies | That step took 0.33 cores at 450,000 arrivals/s before, and 0.05 at 400,000 after, in one profile each. |
+| A lookup compares one word of symbols per step of its search, and not a decoded key | `BenchmarkFindCold` without AVX-512, alternately on a busy machine: 2,056, 1,420, 1,658 ns → 1,397, 1,347, 1,265. |
+| The planner charges scans to all replicas, which serve them, and not to the leader | The busiest store served 29% more reads than the mean in one run before, and 3% more in one run after. |
+
+| Attempt | Result |
+| --- | --- |
+| A client sends all its calls to one cache, which does not forward them | With 5 million keys and AVX-512, at 480,000/s: a fifth fewer datagrams, and 4.30 cores in the caches against 4.63. With replies held too, 3.99. In whole runs at 390,000/s, the hit rate fell from 63 to 51%, the CPU per operation rose from 21.3 to 21.7 µs, and the get p99 from 4.2 to 4.6 ms. |
+| The reply to a get waits up to 0.7 or 1 ms for the client's other gets | 0.12 to 0.16 cores less, and a worse p99 in both runs. |
+| Checks travel as datagrams | The witnesses took 0.86 cores either way. |
+| No tie-breaker, or polls every 8 ms instead of 2 | At most 0.08 cores less in the caches. |
+| Scans and write replies wait for another message to the same node | At most 0.07 cores. |
+| One scan or apply job at a time in a store | Nothing. |
+| Profile-guided optimization | 23.1 and 23.0 µs per operation, against 23.1 between them. |
+| The generator sleeps 200 µs between iterations | 0.4 ms more at the median, and no less server CPU. |
+
+**Wrong guess: that a witness's cost is TCP and TLS.** The three get 7,000 checks of about 95 keys per second, and take 100 µs for each, over either protocol. The table lookups are a sixth of that.
+The rest has no peak in a profile. It is probably code and socket state that the CPU's caches have lost since the last wake-up; the guests have no counters to prove it.
