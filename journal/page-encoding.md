@@ -86,3 +86,16 @@ the value takes a quarter, and writing the page a ninth.
 
 A cold lookup waits for memory twice: for the first 768 bytes, which hold the header and the keys, and then for one or two
 lines of each column. A caller with a batch can overlap the first wait.
+
+## AVX2 instead of AVX-512
+
+The machines that measure the score turned out to lack AVX-512, so they ran the portable kernels. The assembly now uses AVX2 and BMI2, in as many lines.
+`PDEP` spreads codes straight to the varying positions of a word. Three alternating runs on a busy machine that has both, in ns per record of `main`:
+
+| Kernels | Encode | Decode |
+| --- | --- | --- |
+| Portable | 560, 462, 408 | 194, 185, 258 |
+| AVX-512 | 217, 262, 338 | 88, 96, 88 |
+| **AVX2 and BMI2** | 288, 242, 357 | 78, 74, 95 |
+
+**Wrong guess:** that the portable decoder's cost was its many short calls of `copy`. Copying words instead took 214 to 226 ns, against 177 to 190.

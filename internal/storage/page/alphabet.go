@@ -33,7 +33,7 @@ type alphabet struct {
 // setRanges initializes the alphabet from ascending, disjoint ranges.
 func (a *alphabet) setRanges(ranges []span) {
 	if len(ranges) == 0 {
-		a.width = binaryWidth
+		a.width, a.lowest, a.gapCount = binaryWidth, 0, 0
 		return
 	}
 	symbolCount := ranges[0].getLength()

@@ -26,7 +26,7 @@ type Builder struct {
 
 // Reset starts an empty page that Add fills up to targetBytes.
 func (b *Builder) Reset(targetBytes int) {
-	b.targetBytes, b.isFull, b.arena = targetBytes, false, append(b.arena[:0], zeroWord[:]...)
+	b.targetBytes, b.isFull, b.arena = targetBytes, false, append(b.arena[:0], zeroVector[:]...)
 	b.isRejectedKeyForeign, b.decodedBytes = false, 0
 	b.keys.reset()
 	b.values.reset()
@@ -59,8 +59,8 @@ func (b *Builder) appendRecord(key, value []byte, isDelete bool) {
 	if isDelete {
 		value = nil
 	}
-	start := len(b.arena) - wordBytes
-	b.arena = append(append(append(b.arena[:start], key...), value...), zeroWord[:]...)
+	start := len(b.arena) - vectorBytes
+	b.arena = append(append(append(b.arena[:start], key...), value...), zeroVector[:]...)
 	b.keys.add(b.arena, newTextCell(start, len(key)))
 	b.values.add(b.arena, newTextCell(start+len(key), len(value)), isDelete)
 	b.decodedBytes += len(key) + len(value)

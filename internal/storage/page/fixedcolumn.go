@@ -14,7 +14,7 @@ func (c *fixedColumn) isScattered() bool { return c.symbolCount < c.getLength() 
 // and the others in columns that share one alphabet.
 type fixedEncoder struct {
 	rowCount, length int
-	// isVarying is 1 at the positions at which the rows differ. It is padded to whole words.
+	// isVarying is 1 at the positions at which the rows differ. It is padded to at least one whole vector.
 	isVarying []byte
 	spans     []span
 	columns   []fixedColumn
@@ -26,7 +26,7 @@ func (e *fixedEncoder) reset() { e.rowCount = 0 }
 func (e *fixedEncoder) update(arena []byte, cells []cell) {
 	if e.rowCount == 0 {
 		e.length, e.spans, e.columns = cells[0].getLength(), e.spans[:0], e.columns[:0]
-		e.isVarying = append(e.isVarying[:0], make([]byte, (e.length+wordBytes-1)&^(wordBytes-1))...)
+		e.isVarying = append(e.isVarying[:0], make([]byte, e.length&^(vectorBytes-1)+vectorBytes)...)
 		e.symbols.reset()
 	}
 	first, added := cells[0], cells[min(e.rowCount, len(cells)):]

@@ -2,9 +2,12 @@ package page
 
 import "slices"
 
-// The inner loops of the package. Each has an equivalent in kernels_amd64.s, which handles 64
-// bytes per instruction, and which runs if hasVectorKernels. The assembly checks no bounds: it relies
-// on template.parse and on the invariants of cell.
+// The inner loops of the package. Each has an equivalent in kernels_amd64.s, which runs if
+// hasVectorKernels. The assembly checks no bounds: it relies on template.parse and on the invariants of cell.
+
+const vectorBytes = 32
+
+var zeroVector [vectorBytes]byte
 
 // expandSegments writes the literals and columns of row to text[offset:], which has the template's
 // reservedBytes. It stops after the literal of the first segment of another kind than number, fixed or scattered,
@@ -36,9 +39,9 @@ func expandSegments(text []byte, offset int, page []byte, segments []segment, ro
 }
 
 // concatenateTrimmed fills buffer with the texts of cells without their prefixes and suffixes,
-// byteCount bytes in all. A word of spare capacity follows the result.
+// byteCount bytes in all. A vector of spare capacity follows the result.
 func concatenateTrimmed(buffer, arena []byte, cells []cell, prefixLength, suffixLength, byteCount int) []byte {
-	buffer = slices.Grow(buffer[:0], byteCount+wordBytes)
+	buffer = slices.Grow(buffer[:0], byteCount+vectorBytes)
 	if hasVectorKernels {
 		concatenateTrimmedVector(&buffer[:1][0], &arena[prefixLength], cells, prefixLength+suffixLength)
 		return buffer[:byteCount]
@@ -52,7 +55,7 @@ func concatenateTrimmed(buffer, arena []byte, cells []cell, prefixLength, suffix
 // concatenateSelected is like concatenateTrimmed for the given positions of each text.
 func concatenateSelected(buffer, arena []byte, cells []cell, positions positionMask) []byte {
 	byteCount := len(cells) * positions.countPositions()
-	buffer = slices.Grow(buffer[:0], byteCount+wordBytes)
+	buffer = slices.Grow(buffer[:0], byteCount+vectorBytes)
 	if hasVectorKernels {
 		concatenateSelectedVector(&buffer[:1][0], &arena[0], cells, positions)
 		return buffer[:byteCount]
@@ -64,7 +67,7 @@ func concatenateSelected(buffer, arena []byte, cells []cell, positions positionM
 }
 
 // packSymbols writes the codes of text in the ASCII alphabet a to data. data has a spare word, and
-// text a word of spare capacity.
+// text a vector of spare capacity.
 func packSymbols(data, text []byte, a *alphabet) {
 	if hasVectorKernels {
 		packSymbolsVector(&data[0], text, a)

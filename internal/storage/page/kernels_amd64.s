@@ -1,35 +1,45 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// AVX-512 versions of the functions in kernels.go. Loads and stores of vectors are masked to the
-// bytes that they need. Only Z16 to Z31 are used, so no VZEROUPPER is necessary.
+// AVX2 and BMI2 versions of the functions in kernels.go. They read a page in words, because only one
+// spare word follows its data. The package's own buffers have a spare vector.
 
-// MASK sets AX to min(count, 64) and the lowest AX bits of k. It overwrites DX.
-#define MASK(count, k) \
-	MOVL    $64, AX;    \
-	CMPQ    count, AX;  \
-	CMOVQLT count, AX;  \
-	MOVQ    $-1, DX;    \
-	BZHIQ   AX, DX, DX; \
-	KMOVQ   DX, k
-
-// COPY copies CX bytes from SI to DI and advances DI. It overwrites AX, CX, DX and SI.
+// COPY copies CX bytes, and the rest of their last word, from SI to DI, and advances DI. It overwrites AX and DX.
 #define COPY(loop) \
-loop:                         \
-	MASK(CX, K1);             \
-	VMOVDQU8.Z (SI), K1, Z16; \
-	VMOVDQU8   Z16, K1, (DI); \
-	ADDQ       AX, SI;        \
-	ADDQ       AX, DI;        \
-	SUBQ       AX, CX;        \
-	JNZ        loop
+	XORL DX, DX;         \
+loop:                    \
+	MOVQ (SI)(DX*1), AX; \
+	MOVQ AX, (DI)(DX*1); \
+	ADDQ $8, DX;         \
+	CMPQ DX, CX;         \
+	JLT  loop;           \
+	ADDQ CX, DI
 
-// FIND_CODES_ABOVE_GAP sets K3 for the codes in Z16 above the gap at AX, and Z18 to the gap's length.
-#define FIND_CODES_ABOVE_GAP \
-	VPBROADCASTQ gap_codeBias(AX), Z18; \
-	VPADDB       Z16, Z18, Z18;         \
-	VPMOVB2M     Z18, K3;               \
-	VPBROADCASTB gap_length(AX), Z18
+// SPREAD sets the lowest bit of each byte of bytes to one of the eight lowest bits of positions.
+#define SPREAD(positions, bytes) \
+	MOVQ  $const_lowBits, bytes; \
+	PDEPQ bytes, positions, bytes
+
+#define ALPHABET segment_symbols
+
+// TRANSLATE sets X1 to the symbols of the codes in X0, for the segment at BX. It overwrites AX, DX, X2 and X3.
+#define TRANSLATE(loop, done) \
+	VMOVDDUP     (ALPHABET+alphabet_lowest)(BX), X1;   \
+	VPADDB       X0, X1, X1;                           \
+	LEAQ         (ALPHABET+alphabet_gaps)(BX), AX;     \
+	MOVQ         (ALPHABET+alphabet_gapCount)(BX), DX; \
+	TESTQ        DX, DX;                               \
+	JZ           done;                                 \
+loop:                                                  \
+	VMOVDDUP     gap_codeBias(AX), X2;                 \
+	VPADDB       X0, X2, X2;                           \
+	VPBROADCASTB gap_length(AX), X3;                   \
+	VPADDB       X1, X3, X3;                           \
+	VPBLENDVB    X2, X3, X1, X1;                       \
+	ADDQ         $gap__size, AX;                       \
+	DECQ         DX;                                   \
+	JNZ          loop;                                 \
+done:
 
 // func expandSegmentsVector(text, page *byte, segments *segment, row int) (index, length int)
 TEXT ·expandSegmentsVector(SB), NOSPLIT, $0-48
@@ -48,21 +58,13 @@ literal:
 	MOVQ segment_literalLength(BX), CX
 	MOVQ segment_literalOffset(BX), SI
 	ADDQ R8, SI
-	CMPQ CX, $const_wordBytes
-	JGT  copyLiteral
-	MOVQ (SI), AX
-	MOVQ AX, (DI)
-	ADDQ CX, DI
-	JMP  column
 	COPY(copyLiteral)
-
-column:
 	CMPB segment_kind(BX), $const_kindFixed
-	JEQ  fixed
+	JEQ  symbols
 	CMPB segment_kind(BX), $const_kindNumber
 	JEQ  number
 	CMPB segment_kind(BX), $const_kindScattered
-	JEQ  fixed
+	JEQ  symbols
 	SUBQ text+0(FP), DI
 	MOVQ R10, index+32(FP)
 	MOVQ DI, length+40(FP)
@@ -107,84 +109,85 @@ lastWord:
 	LEAQ   1(DI)(CX*1), DI
 	JMP    next
 
-fixed:
+symbols:
 	MOVQ  (segment_fixed+fixedDecoder_rowBits)(BX), R11
 	IMULQ R9, R11
 	ADDQ  (segment_fixed+fixedDecoder_bitOffset)(BX), R11
+	MOVQ  (ALPHABET+alphabet_width)(BX), R12
+	CMPB  segment_kind(BX), $const_kindScattered
+	JEQ   scattered
 	MOVQ  R11, SI
 	SHRQ  $3, SI
 	ADDQ  R8, SI
 	MOVQ  (segment_fixed+fixedDecoder_length)(BX), CX
-	MOVQ  (segment_symbols+alphabet_width)(BX), R12
 	CMPQ  R12, $const_binaryWidth
 	JNE   ascii
-	CMPB  segment_kind(BX), $const_kindScattered
-	JEQ   loadBinary
 	COPY(copyBinary)
 	JMP   next
 
-loadBinary:
-	MASK(CX, K1)
-	VMOVDQU8.Z (SI), K1, Z17
-	JMP        scatter
-
 ascii:
-	ANDL         $7, R11                         // the bit offset of the first code at SI
-	VPBROADCASTQ R11, Z20
-	IMUL3Q       $vectorLanes__size, R12, R13
-	LEAQ         ·vectorLanesByWidth(SB), AX
-	ADDQ         AX, R13
+	ANDL  $7, R11            // the bit offset of the first code at SI
+	MOVQ  $const_lowBits, AX
+	SHLXQ R12, AX, R14
+	SUBQ  AX, R14            // the bits of a code in each byte
 
 unpack:
-	MASK(CX, K1)
-	IMULQ          R12, AX
-	LEAQ           7(AX)(R11*1), AX
-	SHRL           $3, AX
-	MOVQ           $-1, DX
-	BZHIQ          AX, DX, DX
-	KMOVQ          DX, K2
-	VMOVDQU8.Z     (SI), K2, Z16
-	VMOVDQU8       vectorLanes_spreadIndexes(R13), Z17
-	VPERMB         Z16, Z17, Z16
-	VPSRLVQ        Z20, Z16, Z16
-	VMOVDQU8       vectorLanes_codeOffsets(R13), Z17
-	VPMULTISHIFTQB Z16, Z17, Z16
-	VPANDQ         vectorLanes_codeMasks(R13), Z16, Z16
-	VPBROADCASTQ   (segment_symbols+alphabet_lowest)(BX), Z17
-	VPADDB         Z16, Z17, Z17
-	LEAQ           (segment_symbols+alphabet_gaps)(BX), AX
-	MOVQ           (segment_symbols+alphabet_gapCount)(BX), DX
+	// If the second word has no symbol, it repeats the first, which is within the page.
+	XORL    DX, DX
+	CMPQ    CX, $const_wordBytes
+	CMOVQGT R12, DX
+	SHRXQ   R11, (SI), AX
+	SHRXQ   R11, (SI)(DX*1), DX
+	PDEPQ   R14, AX, AX
+	PDEPQ   R14, DX, DX
+	VMOVQ   AX, X0
+	VPINSRQ $1, DX, X0, X0
+	TRANSLATE(addFixedGap, storeFixed)
+	VMOVDQU X1, (DI)
+	LEAQ    (SI)(R12*2), SI
+	ADDQ    $16, DI
+	SUBQ    $16, CX
+	JG      unpack
+	ADDQ    CX, DI
+	JMP     next
 
-addGap:
-	DECQ   DX
-	JS     store
-	FIND_CODES_ABOVE_GAP
-	VPADDB Z18, Z17, K3, Z17
-	ADDQ   $gap__size, AX
-	JMP    addGap
-
-store:
-	CMPB     segment_kind(BX), $const_kindScattered
-	JEQ      scatter
-	VMOVDQU8 Z17, K1, (DI)
-	LEAQ     (SI)(R12*8), SI
-	ADDQ     $64, DI
-	SUBQ     $64, CX
-	JG       unpack
-	ADDQ     CX, DI
-	JMP      next
+scattered:
+	MOVQ (segment_scattered+scatteredDecoder_isVarying)(BX), R13
+	MOVQ (segment_scattered+scatteredDecoder_constantsOffset)(BX), SI
+	MOVQ (segment_scattered+scatteredDecoder_extent)(BX), CX
+	ADDQ DI, CX
 
 scatter:
-	// Z17 has all symbols of the row.
-	KMOVQ       (segment_scattered+scatteredDecoder_isVarying)(BX), K1
-	KMOVQ       (segment_scattered+scatteredDecoder_isConstant)(BX), K2
-	MOVQ        (segment_scattered+scatteredDecoder_constantsOffset)(BX), SI
-	VPEXPANDB.Z (R8)(SI*1), K2, Z16
-	VPEXPANDB   Z17, K1, Z16
-	KORQ        K1, K2, K1
-	VMOVDQU8    Z16, K1, (DI)
-	ADDQ        (segment_scattered+scatteredDecoder_extent)(BX), DI
-	JMP         next
+	// R11 is the bit offset of the next code, and SI the offset of the next constant.
+	SPREAD(R13, R14)
+	MOVQ    R11, DX
+	SHRQ    $3, DX
+	MOVL    R11, AX
+	ANDL    $7, AX
+	SHRXQ   AX, (R8)(DX*1), AX
+	SHLXQ   R12, R14, DX
+	SUBQ    R14, DX
+	PDEPQ   DX, AX, AX
+	POPCNTQ DX, DX
+	ADDQ    DX, R11
+	VMOVQ   AX, X0
+	TRANSLATE(addScatteredGap, storeScattered)
+	VMOVQ   X1, AX
+	IMUL3Q  $255, R14, R14
+	ANDQ    R14, AX
+	NOTQ    R14
+	MOVQ    (R8)(SI*1), DX
+	PDEPQ   R14, DX, DX
+	ORQ     DX, AX
+	MOVQ    AX, (DI)
+	POPCNTQ R14, R14
+	SHRQ    $3, R14
+	ADDQ    R14, SI
+	ADDQ    $8, DI
+	SHRQ    $8, R13
+	JNZ     scatter
+	MOVQ    CX, DI
+	JMP     next
 
 // func concatenateTrimmedVector(text, arena *byte, cells []cell, trimmedLength int)
 TEXT ·concatenateTrimmedVector(SB), NOSPLIT, $0-48
@@ -210,143 +213,161 @@ done:
 
 // func concatenateSelectedVector(text, arena *byte, cells []cell, positions positionMask)
 TEXT ·concatenateSelectedVector(SB), NOSPLIT, $0-48
-	MOVQ    text+0(FP), DI
-	MOVQ    arena+8(FP), R8
-	MOVQ    cells_base+16(FP), BX
-	MOVQ    cells_len+24(FP), R9
-	MOVQ    positions+40(FP), CX
-	KMOVQ   CX, K2
-	POPCNTQ CX, CX
-	MASK(CX, K1)
+	MOVQ text+0(FP), DI
+	MOVQ arena+8(FP), R8
+	MOVQ cells_base+16(FP), BX
+	MOVQ cells_len+24(FP), R9
 
 row:
-	DECQ          R9
-	JS            done
-	MOVQ          cell_start(BX), SI
-	VMOVDQU8.Z    (R8)(SI*1), K2, Z16
-	VPCOMPRESSB.Z Z16, K2, Z16
-	VMOVDQU8      Z16, K1, (DI)
-	ADDQ          CX, DI
-	ADDQ          $cell__size, BX
-	JMP           row
+	DECQ R9
+	JS   done
+	MOVQ positions+40(FP), CX
+	MOVQ cell_start(BX), SI
+
+word:
+	SPREAD(CX, DX)
+	IMUL3Q  $255, DX, R10
+	MOVQ    (R8)(SI*1), AX
+	PEXTQ   R10, AX, AX
+	MOVQ    AX, (DI)
+	POPCNTQ DX, DX
+	ADDQ    DX, DI
+	ADDQ    $8, SI
+	SHRQ    $8, CX
+	JNZ     word
+	ADDQ    $cell__size, BX
+	JMP     row
 
 done:
 	RET
 
-// GATHER moves the upper half of each group of codes in Z16 next to the lower half, like one step of
-// lanes.gather.
-#define GATHER(lowerHalves, shifts) \
-	VPANDNQ Z16, lowerHalves, Z17; \
-	VPANDQ  Z16, lowerHalves, Z16; \
-	VPSRLVQ shifts, Z17, Z17;      \
-	VPORQ   Z17, Z16, Z16
-
 // func packSymbolsVector(data *byte, text []byte, a *alphabet)
-TEXT ·packSymbolsVector(SB), NOSPLIT, $0-40
+TEXT ·packSymbolsVector(SB), NOSPLIT, $32-40
 	MOVQ         data+0(FP), DI
 	MOVQ         text_base+8(FP), SI
 	MOVQ         text_len+16(FP), CX
 	MOVQ         a+32(FP), BX
 	MOVQ         alphabet_width(BX), R12
-	VPBROADCASTQ alphabet_lowest(BX), Z19
-	IMUL3Q       $vectorLanes__size, R12, R13
-	LEAQ         ·vectorLanesByWidth(SB), AX
-	VMOVDQU8     vectorLanes_gatherIndexes(AX)(R13*1), Z20
-	MOVL         $8, AX
-	SUBQ         R12, AX
-	VPBROADCASTQ AX, Z21
-	VPADDQ       Z21, Z21, Z22
-	VPADDQ       Z22, Z22, Z23
-	MOVQ         $0x00ff00ff00ff00ff, AX
-	VPBROADCASTQ AX, Z24
-	MOVQ         $0x0000ffff0000ffff, AX
-	VPBROADCASTQ AX, Z25
-	MOVL         $0xffffffff, AX
-	VPBROADCASTQ AX, Z26
+	VPBROADCASTQ alphabet_lowest(BX), Y4
+	MOVQ         $const_lowBits, AX
+	SHLXQ        R12, AX, R13
+	SUBQ         AX, R13                 // the bits of a code in each byte
 
-pack:
-	MASK(CX, K1)
-	IMULQ      R12, AX
-	ADDQ       $7, AX
-	SHRL       $3, AX
-	MOVQ       $-1, DX
-	BZHIQ      AX, DX, DX
-	KMOVQ      DX, K2
-	VMOVDQU8.Z (SI), K1, Z16
-	VPSUBB.Z   Z19, Z16, K1, Z16
-	LEAQ       alphabet_gaps(BX), AX
-	MOVQ       alphabet_gapCount(BX), DX
+vector:
+	VMOVDQU (SI), Y0
+	VPSUBB  Y4, Y0, Y0
+	ADDQ    $const_vectorBytes, SI
+	LEAQ    alphabet_gaps(BX), AX
+	MOVQ    alphabet_gapCount(BX), DX
 
 subtractGap:
-	DECQ   DX
-	JS     store
-	FIND_CODES_ABOVE_GAP
-	VPSUBB Z18, Z16, K3, Z16
-	ADDQ   $gap__size, AX
-	JMP    subtractGap
+	DECQ         DX
+	JS           pack
+	VPBROADCASTQ gap_codeBias(AX), Y2
+	VPADDB       Y0, Y2, Y2
+	VPBROADCASTB gap_length(AX), Y3
+	VPSUBB       Y3, Y0, Y3
+	VPBLENDVB    Y2, Y3, Y0, Y0
+	ADDQ         $gap__size, AX
+	JMP          subtractGap
 
-store:
-	GATHER(Z24, Z21)
-	GATHER(Z25, Z22)
-	GATHER(Z26, Z23)
-	VPERMB   Z16, Z20, Z16
-	VMOVDQU8 Z16, K2, (DI)
-	LEAQ     (DI)(R12*8), DI
-	ADDQ     $64, SI
-	SUBQ     $64, CX
-	JG       pack
+pack:
+	VMOVDQU Y0, (SP)
+	XORL    DX, DX
+
+word:
+	MOVQ  (SP)(DX*1), AX
+	PEXTQ R13, AX, AX
+	CMPQ  CX, $const_wordBytes
+	JLE   lastWord
+	MOVQ  AX, (DI)
+	ADDQ  R12, DI
+	SUBQ  $8, CX
+	ADDQ  $8, DX
+	CMPQ  DX, $const_vectorBytes
+	JLT   word
+	JMP   vector
+
+lastWord:
+	IMULQ R12, CX
+	BZHIQ CX, AX, AX
+	MOVQ  AX, (DI)
+	VZEROUPPER
 	RET
 
 #define SYMBOLS fixedEncoder_symbols
 
 // func countConformingRowsVector(e *fixedEncoder, arena *byte, firstStart int, cells []cell) int
 TEXT ·countConformingRowsVector(SB), NOSPLIT, $0-56
-	MOVQ     e+0(FP), BX
-	MOVQ     arena+8(FP), R8
-	MOVQ     firstStart+16(FP), R9
-	MOVQ     cells_len+32(FP), R10                            // the result, which each chunk may lower
-	MOVQ     fixedEncoder_length(BX), CX
-	MOVQ     fixedEncoder_isVarying(BX), R11
-	VMOVDQU8 (SYMBOLS+alphabetLearner_isSeen)(BX), Z20
-	VMOVDQU8 (SYMBOLS+alphabetLearner_isSeen+64)(BX), Z21
+	MOVQ e+0(FP), BX
+	MOVQ arena+8(FP), R8
+	MOVQ firstStart+16(FP), R9
+	MOVQ cells_len+32(FP), R10           // the result, which each chunk may lower
+	MOVQ fixedEncoder_length(BX), CX
+	MOVQ fixedEncoder_isVarying(BX), R11
+
+	// The low half of a seen symbol selects a byte of Y4, in which its high half selects a set bit.
+	VPXOR X4, X4, X4
+	MOVL  $(const_asciiSymbols-16), AX
+
+addSymbols:
+	VPADDB       X4, X4, X4
+	VPOR         (SYMBOLS+alphabetLearner_isSeen)(BX)(AX*1), X4, X4
+	SUBQ         $16, AX
+	JGE          addSymbols
+	VINSERTI128  $1, X4, Y4, Y4
+	MOVQ         $0x8040201008040201, AX
+	VMOVQ        AX, X5
+	VPBROADCASTQ X5, Y5
+	MOVL         $7, AX
+	VMOVQ        AX, X6
+	VPBROADCASTB X6, Y6
+	VPXOR        Y7, Y7, Y7
 
 chunk:
-	// K1 is the positions of the chunk, K2 the constant ones, and K3 those whose symbols matter.
-	MASK(CX, K1)
-	VMOVDQU8.Z (R8)(R9*1), K1, Z22
-	VMOVDQU8.Z (R11), K1, Z16
-	VPTESTMB   Z16, Z16, K3
-	KANDNQ     K1, K3, K2
-	CMPB       (SYMBOLS+alphabetLearner_isBinary)(BX), $0
-	JEQ        rows
-	KXORQ      K3, K3, K3
-
-rows:
-	MOVQ cells_base+24(FP), SI
-	XORL DI, DI
+	// R12 has the constant positions of the chunk, and R13 those whose symbols matter.
+	VPCMPEQB  (R11), Y7, Y0
+	VPMOVMSKB Y0, R12
+	MOVL      R12, R13
+	NOTL      R13
+	MOVL      $const_vectorBytes, AX
+	CMPQ      CX, AX
+	CMOVQLT   CX, AX
+	BZHIL     AX, R12, R12
+	XORL      DI, DI
+	CMPB      (SYMBOLS+alphabetLearner_isBinary)(BX), $0
+	CMOVLNE   DI, R13
+	VMOVDQU   (R8)(R9*1), Y3
+	MOVQ      cells_base+24(FP), SI
 
 row:
-	CMPQ       DI, R10
-	JGE        nextChunk
-	MOVQ       cell_start(SI), AX
-	VMOVDQU8.Z (R8)(AX*1), K1, Z16
-	VPCMPB     $4, Z22, Z16, K2, K4 // differs at a constant position
-	VPMOVB2M   Z16, K5              // is not ASCII
-	VPERMI2B   Z21, Z20, Z16
-	VPTESTNMB  Z16, Z16, K6         // is not in isSeen
-	KORQ       K5, K6, K5
-	KANDQ      K3, K5, K5
-	KORTESTQ   K4, K5
-	JNZ        nextChunk
-	ADDQ       $cell__size, SI
-	INCQ       DI
-	JMP        row
+	CMPQ      DI, R10
+	JGE       nextChunk
+	MOVQ      cell_start(SI), AX
+	VMOVDQU   (R8)(AX*1), Y0
+	VPCMPEQB  Y3, Y0, Y1
+	VPMOVMSKB Y1, AX
+	ANDNL     R12, AX, AX     // differs at a constant position
+	VPSHUFB   Y0, Y4, Y1      // 0 outside ASCII
+	VPSRLW    $4, Y0, Y0
+	VPAND     Y6, Y0, Y0
+	VPSHUFB   Y0, Y5, Y0
+	VPAND     Y1, Y0, Y0
+	VPCMPEQB  Y7, Y0, Y0
+	VPMOVMSKB Y0, DX
+	ANDL      R13, DX         // is not in isSeen
+	ORL       DX, AX
+	JNZ       nextChunk
+	ADDQ      $cell__size, SI
+	INCQ      DI
+	JMP       row
 
 nextChunk:
 	MOVQ DI, R10
-	ADDQ $64, R8
-	ADDQ $64, R11
-	SUBQ $64, CX
+	ADDQ $const_vectorBytes, R8
+	ADDQ $const_vectorBytes, R11
+	SUBQ $const_vectorBytes, CX
 	JG   chunk
 	MOVQ R10, ret+48(FP)
+	VZEROUPPER
 	RET

@@ -6,7 +6,7 @@ import (
 )
 
 // cell is one row of a column that is being built: a number, or the text arena[start:][:number].
-// A word always follows a text in the arena.
+// A vector always follows a text in the arena.
 type cell struct {
 	number uint64
 	start  int

@@ -40,7 +40,7 @@ type template struct {
 
 // parse reads a template of at least one row.
 func (t *template) parse(in *input, rowCount int) {
-	t.segments, t.reservedBytes = t.segments[:0], wordBytes
+	t.segments, t.reservedBytes = t.segments[:0], vectorBytes
 	var previous *alphabet
 	for !in.isCorrupt {
 		t.segments = extend(t.segments)
