@@ -13,6 +13,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -46,6 +47,21 @@ func TestDeposedLeaderExportsNothing(t *testing.T) {
 	s.waitForNewLeader(leftKey, deposed)
 	s.putValue(leftKey)
 	require.NotNil(t, s.waitForReply(s.startExport(deposed, rangeID, leftKey)).GetError())
+}
+
+// A client may have read the write from the follower.
+func TestExportHasAWriteThatOnlyAFollowerHasApplied(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	leader, follower, _ := s.getReplicas(leftKey)
+	position := s.getAppliedPosition(leader, leftKey)
+	leader.Process.SetWorkDelay(simloop.Interval{Min: 500 * time.Millisecond, Max: 500 * time.Millisecond})
+	s.startCall(s.readerCache, &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: simulation.Bucket, Key: "unrecorded"}}}, callTimeout)
+	s.pollUntil("the follower applies the write", func() bool { return s.getAppliedPosition(follower, leftKey) > position })
+	leader.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	require.Equal(t, position, s.getAppliedPosition(leader, leftKey))
+	part := s.requireSuccess(s.startExport(leader, s.getRangeID(leftKey), leftKey)).GetExportPartResponse().Part
+	require.EqualValues(t, 2, part.ObjectCount)
 }
 
 func TestExportStaysWithinItsRange(t *testing.T) {

@@ -9,7 +9,7 @@ var backupMutants = []mutant{
 	{"export-without-read-index", scenariosPackage, replace("store/request.go", "!round.isConfirmed() || ", "")},
 	{"export-of-frozen-range", scenariosPackage, replace("store/exporter/exporter.go", "d.FrozenFor != nil || ", "")},
 	{"export-of-stopped-replica", "internal/store/exporter", replace("store/exporter/exporter.go", "if source.IsStopped() {", "if false {")},
-	{"export-before-apply", simulationPackage, replace("store/request.go", "r.GetApplied().Index() >= round.CommitIndex", "true")},
+	{"export-before-apply", scenariosPackage, replace("store/request.go", "r.GetApplied().Index() >= round.CommitIndex", "true")},
 	{"export-beyond-range", simulationPackage, replace("backup/export.go", "storage.GetMinKey(e.Request.EndBound, EncodeBound(state.Range.EndKey))", "e.Request.EndBound")},
 	{"export-ignores-position", simulationPackage, replace("backup/export.go", " && previous.GetPosition() == part.Position", "")},
 	{"delta-keeps-removed-records", backupPackage, replace("backup/read.go", "if !isRemoved && ", "if ")},
