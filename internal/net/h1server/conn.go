@@ -2,6 +2,7 @@ package h1server
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -68,9 +69,11 @@ func (c *conn) serve() net.Conn {
 	}
 
 	c.input = bufio.NewReaderSize(c.socket, maxHeadBytes)
-	var err error
+	err := c.serveRequest(ctx)
 	for err == nil && c.server.draining.Err() == nil {
-		err = c.serveRequest(ctx)
+		if err = c.waitForNextRequest(); err == nil {
+			err = c.serveRequest(ctx)
+		}
 	}
 	_ = c.socket.SetDeadline(time.Time{})
 	switch {
@@ -104,10 +107,19 @@ func (c *conn) serveRequest(ctx context.Context) error {
 	if !c.server.handler.TryServe(ctx, &c.request, &c.output) {
 		return errDeclined
 	}
-	if err := cmp.Or(c.output.err, c.body.discardRest()); err != nil {
+	return cmp.Or(c.output.err, c.body.discardRest())
+}
+
+// waitForNextRequest applies IdleTimeout until a request's first byte, and ReadHeaderTimeout to the rest of its head.
+func (c *conn) waitForNextRequest() error {
+	config := c.server.fallback
+	c.readDeadline.update(time.Now(), cmp.Or(config.IdleTimeout, config.ReadTimeout), c.socket.SetReadDeadline)
+	if err := skipEmptyLines(c.input); err != nil {
 		return err
 	}
-	c.readDeadline.update(time.Now(), cmp.Or(config.IdleTimeout, config.ReadTimeout), c.socket.SetReadDeadline)
+	if data, _ := c.input.Peek(c.input.Buffered()); !bytes.Contains(data, []byte(lineEnd+lineEnd)) {
+		c.readDeadline.update(time.Now(), cmp.Or(config.ReadHeaderTimeout, config.ReadTimeout), c.socket.SetReadDeadline)
+	}
 	return nil
 }
 

@@ -18,6 +18,19 @@ const (
 	headPrefix, requestLineSuffix, lineEnd = "POST /", " HTTP/1.1", "\r\n"
 )
 
+// skipEmptyLines discards the line ends that some clients send after a body (RFC 9112, section 2.2), as
+// many as net/http does. It returns when the next byte is buffered.
+func skipEmptyLines(input *bufio.Reader) error {
+	const maxSkippedBytes = 4
+	for skippedBytes := 0; ; skippedBytes++ {
+		next, err := input.Peek(1)
+		if err != nil || skippedBytes == maxSkippedBytes || next[0] != '\r' && next[0] != '\n' {
+			return err
+		}
+		_, _ = input.Discard(1) // The byte is buffered.
+	}
+}
+
 // peekHead returns the next request's head, with the empty line that ends it, and leaves it in input.
 // It returns errDeclined as soon as the head is known to be too long, or not that of a POST.
 func peekHead(input *bufio.Reader) ([]byte, error) {

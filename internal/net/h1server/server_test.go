@@ -202,3 +202,17 @@ func TestShutdownClosesIdleConnectionsAndWaitsForRequests(t *testing.T) {
 	requireClosed(t, active)
 	require.NoError(t, server.Shutdown(t.Context()))
 }
+
+func TestHeaderTimeoutAppliesToLaterRequests(t *testing.T) {
+	server := startServer(t, &http.Server{ReadHeaderTimeout: 100 * time.Millisecond, IdleTimeout: time.Hour})
+	_, err := io.ReadAll(server.sendText(t, formatPost("/", "", "x")+"POST / HT"))
+	require.NoError(t, err)
+}
+
+func TestLineEndsAfterABodyAreIgnored(t *testing.T) {
+	input := startServer(t, &http.Server{}).sendText(t,
+		formatPost("/", "", "1")+"\r\n"+formatPost("/", "", "2")+"\n"+formatPost("/declined", "", "3"))
+	for _, expected := range []string{"unary:1", "unary:2", "HTTP/1.1:3"} {
+		require.Equal(t, expected, readBody(t, input))
+	}
+}
