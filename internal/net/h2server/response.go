@@ -20,6 +20,8 @@ type responseWriter struct {
 	// status is 0 until WriteHeader.
 	status                 int
 	isHead, hasSentHeaders bool
+	// endsWithHeaders is set if the HEADERS frame is the whole response.
+	endsWithHeaders bool
 }
 
 func (w *responseWriter) Header() http.Header {
@@ -68,9 +70,11 @@ func (w *responseWriter) WriteResponse(response *unary.Response) {
 		defer output.writePending(c.socket)
 	}
 	w.status = response.Status
+	w.endsWithHeaders = len(response.Body) == 0 && len(response.Trailers) == 0
 	w.sendHeaders(response.Headers...)
 	_, _ = w.sendData(response.Body) // It fails only with the stream.
 	w.finish(response.Trailers...)
+	c.removeStream(w.id) // The idle timeout and a drain must be able to end the deferred write.
 }
 
 // The remaining methods need the connection's mutex.
@@ -109,7 +113,7 @@ func (w *responseWriter) sendHeaders(fields ...unary.Field) {
 	if _, hasDate := w.header["Date"]; !hasDate {
 		output.addField("date", w.conn.date.FormatDate(time.Now()))
 	}
-	output.writeHeaders(w.id, false)
+	output.writeHeaders(w.id, w.endsWithHeaders)
 	if w.header.Get("Connection") == "close" {
 		w.conn.drainLocked()
 	}
@@ -141,7 +145,7 @@ func (w *responseWriter) addFields(fields []unary.Field, areTrailers bool) bool 
 // frame does not wait for space, because there is one for each sendHeaders, which does.
 func (w *responseWriter) finish(trailers ...unary.Field) {
 	switch w.sendHeaders(); {
-	case w.failure != nil:
+	case w.failure != nil || w.endsWithHeaders:
 	case w.addFields(trailers, true):
 		w.conn.output.writeHeaders(w.id, true)
 	default:

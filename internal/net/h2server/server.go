@@ -80,7 +80,7 @@ type conn struct {
 	// mutex guards the fields below, and those of the streams. Nothing holds it during I/O.
 	mutex  sync.Mutex
 	output output
-	// streams holds the streams whose handler is running.
+	// streams holds the streams whose handler has neither returned nor sent a unary response.
 	streams map[uint32]*stream
 	// openCount counts those of them that have not failed.
 	openCount int

@@ -84,12 +84,19 @@ func (s *stream) runHandler(ctx context.Context) {
 		} else {
 			s.reset(http2.ErrCodeInternal)
 		}
-		delete(c.streams, s.id)
-		c.output.isShared = len(c.streams) > 1
-		c.checkIdle()
+		c.removeStream(s.id)
 	}()
 	s.serveRequest(ctx)
 	isComplete = true
+}
+
+// removeStream may be called more than once.
+func (c *conn) removeStream(id uint32) {
+	if c.streams[id] != nil {
+		delete(c.streams, id)
+		c.output.isShared = len(c.streams) > 1
+		c.checkIdle()
+	}
 }
 
 // reset fails the stream and tells the client, unless the stream has already failed.

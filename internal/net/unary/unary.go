@@ -37,7 +37,7 @@ type Request struct {
 // Response is a whole response. The server adds the date.
 type Response struct {
 	Status int
-	// Headers have at most 2 KiB in total.
+	// Headers have at most 2 KiB in total if there is a Body.
 	Headers []Field
 	Body    []byte
 	// Trailers need a ResponseWriter that supports them.

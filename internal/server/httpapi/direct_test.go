@@ -100,7 +100,7 @@ func TestDirectHandlerAgreesWithConnect(t *testing.T) {
 	}
 }
 
-// sendPut returns the response's body and gRPC status. headers has names and values in turn.
+// sendPut returns the response's body and gRPC error. headers has names and values in turn.
 func sendPut(t *testing.T, isHTTP2 bool, url string, body io.Reader, headers ...string) (text string, isDirect bool) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+zephyrv1connect.MetadataServicePutProcedure, body)
 	require.NoError(t, err)
@@ -113,7 +113,7 @@ func sendPut(t *testing.T, isHTTP2 bool, url string, body io.Reader, headers ...
 	defer response.Body.Close()
 	received, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	text = string(received) + " status " + response.Trailer.Get("Grpc-Status") + " " + response.Trailer.Get("Grpc-Message")
+	text = string(received) + " status " + response.Header.Get("Grpc-Status") + " " + response.Header.Get("Grpc-Message")
 	return text, response.Header.Get(directHeader) != ""
 }
 
@@ -167,6 +167,17 @@ func TestDirectHandlerRefusesInvalidBodies(t *testing.T) {
 		require.True(t, isDirect)
 		require.Contains(t, text, c.expected)
 	}
+}
+
+// A gRPC client applies its retry policy only to a response that consists of one HEADERS frame.
+func TestGRPCErrorIsATrailersOnlyResponse(t *testing.T) {
+	url := startDirectServer(t, silentBackend{}, backendFunc(answerRequest)) + zephyrv1connect.MetadataServiceGetProcedure
+	response, err := newHTTPClient(true).Post(url, "application/grpc", strings.NewReader("\x00\x00\x00\x00\x06\x12\x04shed"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, "8", response.Header.Get("Grpc-Status"))
+	require.NotEmpty(t, response.Header.Get(retryDelayHeader))
+	require.Zero(t, response.ContentLength, "the HEADERS frame did not end the stream")
 }
 
 // The first fields of a binary Put are a valid request without its condition.

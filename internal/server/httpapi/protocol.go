@@ -139,8 +139,9 @@ func (p *protocol) encodeResponse(response *unary.Response, result message, err 
 		response.Trailers = append(response.Trailers, unary.Field{Name: "grpc-status", Value: "0"})
 	case failure == nil:
 	case p.isGRPC:
+		// This is gRPC's Trailers-Only form. A client that has received separate headers ignores its retry policy.
 		response.Body = response.Body[:0]
-		response.Trailers = append(appendMetadata(response.Trailers, failure),
+		response.Headers = append(appendMetadata(response.Headers, failure),
 			unary.Field{Name: "grpc-status", Value: strconv.Itoa(int(failure.Code()))},
 			// Sensitive keeps a message, which rarely repeats, from displacing other fields in the HPACK table.
 			unary.Field{Name: "grpc-message", Value: encodeGRPCMessage(failure.Message()), Sensitive: true})
