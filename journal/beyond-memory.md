@@ -16,8 +16,8 @@ operation is 5 µs. The rest was messages, scans, writes and thread switches.
 
 | Change | Gain |
 | --- | --- |
-| The caches get 303 MiB each instead of 120, and the stores 202 instead of 240. A quarter of the cap had been left to the kernel's page cache. | The hit rate of the first minute rose from 28% to 38%. An object takes 245 bytes in a cache, and 4 KiB in a store. |
-| [Deduplication](deduplication.md#only-an-index-in-memory) borrows its memory instead of reserving a third. | A store of 202 MiB caches 55 MB of pages. One of 240 MiB had 32. |
+| The nodes get 15/16 of the cap instead of 3/4: 224 MiB per cache instead of 120, and 256 per store instead of 240. | The hit rate of the first minute rose from 28% to 36%. |
+| [Deduplication](deduplication.md#only-an-index-in-memory) borrows its memory instead of reserving a third. | A store of 256 MiB caches 80 MB of pages. One of 240 MiB had 32. |
 | The reads of an iteration share one job, where four keys had been enough for one. | Not measured apart. |
 | The loop submits the disk reads of lookups and takes their results. | The stores took 2.15 cores instead of 2.43, taking turns at 75,000 arrivals/s. The p99 did not change. |
 | The log is written directly. | `fio` took 48 to 62 µs of CPU per write and sync instead of 75 to 86. |
@@ -27,6 +27,16 @@ The loop's reads carry `RWF_NOWAIT`. A read that would block or that fails goes 
 
 **A failure on the way:** the unused part of the deduplication budget had been the garbage collector's headroom. Without it a store collected
 six times per second, which emptied its pools and so made more garbage. The headroom is now a budget of its own.
+
+## Who gets the memory
+**Wrong guess:** the caches, because an object takes 245 bytes there and 4 KiB in a store. But a store's pages also serve listings and neighboring keys.
+At 75,000 arrivals/s, where the first build made 0.56 disk reads per operation:
+
+| Store, cache in MiB | Hit rate | Disk reads per operation | A store's collections per second | Get p99, ms |
+| --- | --- | --- | --- | --- |
+| 160, 366 | 42% | 0.50 | 1.1 | 6.9 |
+| 202, 303, as in the other runs of this file | 39% | 0.48 | 0.7 | 8.5 |
+| **256, 222** | 36% | 0.48 | 0.4 | 5.5 |
 
 ## Which CPUs
 At 110,000 arrivals/s, three stores and three witnesses used 2.8 of the four CPUs that they shared. Yet a store's timed wait ended 3.6 ms late at the p99,

@@ -15,10 +15,9 @@ const (
 	witnessesPerCPU = 3
 )
 
-// memoryWeights are the relative memory sizes of the roles, up to maxMemoryBytes. Scarce memory saves more
-// disk reads in a cache, which keeps single objects, than in a store, which keeps whole pages.
+// memoryWeights are the relative memory sizes of the roles, up to maxMemoryBytes.
 var (
-	memoryWeights  = map[string]int64{RoleStore: 6, RoleCache: 9, RoleWitness: 1}
+	memoryWeights  = map[string]int64{RoleStore: 8, RoleCache: 7, RoleWitness: 1}
 	maxMemoryBytes = map[string]int64{RoleStore: 8 << 30, RoleCache: 4 << 30, RoleWitness: 1 << 30}
 )
 
