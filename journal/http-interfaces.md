@@ -129,8 +129,20 @@ while the client read it, which nearly fills the budget, and a low budget closes
 - I expected the copies of a page to matter, but allocation was only 5%.
 - 1,024 callers of such pages still overload 4 CPUs: gRPC served 820 pages per second, against 1,940 with 64 callers, and 38% of the calls had to be retried.
 
+### Where the two paths differed
+
+About 110 raw requests, plus slow readers, went to builds with and without the direct handler. Roles and the guards agreed. These did not, and are fixed:
+
+- A direct `List` did not reserve the expansion of its page. With 600 connections that read no replies, a cache of 200 MiB peaked at 280 MiB in one run.
+  Now it peaks at 113 to 134 MiB in three, against 100 to 117 without the direct handler.
+- A line end after a body made the next HTTP/1.1 request fail, and only a connection's first request had the header timeout.
+- An HTTP/2 connection never timed out while a handler was blocked in writing its only response.
+
+On both paths grpc-go ignored its retry policy, because an error came as headers and then trailers. The direct handler now sends one frame.
+
 ## Not done
 
+- One-frame gRPC errors from Connect. Compressed calls and those of the garbage queue are still not retried by a gRPC retry policy.
 - Compression above a size threshold: the largest pages are where it costs most. A deployment whose
   clients are behind a slow link would need a proxy that compresses.
 - Returning an HTTP/1.1 connection from `net/http`. After one other request, such as `/discovery`, its calls cost as much as before.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -10,8 +11,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/budget"
+	"github.com/zephyrline/zephyr/internal/net/listing"
 )
 
 // startFunc returns the address of a new plaintext server, and its budget for clients.
@@ -71,6 +76,24 @@ func TestRequestBeyondTheBudgetIsRefused(t *testing.T) {
 		status, content := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, `{"max_keys":1}`)
 		require.Equal(t, http.StatusOK, status, content)
 	})
+}
+
+func TestPageThatExpandsBeyondTheBudgetIsRefused(t *testing.T) {
+	var page listing.Writer
+	page.Reset(nil, nil)
+	value := keys.AppendValue(nil, 1, 1, keys.AppendBody(nil, &zephyrv1.PutRequest{Location: make([]byte, 1<<10)}))
+	for index := range 240 {
+		page.AddObject(keys.Encode("bucket", fmt.Sprintf("%03d", index)), value)
+	}
+	reply := &wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{Items: page.Finish()}}}
+	backend := backendFunc(func(*wire.Message) *wire.Message { return reply })
+	for name, directBackend := range map[string]Backend{"connect": nil, "direct": backend} {
+		for capacityBytes, expected := range map[int]int{2 << 20: http.StatusTooManyRequests, 8 << 20: http.StatusOK} {
+			address, _ := startServerWithBackends(t, budget.Config{CapacityBytes: capacityBytes, MaxConnectionCount: 1}, backend, directBackend)
+			status, _ := postJSON(t, address, zephyrv1connect.MetadataServiceListProcedure, "{}")
+			require.Equal(t, expected, status, name)
+		}
+	}
 }
 
 func TestConnectionBeyondTheLimitIsRefused(t *testing.T) {

@@ -40,7 +40,11 @@ type backendCall struct {
 	deliverReply func(*wire.Message)
 }
 
-func newBackendCall(ctx context.Context) *backendCall {
+// getCall returns s.call, or else a new call with the timeout and the reservation of ctx.
+func (s service) getCall(ctx context.Context) *backendCall {
+	if s.call != nil {
+		return s.call
+	}
 	call := &backendCall{reservation: getReservation(ctx)}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.timeout = max(1, time.Until(deadline))
@@ -116,7 +120,7 @@ func (s service) List(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
-	if !getReservation(ctx).tryGrow(replyCopyCount * max(0, len(decoded)-len(items))) {
+	if !s.getCall(ctx).reservation.tryGrow(replyCopyCount * max(0, len(decoded)-len(items))) {
 		return nil, newMemoryError()
 	}
 	return connect.NewResponse(setEncodedFields(&zephyrv1.ListResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}, decoded)), nil
@@ -124,10 +128,7 @@ func (s service) List(
 
 // callBackend waits for the reply to request, and turns an error reply into a Connect error.
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
-	call := s.call
-	if call == nil {
-		call = newBackendCall(ctx)
-	}
+	call := s.getCall(ctx)
 	reservation, replyBytes := call.reservation, estimateReplyBytes(request)
 	if !reservation.tryGrow(metadataEntryBytes*len(request.GetPut().GetUserMetadata()) + replyBytes) {
 		return nil, newMemoryError()
