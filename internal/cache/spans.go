@@ -20,6 +20,9 @@ const (
 	maxKeysPerSpanLookup = 256
 	// spanLookupTimeout is shorter than an election, because any other cell's controller can answer.
 	spanLookupTimeout = 250 * time.Millisecond
+	// A silent store takes a whole call, and the next call avoids it. After the loss of a zone every cell has
+	// one, so a cell gets several calls.
+	spanLookupsPerCell = 3
 )
 
 // sharedSpans is the part of the directory's span map that the loops of a cache have used. The
@@ -69,11 +72,12 @@ type spanLoader struct {
 	spans  *sharedSpans
 	cells  *routing.CellTable
 	caller *member.Caller
-	// sourceCell is the cache's own cell until a call fails. Every controller has the whole directory.
-	sourceCell  uint32
-	missingKeys map[string]bool
-	sender      *event.Trigger
-	isInFlight  bool
+	// sourceCell is the cache's own cell until calls fail. Every controller has the whole directory.
+	sourceCell   uint32
+	failureCount int
+	missingKeys  map[string]bool
+	sender       *event.Trigger
+	isInFlight   bool
 }
 
 func newSpanLoader(loop event.Loop, spans *sharedSpans, cells *routing.CellTable, caller *member.Caller, ownCell uint32) *spanLoader {
@@ -109,9 +113,17 @@ func (l *spanLoader) sendLookup() {
 func (l *spanLoader) handleReply(reply *wire.Message) {
 	if update := reply.GetControlResponse().GetLookupSpans(); update != nil {
 		l.spans.applyUpdate(update)
-	} else if cells := l.cells.Cells(); len(cells) > 0 {
-		l.sourceCell = cells[l.loop.Rand().IntN(len(cells))].Id
+		l.failureCount = 0
+	} else if l.failureCount++; l.failureCount%spanLookupsPerCell == 0 {
+		l.advanceSourceCell()
 	}
 	l.isInFlight = false
 	l.sender.Schedule()
+}
+
+func (l *spanLoader) advanceSourceCell() {
+	if cells := l.cells.Cells(); len(cells) > 0 {
+		nextIndex := slices.IndexFunc(cells, func(cell *wire.Cell) bool { return cell.Id > l.sourceCell })
+		l.sourceCell = cells[max(nextIndex, 0)].Id
+	}
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -73,13 +74,18 @@ func TestNewSubscriptionDropsSpansAndAnyControllerReplacesThem(t *testing.T) {
 		response := &wire.ControlResponse{Body: &wire.ControlResponse_LookupSpans{LookupSpans: update}}
 		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_ControlResponse{ControlResponse: response}})
 	})
-	other.membership.distributeUpdate(&wire.RoutingUpdate{IsComplete: true, Cells: []*wire.Cell{
-		{Id: 2, Version: 1, ControllerAddresses: []string{"controller2"}, CacheAddresses: []string{"cache2"}},
-		{Id: 3, Version: 1, ControllerAddresses: []string{"stopped"}},
-	}})
+	// The cache's own cell has no controller, and the first store of every other cell is in a silent zone.
+	cells := []*wire.Cell{{Id: 2, Version: 1, CacheAddresses: []string{"cache2"}}, {Id: 3, Version: 1, ControllerAddresses: []string{"stopped"}}}
+	for id := uint32(4); id < 350; id++ {
+		silentAddress := fmt.Sprint("silent", id)
+		h.world.StartProcess(silentAddress).Crash(false)
+		cells = append(cells, &wire.Cell{Id: id, Version: 2, ControllerAddresses: []string{silentAddress, "controller2"}})
+	}
+	other.membership.distributeUpdate(&wire.RoutingUpdate{IsComplete: true, Cells: cells})
 	h.submitTo(other, newGet("x"))
 	h.submitTo(other, newGet("x"))
 	h.world.RunFor(time.Second)
+	require.Less(t, h.requireSuccess(h.submitTo(other, newGet("x"))).getLatency(), spanLookupTimeout)
 	h.requireSuccess(h.submitTo(other, newGet("y")))
 	require.Equal(t, 1, keyCount)
 }
