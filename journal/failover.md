@@ -81,3 +81,26 @@ Each sender ran four snapshots without a pause. With one CPU per store and data 
 With a silent cache, a revocation waits 12 s for the leases, and did so even if the witnesses returned after a second. A witness that returns now gives up its ID
 and says so, which ends the wait without any clock. If they stay away, the 12 s remain: a refused connection does not prove that no suspended
 copy of the process exists, and shorter leases would send all reads to the leaders in every longer outage of the controller.
+
+After the loss of a zone on saturated machines, controllers revoked live witnesses that had been late for 400 ms. The lost witness was then among the two that every write
+needed, and the lost cache made its revocation take 12 s. So the probe now pings the caches too, and lasts 1.6 s unless all answer. That adds 1.2 s when two witnesses and
+a cache are really lost. It has run only in simulation. The same 10 minutes on those machines had two elections of a controller without a known fault, which the shorter timeout may have caused.
+
+## Results on a quiet machine
+One run per row. In memory is 10 million keys at 210,000 arrivals/s on 12 cores, and beyond it 20 million at 24,000 on 6 cores and 1,400 MiB. No request failed. Each cell has the slowest get
+without a write in flight and the slowest write, in ms.
+
+| Node | Killed | Paused | Cut off | Slowed |
+| --- | --- | --- | --- | --- |
+| Store | 56, 150 | 30, 406 | 21, 303 | 30, 246 |
+| Witness | 29, 35 | 42, 20 | 49, 18 | 21, 15 |
+| Cache | 56, 60 | 41, 49 | 40, 49 | 78, 83 |
+| Store, beyond memory | 22, 162 | 14, 360 | 15, 307 | 11, 143 |
+| Witness, beyond memory | 12, 19 | 37, 17 | 39, 18 | 12, 17 |
+| Cache, beyond memory | 38, 45 | 39, 44 | 51, 52 | 51, 58 |
+
+## Open
+- A store's restart has one second with a get p99 of 13 to 15 ms, and a rebuild beyond memory keeps it at 10 to 15. The target is 10.
+- A store that runs a tenth of the time keeps its leaderships, because its round trip stays under 100 ms. The write p99 is then up to 324 ms.
+- A flood of 200,000 keys/s raises the other tenants' get p99 from 1.8 to 4.3 ms, and their write p99 from 5.4 to 15. Part of that is [batching](batching.md), which a light load does not pay.
+  Proposal rounds of 2 ms instead of 5 gave 4.2 and 11 ms for 0.6 more cores, and were dropped.

@@ -138,6 +138,22 @@ func TestScriptWitnessesThatReturnEndTheWaitForASilentCache(t *testing.T) {
 	s.requireFreshReads()
 }
 
+// Revoking the late witness would leave the lost one among the two that every write needs.
+func TestScriptLateWitnessKeepsItsIDAfterTheLossOfAZone(t *testing.T) {
+	const pause = 1200 * time.Millisecond
+	s := newLeaseScript(t, Options{})
+	s.readerCache.CutPower()
+	s.witnesses[0].CutPower()
+	s.witnesses[1].Process.Pause()
+	s.After(pause, s.witnesses[1].Process.Resume)
+	require.InDelta(t, pause, s.measureWrite(), float64(100*time.Millisecond))
+	for range 20 {
+		s.RunFor(200 * time.Millisecond)
+		require.Less(t, s.measureWrite(), 100*time.Millisecond)
+	}
+	s.StartAll()
+}
+
 func TestScriptOneLostWitnessDelaysNoWriteAndKeepsItsID(t *testing.T) {
 	s := newLeaseScript(t, Options{})
 	s.witnesses[0].CutPower()

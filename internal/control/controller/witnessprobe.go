@@ -1,17 +1,22 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // A probe sends probePingCount pings, probeInterval apart. It counts pings, not clock time, so that
 // a pause of this process is not held against the witness.
 const (
 	probePingCount = 8
-	probeInterval  = 50 * time.Millisecond
+	// longProbePingCount applies unless all caches answer too. The revocation would then wait for the
+	// leases anyway, and so could the writes after a needless one.
+	longProbePingCount = 32
+	probeInterval      = 50 * time.Millisecond
 )
 
 // probeWitness revokes a witness that blocks a store's writes, unless it answers the controller.
@@ -24,24 +29,42 @@ func (m *membership) probeWitness(id uint32) {
 		return
 	}
 	n.isProbing = true
-	peer, pingCount, hasAnswered := m.cell.stores.peers.GetMember(n.getMember()), 0, false
-	sendPing := func() {
-		pingCount++
-		peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, probePingCount*probeInterval, func(reply *wire.Message) {
-			hasAnswered = hasAnswered || reply.GetError() == nil
-		})
+	peers := m.cell.stores.peers
+	witness, pingCount := &probeTarget{peer: peers.GetMember(n.getMember())}, 0
+	var caches []*probeTarget
+	for _, cache := range m.registry.registrations {
+		caches = append(caches, &probeTarget{peer: peers.Get(cache.Address)})
 	}
-	sendPing()
+	sendPings := func() {
+		pingCount++
+		witness.sendPing()
+		for _, cache := range caches {
+			cache.sendPing()
+		}
+	}
+	sendPings()
 	event.Every(m.cell.loop, probeInterval, func() bool {
+		caches = slices.DeleteFunc(caches, func(cache *probeTarget) bool { return cache.hasAnswered })
 		switch {
-		case hasAnswered:
+		case witness.hasAnswered:
 			n.isProbing = false
-		case pingCount == probePingCount:
+		case pingCount >= probePingCount && len(caches) == 0 || pingCount == longProbePingCount:
 			n.isProbing = false
 			m.retire(n, "it blocks writes and does not answer")
 		default:
-			sendPing()
+			sendPings()
 		}
 		return n.isProbing
+	})
+}
+
+type probeTarget struct {
+	peer        *rpc.Peer
+	hasAnswered bool
+}
+
+func (t *probeTarget) sendPing() {
+	t.peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, longProbePingCount*probeInterval, func(reply *wire.Message) {
+		t.hasAnswered = t.hasAnswered || reply.GetError() == nil
 	})
 }
