@@ -159,3 +159,26 @@ At their default sizes these checks may never spill a deduplication record or re
 | `a385d62` | Seeds 25,000,001 to 25,100,000, and 254 mutants | All seeds pass, and all mutants are detected. |
 | `a385d62` | The promise check with seeds 3366090896039328383 and 3382916050173398149, 14 minutes each | No finding in 2,024,715 and 2,273,469 operations, under 146 and 144 faults. |
 | `a385d62` | The race detector on the engine's tests | The merger panicked on a cut file that began with local records. |
+
+## Imports, backups and garbage
+
+The check now also runs garbage collectors, imports and backups, on hundreds of ranges and about 150 MB per store of 64 MiB.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Which objects must be garbage? | A rule of the linearizability model: a write replaces a listed object if and only if it has `enqueue_previous`. | Without `return_previous`, only the order of the writes tells what each replaced. |
+| What may a backup hold? | Each write's interval is kept for the whole run. A restored state must come from a write that was not provably replaced before the backup. | A restore ends long after the rounds that it overlaps have been checked. |
+| How to get hundreds of ranges | `--max-range-size=2MiB` and an import. | Pinned splits would also have stopped the merges. |
+
+Five more builds with a rule removed had the expected findings, in 16 to 78 s each: for a leak, a live entry, a cached miss after an import, a stale backup and a reused version.
+
+Reading the changes since `ce7eed9` found two bugs and a gap. Each has a test that fails without the rule.
+
+1. **An import could succeed without loading.** It skips the objects that a leader shows it, and that read had no ReadIndex. A deposed leader showed objects that had been deleted since. A frozen range answered too.
+2. **The Go client reported an applied `AckGarbage` as shed.** It recognized writes by `first_sent_at`, which an acknowledgement lacks.
+3. **The mutant `export-before-apply` survived 2,000 seeds.** The first guess, a new leader with unapplied writes, was wrong, because such a leader starts no ReadIndex round. The rule matters only if a follower applies a write before its leader.
+
+The first two runs with imported data stopped at errors of the check itself. No assertion was relaxed.
+
+- A range "acknowledged a write without a majority". It started between two buckets, and its probe had gone to the first range instead.
+- A store kept its ID after a rollback of 1.5 s. Its cell had only imported keys, which nobody writes, so the saved disk was probably still current. Each rollback now writes to the store's ranges first, and the same seed passes.
