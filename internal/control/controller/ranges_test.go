@@ -20,10 +20,20 @@ func TestRangesSpreadOverStoresAndThenStay(t *testing.T) {
 	f.split(1, 23)
 	f.RunFor(30 * time.Second)
 	generations, events := f.sumGenerations(), f.getStatus(1).Events
+	// The status includes the two system ranges. Placement does not balance them, and one store may lead both.
+	systemLeaderCounts, systemReplicaCounts := map[uint32]uint32{}, map[uint32]uint32{}
+	for _, route := range f.ListRoutes() {
+		if routing.IsSystem(route.Range) {
+			systemLeaderCounts[route.LeaderStoreId]++
+			for _, replica := range route.Range.Replicas {
+				systemReplicaCounts[replica.Store.Id]++
+			}
+		}
+	}
 	for _, node := range f.getStatus(1).Nodes {
 		if node.Role == "store" {
-			require.InDelta(t, 4, node.LeaderCount, 1, node.Name)
-			require.InDelta(t, 13, node.RangeCount, 2, node.Name)
+			require.InDelta(t, 4, node.LeaderCount-systemLeaderCounts[node.Id], 1, node.Name)
+			require.InDelta(t, 12, node.RangeCount-systemReplicaCounts[node.Id], 1, node.Name)
 		}
 	}
 	f.RunFor(time.Minute)
