@@ -122,3 +122,25 @@ a kernel without preemption, which makes short runs pessimistic.
 
 With the base-and-delta engine and 4 million keys, 12 cores saturated at 535,000 to 600,000 operations/s. The caches used 5.9 cores, of which 38% were socket calls. The stores
 used 4.9: 2.2 in the loops, 1.4 for scans and 1.2 for flushes and merges. **No run of that build met the latency limits,** and the one below saturation had a starved host.
+
+## Priorities within a store
+A trace of the scheduler confirmed that a store's loop and its witness wait behind workers. These variants were switched within one run, by the
+[method of the fourth round](main-job-speed.md#fourth-round-the-tail-follows-the-cpu-after-all). Each cell is the median get p99 of the 100 ms windows, in ms, without → with the variant.
+
+| Variant | Runs |
+| --- | --- |
+| Slices of 200 µs for stores and 100 µs for witnesses | 7.1 → 8.1 |
+| The same, and stores at niceness 8 | 7.1 → 9.9 |
+| Slices of 300 µs for witnesses only | 5.9 → 5.4; 4.9 → 5.2 |
+| A cache's other threads preempt its loops, so that the runtime hands a loop back sooner | 6.8 → 7.1; 5.9 → 6.3 |
+| Workers locked to threads of niceness 4 to 12, on a busy host | 17 → over 25 |
+| Followers apply every 4 ms instead of 20, in shorter jobs | 5.9 → 5.5; 4.9 → 4.9 |
+| A cache sends its replies before it reads its clients | 5.9 → 6.0; 4.8 → 4.6 |
+| Flushes and merges at niceness 10 | 4.8 → 4.6 |
+| Flushes and merges in `SCHED_BATCH` with long slices | 4.8 → 5.2 |
+| **Flushes and merges in `SCHED_IDLE`** | 17 → 12; 5.9 → 5.0; 4.8 → 4.2 |
+
+Only the last row gained in each of several runs, and it was not kept. An unprivileged thread cannot leave that class again, and on a saturated CPU it gets 0.3% of the time. A collection,
+or a loop that needs the engine's mutex, could then wait for it longer than the peers' timeout. That risk was reasoned and not measured.
+
+Short sleeps instead of yields might gain the same safely. Their one run met a host that took up to four cores, and showed only that they cost the stores 0.1 to 0.3 cores.
