@@ -53,6 +53,8 @@ and a pinned cache's 0.3 ms. Two runs at 100,000 arrivals/s changed the layout e
 | The same, with 100 µs slices for the loops | The fourth | 11.2 | | |
 | The same, with `GOMAXPROCS` 3, 2 or 1 | The fourth | | 12, 18, 178 | 2.19, 2.49, 2.13 |
 
+Near saturation, at 130,000 arrivals/s, the order was the same: 38 ms shared, 25 with the fourth CPU, and 16 with one each.
+
 ## A cold cache
 A store now reads its files into free cache memory after a boot, indexes and filters first, at 60% of one thread's time. Three stores of 2.3 GB
 each made no disk read for requests in a run that began to measure about 30 s after their start.
@@ -73,6 +75,10 @@ gets with caching off then caused 1.006 reads of the device each.
 Comparing bounds by their first 16 bytes, and prefetching files and roots, changed nothing there: a get stayed at 1.9 µs. That benchmark has
 few files in warm CPU caches, while in a running store those steps were a quarter of a lookup. Passing pages on within the delta was not measured apart.
 
-## Left
-25,000 operations per second per core is out of reach of the stores alone. At 75,000 arrivals/s each cache already uses 0.55 to 0.75 of
+## Result
+**No run of this file met the limits at 75,000 arrivals/s, and none lasted 300 s.** The best had a get p99 of 5.5 ms for 24 s, at 22.7 µs per operation in the stores.
+Three runs of 90 to 170 s, beside builds and tests on the same disk, had 20 to 41 ms and shed up to 0.4%. On a machine of its own without AVX-512, and still with
+shared CPUs, the p99 was 11 ms without an error, at 32.8 µs. No run had a merge backlog.
+
+Faster stores alone cannot reach 25,000 operations per second per core. At 75,000 arrivals/s each cache already uses 0.55 to 0.75 of
 its one CPU, half of it to send. A read that lands directly in a cache frame would save about 3% of the stores' CPU.
