@@ -62,7 +62,12 @@ func TestForwardingCacheSendsTheSpanToAClientThatLacksIt(t *testing.T) {
 }
 
 func TestNewSubscriptionDropsSpansAndAnyControllerReplacesThem(t *testing.T) {
-	h := newHarness(t, Config{})
+	for seed := range uint64(4) {
+		checkSpanReload(t, newSeededHarness(t, seed, Config{}))
+	}
+}
+
+func checkSpanReload(t *testing.T, h *harness) {
 	moved := h.splitAt("m", 2)
 	other := h.startCache("cache3", 3, Config{})
 	h.assignSpan(other, moved, 4) // The cache misses the move from cell 4, which is gone, to cell 2.
