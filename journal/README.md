@@ -73,6 +73,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Routing state in a large fleet](fleet-routing.md)
 - [A simulated fleet](fleet-simulation.md)
 - [Where a get waits between machines](fleet-hops.md)
+- [Two billion keys](two-billion-keys.md)
 - [Pacing between machines](fleet-pacing.md)
 - [Overload that spreads in a fleet](fleet-overload.md)
 - [A bulk load into many cells](fleet-preload.md)

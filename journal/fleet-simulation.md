@@ -27,3 +27,21 @@ The overload meter, which was meant to end the lasting errors, had not done so. 
 **A wrong guess:** that slow handshakes between caches would collapse a cold start, because a cache then serves the silent cell's keys itself. With 18 cells and handshakes 20 times
 as expensive, nothing failed. At 50 times, 48 requests did.
 
+## 350 cells
+5,000 clients with the same three seeds, 1,050 caches of four cores, and 400,000 spans. One operation takes about 300 µs to simulate, so **only the cold start ran at the real rate**, for 1.25 s and
+in a throwaway variant of the test. The other rows have 150,000 arrivals/s.
+
+| Event | Failures | Until the get p99 is under 25 ms |
+| --- | --- | --- |
+| Cold start at 6 million arrivals/s | None | 1 s |
+| Cold start | None. Every client has a success after 0.6 s. | 1 s |
+| 1.2 million more arrivals/s at one cell for 2 s, three times its capacity | They end 1 s after the overload. | 2 s |
+| Loss of a zone, first run | 7% still after 5 s | Over 7 s |
+| Loss of a zone, after the fix below, and without the overload before it | None | 4 s |
+
+**Only the full size found that bug.** After a failed lookup of spans, a cache chose a random cell's controller. Every cell had a silent store, which took the whole timeout, and among 350 cells
+the cache seldom returned to one whose silent store it knew. It now asks a cell three times before the next.
+
+## Open
+- Goodput is not flat under overload. One-core caches serve 26,000 of 270,000 arrivals/s, and 90,000 at their best. The flooded cell above served about 50,000. In the model a refusal costs as much as an answer.
+- A forwarded request is not hedged between the caches of its cell.
