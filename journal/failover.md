@@ -104,3 +104,6 @@ without a write in flight and the slowest write, in ms.
 - A store that runs a tenth of the time keeps its leaderships, because its round trip stays under 100 ms. The write p99 is then up to 324 ms.
 - A flood of 200,000 keys/s raises the other tenants' get p99 from 1.8 to 4.3 ms, and their write p99 from 5.4 to 15. Part of that is [batching](batching.md), which a light load does not pay.
   Proposal rounds of 2 ms instead of 5 gave 4.2 and 11 ms for 0.6 more cores, and were dropped.
+
+The shortest timeout then rose from 6 ticks to 8, which adds 0.1 s to the figures above for a paused or isolated store. With 6, the busy-host scenario had an election in one of 14 seeds.
+With 8 it has none in 40.

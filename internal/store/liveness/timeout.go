@@ -3,7 +3,7 @@ package liveness
 const (
 	// A peer is suspected once its heartbeat is minGraceTicks late, or latenessFactor times as late
 	// as it has recently been, and at the latest after maxTimeoutTicks of silence.
-	minGraceTicks   = 5
+	minGraceTicks   = 7
 	latenessFactor  = 3
 	maxTimeoutTicks = 14
 	// latenessDecayTicks is how long it takes to forget one tick of lateness.
