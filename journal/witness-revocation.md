@@ -69,6 +69,27 @@ figures include a sleep of 20 ms after the fault.
 | One killed | | 0.02 to 0.03 s, no revocation | |
 | All three killed and restarted | | 0.09 s, no revocation | |
 
+## Cancelling a revocation
+
+25 cells on 275 saturated machines lost a zone at 3.6 million arrivals/s. In three cells a second witness then missed its probe, returned within a second,
+and rejoined under a new ID. Writes in those cells stayed blocked for 5 to 11 s more, and witness changes failed with "abandoned its move" and "busy with another change".
+
+The entry that adds the new ID needs both witnesses that are not revoked, and one of them was in the lost zone. Its revocation waited 12 s for the leases,
+because that zone also had a cache. The logs show the changes committing within 80 ms of that revocation in two of the cells, and no further failure in the third.
+
+| Option | Result |
+| --- | --- |
+| Probe for 1.6 s while a cache is silent | Built first. It covers only shorter interruptions. |
+| Count a released ID as an acknowledgement | Not built: rosters would need a second list, and the commit rule a third case. |
+| **Cancel the revocation if the witness returns before it is finished** | Stores have not learned of it, so the commit rule is unchanged. The witness must answer a ping, or one that can only send would block writes and never be revoked. |
+
+In the simulation, with a zone's cache and witness lost and a second witness paused or killed for 4 s, writes resumed after 13.9 s, and now do after 4.0 s. This was not run on
+machines. The 12 s remain if the second witness loses its data directory, or if the controller changes during the revocation, because the reason is not persistent.
+
+**Wrong guess:** that this caused the 3 to 7% of errors in the 22 s from the zone's loss to the end of the run. Of the run's errors, 81% were gets and 95% were `resource_exhausted`,
+and about 60% of the caches' shed requests were at their own limit. Two thirds of the caches carried the equivalent of 5.4 million arrivals/s, and the whole fleet shed requests at 6 million.
+So most errors look like overload. No run restored the zone or lowered the rate to confirm that.
+
 ## What the simulation had to learn
 
 Its check that no two witnesses pass a superseded version failed at once: a revoked witness now keeps a

@@ -142,7 +142,7 @@ var mutants = []mutant{
 	{"data-directory-is-not-locked", "internal/control/member", replace("control/member/identity.go", "f.fs.Lock(f.fs.PathJoin(f.directory, LockFileName))", "io.NopCloser(nil), error(nil)")},
 	{"empty-directory-keeps-id", "internal/control/controller", replace("control/controller/membership.go", "n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {",
 		"n.Node.Address == heartbeat.Node.Address && !n.IsRevoking }); index >= 0 {\nm.nodes[index].Incarnation = heartbeat.Incarnation")},
-	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller/leases.go", "\tm.save()\n", "")},
+	{"intent-to-revoke-is-not-committed", "internal/control/controller", replace("control/controller/leases.go", "\tm.save()\n\tm.awaitRevocation(n)", "\tm.awaitRevocation(n)")},
 	{"no-drift-margin", "internal/control/controller", replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(lease,")},
 	{"lease-during-revocation", "internal/control/controller", replace("control/controller/membership.go", "case n == nil || n.IsRevoking:", "case n == nil:")},
 	{"failed-write-fills-entry", "internal/cache", replace("cache/write.go", "\tcase wire.Code_CODE_FAILED_PRECONDITION:\n",

@@ -20,6 +20,9 @@ import (
 //     start if an earlier controller committed the intent. Either end's clock then suffices.
 //     A witness that reports that it has given up the ID ends the wait too.
 //  4. It commits the removal of the ID, and only then sends stores a roster without it.
+//
+// Before step 4, stores treat the witness like any other, so the controller may commit a
+// cancellation and grant leases again. A later revocation starts again at step 2.
 
 // The margin is the lease divided by driftMarginDivisor. It tolerates a node whose clocks run a
 // sixth slower than the controller's.
@@ -50,9 +53,7 @@ func (m *membership) startRevocation(n *node, reason string) {
 	m.save()
 	m.awaitRevocation(n)
 	m.cell.storage.runAfterCommits(func() {
-		for _, cache := range m.registry.registrations {
-			sendRosterChange(cache.conn)
-		}
+		m.notifyCaches()
 		m.finishConfirmedRevocations()
 	})
 }
@@ -60,11 +61,25 @@ func (m *membership) startRevocation(n *node, reason string) {
 // awaitRevocation requires that the current version of the membership has the intent to revoke n.
 func (m *membership) awaitRevocation(n *node) {
 	n.intentVersion = m.record.Version
+	awaitedVersion := n.intentVersion
 	m.cell.runAfterLeases(func() {
-		if m.find(n.Id) == n {
+		if m.find(n.Id) == n && n.IsRevoking && n.intentVersion == awaitedVersion {
 			m.finishRevocation(n, "the leases have run out")
 		}
 	})
+}
+
+func (m *membership) cancelRevocation(n *node) {
+	m.cell.events.add("join", 0, "witness %s keeps ID %d: it answers again", n.getName(), n.Id)
+	n.IsRevoking, n.isRevocationCancellable = false, false
+	m.save()
+	m.cell.storage.runAfterCommits(m.notifyCaches)
+}
+
+func (m *membership) notifyCaches() {
+	for _, cache := range m.registry.registrations {
+		sendRosterChange(cache.conn)
+	}
 }
 
 func (m *membership) finishConfirmedRevocations() {

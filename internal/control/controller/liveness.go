@@ -33,6 +33,8 @@ type node struct {
 	// For witnesses. Every roster from intentVersion on tells caches not to ask one that is revoking.
 	intentVersion uint64
 	isProbing     bool
+	// isRevocationCancellable means that a failed probe is the only reason for IsRevoking.
+	isRevocationCancellable bool
 
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
 	replicas                                 map[uint64]*wire.Descriptor

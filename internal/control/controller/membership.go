@@ -93,6 +93,8 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		r.fail(wire.Code_CODE_UNAVAILABLE, "node ID %d was issued by a later controller", id)
 	case n == nil && m.mustReadmit(heartbeat):
 		m.handleStoreHeartbeat(r, m.readmit(heartbeat), heartbeat.Store)
+	case n != nil && n.isRevocationCancellable && n.Incarnation == heartbeat.Incarnation && n.Node.Address == heartbeat.Node.Address:
+		m.probeReturningWitness(r, n)
 	case n == nil || n.IsRevoking:
 		c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: id, IsRetired: true})
 	case n.Incarnation != heartbeat.Incarnation || n.Node.Role != heartbeat.Node.Role || n.Node.Address != heartbeat.Node.Address:
@@ -180,6 +182,8 @@ func (m *membership) retire(n *node, reason string) {
 		m.remove(n)
 	case !n.IsRevoking:
 		m.startRevocation(n, reason)
+	default:
+		n.isRevocationCancellable = false
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// leases anyway, and so could the writes after a needless one.
 	longProbePingCount = 32
 	probeInterval      = 50 * time.Millisecond
+	// returnPingTimeout is shorter than the timeout of the heartbeat that waits for the ping.
+	returnPingTimeout = time.Second
 )
 
 // probeWitness revokes a witness that blocks a store's writes, unless it answers the controller.
@@ -46,11 +48,12 @@ func (m *membership) probeWitness(id uint32) {
 	event.Every(m.cell.loop, probeInterval, func() bool {
 		caches = slices.DeleteFunc(caches, func(cache *probeTarget) bool { return cache.hasAnswered })
 		switch {
-		case witness.hasAnswered:
+		case witness.hasAnswered || n.IsRevoking:
 			n.isProbing = false
 		case pingCount >= probePingCount && len(caches) == 0 || pingCount == longProbePingCount:
 			n.isProbing = false
 			m.retire(n, "it blocks writes and does not answer")
+			n.isRevocationCancellable = true
 		default:
 			sendPings()
 		}
@@ -58,13 +61,32 @@ func (m *membership) probeWitness(id uint32) {
 	})
 }
 
+// probeReturningWitness answers the heartbeat r of a witness that has failed a probe. If it answers a
+// ping before its revocation is finished, it keeps its ID. Under a new ID it could not acknowledge
+// the entries that add it to its ranges, so their writes would stay blocked.
+func (m *membership) probeReturningWitness(r request, n *node) {
+	m.cell.stores.peers.GetMember(n.getMember()).Call(newPing(), returnPingTimeout, func(reply *wire.Message) {
+		if reply.GetError() == nil && n.isRevocationCancellable && m.find(n.Id) == n {
+			m.cancelRevocation(n)
+		}
+		if n.IsRevoking {
+			n.isRevocationCancellable = false
+			m.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id, IsRetired: true})
+		} else {
+			m.renewLease(r, n)
+		}
+	})
+}
+
+func newPing() *wire.Message { return &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}} }
+
 type probeTarget struct {
 	peer        *rpc.Peer
 	hasAnswered bool
 }
 
 func (t *probeTarget) sendPing() {
-	t.peer.Call(&wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}, longProbePingCount*probeInterval, func(reply *wire.Message) {
+	t.peer.Call(newPing(), longProbePingCount*probeInterval, func(reply *wire.Message) {
 		t.hasAnswered = t.hasAnswered || reply.GetError() == nil
 	})
 }
