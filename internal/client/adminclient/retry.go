@@ -2,6 +2,8 @@ package adminclient
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -28,4 +30,11 @@ func CallWithRetries(ctx context.Context, timeout time.Duration, call func(ctx c
 		case <-time.After(retryDelay):
 		}
 	}
+}
+
+// IsRetryable reports whether a call that returned err may succeed if it is repeated. Connect reports a
+// broken connection as canceled.
+func IsRetryable(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded ||
+		errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
 }

@@ -91,8 +91,3 @@ func Split(ctx context.Context, client zephyrv1connect.AdminServiceClient, bound
 		time.Sleep(splitRetryDelay)
 	}
 }
-
-// IsRetryable reports whether a call that returned err may succeed if it is repeated.
-func IsRetryable(err error) bool {
-	return connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded
-}
