@@ -66,6 +66,25 @@ Failures:
 
 Reading from followers would even out reads with no placement at all. It was not built: every block would be cached three times.
 
+## Migrations when the load pauses
+25 cells on 275 machines made 476 migrations in 6 minutes. The load was not steady: it was seven runs at 100,000 to 9 million arrivals/s, with pauses between them.
+195 migrations ended in a pause, 178 in the first 20 s of a run, and 103 later. The simulation, with generated loads in the stores' reports, showed two causes:
+
+- A cell with an indivisible hot range holds few bytes. In a pause it received ranges for their bytes, and afterwards exported them for their load. A range now stays in its cell for a minute after its load ends.
+- The delay of 20 s counted per source, whatever the target and dimension, and the last cell to report a pause counted as overloaded. The root now compares the source's minimum over 20 s with the target's maximum, and judges overload against the total's maximum.
+
+Migrations in 8 simulated cells with 128 ranges, summed over 4 seeds. A cycle is a pause of 13 s and 24 s of load. Noise is 15% per cell and second.
+
+| version | 3 cycles | 3 cycles with noise | 90 s of noise |
+| --- | --- | --- | --- |
+| before | 55 | 141 | 38 |
+| only the first change | 63 | 142 | 32 |
+| only the second | 65 | 85 | 37 |
+| **both** | 10 | 66 | 34 |
+| both, and overload must last 1 s (not kept: it would delay floods) | 18 | 49 | 40 |
+
+Under constant load, every version stopped within 90 s. Nothing was run on machines again.
+
 ## Cost of a plan
 25,000 ranges on 12 stores, on 6 busy cores, three iterations each:
 
@@ -81,3 +100,4 @@ Reading from followers would even out reads with no placement at all. It was not
 - Each snapshot install flushes the memtable, and each snapshot reads all deduplication records of its store. Installing a small snapshot through the memtable, with one flush for several, was not tried.
 - Under overload, moves of hot ranges exceeded a timeout of 10 s and were discarded. The timeout is now 20 s. Whether the time goes to the snapshot or to catching up was not measured.
 - Small cold neighbours in different cells never merge.
+- The first cell to report the start of a cluster-wide load counts as overloaded, and is exempt from the delay for 20 s. Noise in the rates still causes about one migration per 10 s in 8 cells.

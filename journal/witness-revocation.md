@@ -75,7 +75,7 @@ figures include a sleep of 20 ms after the fault.
 and rejoined under a new ID. Writes in those cells stayed blocked for 5 to 11 s more, and witness changes failed with "abandoned its move" and "busy with another change".
 
 The entry that adds the new ID needs both witnesses that are not revoked, and one of them was in the lost zone. Its revocation waited 12 s for the leases,
-because that zone also had a cache. The logs show the changes committing within 80 ms of that revocation in two of the cells, and no further failure in the third.
+because that zone also had a cache. The logs show the changes committing within 120 ms of that revocation in two of the cells, and no further failure in the third.
 
 | Option | Result |
 | --- | --- |

@@ -25,6 +25,10 @@ const (
 	// A range's load is steady once its rate has stayed within the factor maxSteadyRatio for minSteadyPeriod.
 	maxSteadyRatio  = 1.3
 	minSteadyPeriod = 4 * time.Second
+
+	// coldMigrationDelay keeps a range in its cell after its load has ended. During a pause in the
+	// load it would migrate for its bytes, and afterwards again for its load.
+	coldMigrationDelay = time.Minute
 )
 
 // loadEstimate turns the reports of a range's successive leaders into steady figures. Without it,
@@ -40,6 +44,8 @@ type loadEstimate struct {
 
 	isCold, isHot       bool
 	coldSince, hotSince time.Duration
+	// wasWarm means that the range has not always been cold.
+	wasWarm bool
 	// The rate has been near steadyRate from steadySince on.
 	steadyRate  float64
 	steadySince time.Duration
@@ -100,6 +106,11 @@ func (e *loadEstimate) fillSummary(summary *placement.Range, now time.Duration, 
 	load := e.getLoad(now)
 	if isCold := load.Reads+load.Writes <= coldRate; isCold != e.isCold {
 		e.isCold, e.coldSince = isCold, now
+	}
+	if !e.isCold {
+		e.wasWarm = true
+	} else if e.wasWarm {
+		summary.MigratableAt = max(summary.MigratableAt, e.coldSince+coldMigrationDelay)
 	}
 	if isHot := load.IsHot(total); isHot != e.isHot {
 		e.isHot, e.hotSince = isHot, now

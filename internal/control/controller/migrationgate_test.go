@@ -32,7 +32,24 @@ func TestOnlyLastingOrLargeImbalancesCauseMigrations(t *testing.T) {
 		}
 		cells[0].WritesPerSecond = step.writesPerSecond
 		total, targets := placement.PairCells(cells, placement.Policy{})
-		gate.filterTargets(targets, placement.FindOverloadedCells(cells, total, placement.Policy{}), step.now)
+		gate.recordUsages(cells, total, placement.Policy{}, step.now)
+		targets = gate.filterTargets(targets, placement.Policy{}, step.now)
 		require.Equal(t, step.isListing, len(targets) > 0, "step %d", index)
 	}
+}
+
+func TestLastCellToReportTheEndOfALoadGetsNoTargets(t *testing.T) {
+	var gate migrationGate
+	filterPairing := func(now time.Duration, writeRates ...float64) map[uint32][]*wire.CellUsage {
+		var cells []*wire.CellUsage
+		for index, rate := range writeRates {
+			cells = append(cells, &wire.CellUsage{Cell: uint32(index + 1), StoreCount: 3, CapacityBytes: 1 << 40, WritesPerSecond: rate})
+		}
+		total, targets := placement.PairCells(cells, placement.Policy{})
+		gate.recordUsages(cells, total, placement.Policy{}, now)
+		return gate.filterTargets(targets, placement.Policy{}, now)
+	}
+	require.Empty(t, filterPairing(0, 10_000, 10_000, 10_000))
+	require.Empty(t, filterPairing(migrationDelay, 10_000, 10_000, 10_000))
+	require.Empty(t, filterPairing(migrationDelay+time.Second, 10_000, 0, 0))
 }

@@ -179,7 +179,8 @@ func (c *rootController) pairCells() {
 	c.pairedAt = now
 	c.total, c.migrationTargets = placement.PairCells(usages, c.config.Policy)
 	c.drainTargets = placement.PickDrainTargets(usages, c.total, c.config.Policy)
-	c.migrationGate.filterTargets(c.migrationTargets, placement.FindOverloadedCells(usages, c.total, c.config.Policy), now)
+	c.migrationGate.recordUsages(usages, c.total, c.config.Policy, now)
+	c.migrationTargets = c.migrationGate.filterTargets(c.migrationTargets, c.config.Policy, now)
 }
 
 func (c *rootController) publishMetrics() {

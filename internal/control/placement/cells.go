@@ -156,6 +156,13 @@ func FindOverloadedCells(cells []*wire.CellUsage, total *wire.CellUsage, policy 
 	return isOverloaded
 }
 
+// AreCellsImbalanced reports whether source exceeds target in a dimension that can cause a migration.
+func AreCellsImbalanced(source, target, total *wire.CellUsage, policy Policy) bool {
+	f, sourceUsage, targetUsage := newFleet(total, policy.applyDefaults()), decodeUsage(source), decodeUsage(target)
+	from, to := f.newBin(&sourceUsage), f.newBin(&targetUsage)
+	return slices.Contains(f.getGradient(&from, &to, &f.tolerance).isImbalanced[:], true)
+}
+
 // migrationTarget is a cell that this one offers ranges to.
 type migrationTarget struct {
 	bin
