@@ -43,5 +43,6 @@ in a throwaway variant of the test. The other rows have 150,000 arrivals/s.
 the cache seldom returned to one whose silent store it knew. It now asks a cell three times before the next.
 
 ## Open
+- [Real one-core machines](two-billion-keys.md#one-core-machines) still do not recover as the model does.
 - Goodput is not flat under overload. One-core caches serve 26,000 of 270,000 arrivals/s, and 90,000 at their best. The flooded cell above served about 50,000. In the model a refusal costs as much as an answer.
 - A forwarded request is not hedged between the caches of its cell.

@@ -43,3 +43,22 @@ Most of the lasting errors are refusals by caches at their request limit. The su
 Two findings are open:
 - In three cells the controller revoked a live witness on a saturated machine, because it had not answered for 400 ms. Each rejoined within a second. But many changes of the ranges' witnesses then failed, and 84,000 operations timed out. The cause of those failures was not established.
 - The controllers started 476 moves between cells in 7 minutes, and 355 ranges became 532. What that cost is unknown.
+
+## One-core machines
+A cell is nine machines with one role each, and three generators. All runs have 492 clients. **Only 492 machines were available, not 1,000.** Their 41 cells imported the keys in 136 s, and a store held
+49 million, about twice its memory. The one cell of 12 machines had 25 million. A cold start has the full rate at once, and the other rows a ramp.
+
+| Machines | Arrivals/s | Per cell | Goodput | Errors | Get p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 50,000, the highest tried | 50,000 | 51,000 | 0 | 76 / 303 |
+| 12, loss of a zone | 15,000 | 15,000 | 15,300 | 0 | 26 / 258 |
+| 492, [cold start](fleet-results/492x1-cold1640k.csv) | 1,640,000 | 40,000 | 1,147,000 | 29%, and 19% after 40 s | 1,343 / 3,736 |
+| 492, cold start | 820,000 | 20,000 | 733,000 | 13%, and 6% after 30 s | 262 / 3,015 |
+| 492 | 1,200,000 | 29,300 | 1,171,000 | 3.7% | 279 / 1,720 |
+| 492, [loss of a zone](fleet-results/492x1-zone.csv) | 820,000 | 20,000 | 595,000 | 2% before, and 26 to 43% from 2 s after it | 233 / 2,392 |
+
+**Both targets are missed:** no run was free of errors, and they outlasted the loss of a zone. The 5.4 million written keys were read back correctly. The first release lost its zone at half this load per cell, with a fiftieth of the keys per store.
+
+Nearly all refusals were at the caches' request limit. A cache process got 0.15 to 0.19 of its core, because the tunnel has a higher priority, and a get spent over 200 ms in it on average.
+After a ramp, 1.2 million arrivals/s had fewer errors than 820,000 had 30 s after a cold start. So **an overload still outlasts its cause here,** although the [simulation](fleet-simulation.md) recovers.
+Its single core serves packets and the loop in order of arrival, so it lacks that starvation. Giving packets priority in the model is the next step.
