@@ -54,6 +54,31 @@ The noise exceeds any difference; a cost of several percent would not show.
 | 1,024 gRPC callers, 3,000 per second, caches of 200 MiB | 615, 488, 457 | 526, 502, 567 |
 | The same with caches of 2 GiB | 359, 422, 395 | 371, 308, 460 |
 
+## Where the memory of a small cache goes
+
+With unread native objects, a cache of 200 MiB later peaked at 193, 199 and 201 MiB. In `/proc/PID/smaps`,
+37 MiB were mapped files, for which 32 were planned, 72 MiB the table, and up to 91 MiB the Go runtime,
+for which 82 were planned. The live heap reached 67 MiB with a client budget of 50. Three things changed:
+
+- The binary counts as 40 MiB. That takes 8 MiB from a store's engine, and from the table of a cache
+  below 1 GiB. At 200 MiB the table has 78 instead of 86.
+- A get reserves a large value before it copies it from the table. Before, each refused get left a copy as
+  garbage. This did not lower the peak measurably.
+- A client's backlog is charged at 1.5 times its capacity, because it grows by doubling and its previous
+  buffer stays resident.
+
+These are the peaks in MiB, at a load average of 90 to 135 on 32 cores. Four of the runs had two cores.
+
+| Build | Runs | Unread native objects | Unread HTTP pages | Highest other load |
+| --- | --- | --- | --- | --- |
+| Before | 1 | 201 | 191 | 181 |
+| The first two changes | 3 | 188 to 192 | 181 to 185 | 173 |
+| All three | 7 | 172 to 181 | 177 to 183 | 174 |
+
+With unread HTTP pages the live heap is 57 to 61 MiB, about the full budget and the idle heap.
+Objects of 8 KB leave the table's index nearly empty. By calculation, a table full of the smallest
+objects keeps up to 12 MiB more resident.
+
 ## What failed
 
 - **A budget on top of the old table.** A cache of 200 MiB with a full table was over its memory with

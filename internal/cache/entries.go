@@ -52,13 +52,13 @@ func (b *entryBatcher) flush() {
 	b.gets, b.keyHashes = resetSlice(b.gets), b.keyHashes[:0]
 }
 
-// lookUp returns the entry of key. It appends the value to buffer.
-func (b *entryBatcher) lookUp(keyHash uint64, key, buffer []byte) (entry entrytable.Entry, isFound bool) {
+// lookUp is [entrytable.Table.Lookup] after the pending updates.
+func (b *entryBatcher) lookUp(keyHash uint64, key, buffer []byte, tryReserve func(int) bool) (entry entrytable.Entry, isFound bool) {
 	if b.table == nil {
 		return entrytable.Entry{Value: buffer}, false
 	}
 	b.updater.Flush()
-	return b.table.Lookup(keyHash, key, buffer)
+	return b.table.Lookup(keyHash, key, buffer, tryReserve)
 }
 
 func (b *entryBatcher) store(keyHash uint64, key []byte, entry entrytable.Entry) {

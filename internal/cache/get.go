@@ -52,7 +52,16 @@ func (g *get) startAttempt() {
 		return
 	}
 	g.advanceTo = g.target.knownPosition
-	entry, outcome := g.loadEntry()
+	// The reservation precedes the copy, or a flood of refused gets would outrun the garbage collector.
+	isReserved := true
+	entry, outcome := g.loadEntry(func(valueBytes int) bool {
+		isReserved = g.tryReserveValue(valueBytes)
+		return isReserved
+	})
+	if !isReserved {
+		g.shed(shedByMemory)
+		return
+	}
 	if !g.hasQueriedStore {
 		g.lookup, g.cachedVersion = outcome, keys.GetVersion(g.valueBuffer)
 	}
@@ -68,8 +77,8 @@ func (g *get) startAttempt() {
 }
 
 // loadEntry makes the key's entry the candidate, if it has the target's tag.
-func (g *get) loadEntry() (entrytable.Entry, lookupOutcome) {
-	entry, isFound := g.worker.entries.lookUp(g.keyHash, g.key, g.valueBuffer[:0])
+func (g *get) loadEntry(tryReserve func(valueBytes int) bool) (entrytable.Entry, lookupOutcome) {
+	entry, isFound := g.worker.entries.lookUp(g.keyHash, g.key, g.valueBuffer[:0], tryReserve)
 	// The old candidate may have used valueBuffer.
 	g.valueBuffer, g.candidate = entry.Value, candidate{}
 	switch {
@@ -85,7 +94,7 @@ func (g *get) loadEntry() (entrytable.Entry, lookupOutcome) {
 
 // handleStaleCandidate implements reader. A write or a fetch may have renewed the entry meanwhile.
 func (g *get) handleStaleCandidate() {
-	g.loadEntry()
+	g.loadEntry(nil)
 	g.hasQueriedStore = g.hasQueriedStore || g.candidate.position < g.check.getBarrier()
 }
 

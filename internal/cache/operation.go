@@ -111,12 +111,20 @@ func (o *operation) acquireStallShare() bool {
 // it sheds the operation and returns false. Reserving the largest value at admission instead would
 // admit a twentieth as many gets.
 func (o *operation) reserveValue(byteCount int) bool {
+	if !o.tryReserveValue(byteCount) {
+		o.shed(shedByMemory)
+		return false
+	}
+	return true
+}
+
+// tryReserveValue is reserveValue without the shedding.
+func (o *operation) tryReserveValue(byteCount int) bool {
 	missingBytes := operationBytes + 2*(byteCount-inlineBytes) - o.reservedBytes // The reply is a second copy.
 	if missingBytes <= 0 {
 		return true
 	}
 	if !o.client.TryReserve(missingBytes) {
-		o.shed(shedByMemory)
 		return false
 	}
 	o.reservedBytes += missingBytes

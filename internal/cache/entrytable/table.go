@@ -76,7 +76,9 @@ func New(memoryBytes, maxEntries int64) (*Table, error) {
 }
 
 // Lookup returns the entry of key and counts the access. It appends the value to buffer.
-func (t *Table) Lookup(hash uint64, key, buffer []byte) (entry Entry, isFound bool) {
+// If buffer would have to grow, it first calls tryReserve, unless that is nil, with the size of the
+// value, and reports a miss if that fails. tryReserve runs under a lock of the table.
+func (t *Table) Lookup(hash uint64, key, buffer []byte, tryReserve func(valueBytes int) bool) (entry Entry, isFound bool) {
 	s := t.lockShard(hash)
 	defer s.mutex.Unlock()
 	_, found := s.findRecord(uint32(hash), key)
@@ -86,7 +88,11 @@ func (t *Table) Lookup(hash uint64, key, buffer []byte) (entry Entry, isFound bo
 	if found.frequency < maxFrequency { // A write would take a hot record out of the other CPUs' caches.
 		found.frequency++
 	}
-	return Entry{Tag: found.getTag(), Position: found.position, Value: append(buffer, found.getValue()...)}, true
+	value := found.getValue()
+	if len(value) > cap(buffer)-len(buffer) && tryReserve != nil && !tryReserve(len(value)) {
+		return Entry{Value: buffer}, false
+	}
+	return Entry{Tag: found.getTag(), Position: found.position, Value: append(buffer, value...)}, true
 }
 
 // Store sets the entry of key, unless the table has a later position under the same tag.

@@ -27,7 +27,7 @@ func newTable(t testing.TB, memoryBytes, maxEntries int64) *Table {
 // readThrough looks a key up, stores it on a miss, and reports whether it was a hit.
 func readThrough(table *Table, keyNumber int) bool {
 	key := []byte(strconv.Itoa(keyNumber))
-	_, isFound := table.Lookup(keys.Hash(key), key, nil)
+	_, isFound := table.Lookup(keys.Hash(key), key, nil, nil)
 	if !isFound {
 		table.Store(keys.Hash(key), key, Entry{Tag: testTag, Position: 1, Value: make([]byte, 100)})
 	}
@@ -38,7 +38,7 @@ func TestPositionOnlyRisesUnderOneTag(t *testing.T) {
 	table, key, otherTag := newTable(t, MinMemoryBytes, 0), []byte("a"), routing.Tag{RangeID: 7, WitnessEpoch: 2}
 	requireEntry := func(expected Entry) {
 		t.Helper()
-		actual, _ := table.Lookup(1, key, nil)
+		actual, _ := table.Lookup(1, key, nil, nil)
 		require.Equal(t, expected, actual)
 	}
 	table.Store(1, key, Entry{testTag, 5, []byte("new")})
@@ -74,7 +74,7 @@ func TestConcurrentUseMatchesModelWithinLimits(t *testing.T) {
 						value := bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(16)))
 						model[string(key)] = Entry{testTag, routing.Position(step + 1), value}
 						table.Store(hash, key, model[string(key)])
-					} else if entry, isFound := table.Lookup(hash, key, nil); isFound {
+					} else if entry, isFound := table.Lookup(hash, key, nil, nil); isFound {
 						hitCount++
 						if expected := model[string(key)]; entry.Position != expected.Position || !bytes.Equal(entry.Value, expected.Value) {
 							t.Errorf("key %s is at position %d; expected %d", key, entry.Position, expected.Position)
@@ -151,8 +151,8 @@ func TestUpdaterMatchesDirectUpdates(t *testing.T) {
 			updater.Advance(hash, key, testTag, position-1, step)
 		default:
 			updater.Flush()
-			expected, _ := direct.Lookup(hash, key, nil)
-			actual, _ := batched.Lookup(hash, key, nil)
+			expected, _ := direct.Lookup(hash, key, nil, nil)
+			actual, _ := batched.Lookup(hash, key, nil, nil)
 			require.Equal(t, expected, actual)
 		}
 		clear(key)
@@ -168,4 +168,24 @@ func TestUpdaterMatchesDirectUpdates(t *testing.T) {
 
 func TestShardFillsWholeCacheLines(t *testing.T) {
 	require.Zero(t, unsafe.Sizeof(shard{})%64, "a shard has %d bytes", unsafe.Sizeof(shard{}))
+}
+
+func TestLookupReservesBeforeItAllocates(t *testing.T) {
+	table := newTable(t, MinMemoryBytes, 0)
+	key, value := []byte("key"), make([]byte, 8000)
+	table.Store(1, key, Entry{Position: 1, Value: value})
+	var requestedBytes int
+	refuseReservation := func(valueBytes int) bool {
+		requestedBytes = valueBytes
+		return false
+	}
+	var isFound bool
+	require.Zero(t, testing.AllocsPerRun(100, func() { _, isFound = table.Lookup(1, key, nil, refuseReservation) }))
+	require.False(t, isFound)
+	require.Equal(t, len(value), requestedBytes)
+
+	entry, _ := table.Lookup(1, key, make([]byte, 0, len(value)), refuseReservation)
+	require.Equal(t, value, entry.Value)
+	entry, _ = table.Lookup(1, key, nil, func(int) bool { return true })
+	require.Equal(t, value, entry.Value)
 }

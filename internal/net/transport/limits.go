@@ -77,7 +77,8 @@ func (c *conn) chargeBuffers() {
 	if !c.isClient() {
 		return
 	}
-	byteCount := cap(c.frames) + c.backlog.Cap() + cap(c.decoder.payload)
+	// The backlog grows by doubling, and its previous buffer stays resident as garbage.
+	byteCount := cap(c.frames) + c.backlog.Cap()*3/2 + cap(c.decoder.payload)
 	if c.tls != nil {
 		byteCount += c.tls.stream.bufferBytes
 	}

@@ -20,7 +20,7 @@ import (
 const (
 	// codeBytes is the resident part of the binary, and baseRuntimeBytes the Go memory of a node
 	// without clients.
-	codeBytes, baseRuntimeBytes = 32 << 20, 8 << 20
+	codeBytes, baseRuntimeBytes = 40 << 20, 8 << 20
 	// clientStallTimeout is how long a client may leave a reply unread, a request incomplete or its
 	// connection idle before it can be closed in favour of others.
 	clientStallTimeout = time.Second
