@@ -4,7 +4,7 @@ GENERATORS := $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto prot
 MODULES := . $(patsubst %/go.mod,%,$(wildcard benchmarks/*/go.mod examples/*/go.mod))
 SEEDS ?= 100000
 # The race detector skips these packages, whose tests are slow and run on one goroutine.
-SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|test/simulation|test/scenarios)$$
+SEQUENTIAL_PACKAGES := /(control/placement|control/splitpolicy|storage/page|test/fleet|test/simulation|test/scenarios)$$
 
 # $(call run_in_modules,COMMAND) runs COMMAND in each module and stops at the first failure.
 run_in_modules = set -e; for module in $(MODULES); do (cd $$module && $(1)); done
