@@ -17,8 +17,6 @@ const (
 	// The bounds of one loop's adaptive limit on the cost of its fetches at one store.
 	minStoreLimit = 256
 	maxStoreLimit = 4096
-	// On a slow path the lower bound is this rate instead, because work in transit is in no store's queue.
-	minStoreCostPerSecond = 128_000
 	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
 	fallbackLimit = maxStoreLimit
 

@@ -156,7 +156,7 @@ func isValidResponse(request *wire.ReadRequest, response *wire.ReadResponse) boo
 
 // recordLoad feeds the store's latency estimate and concurrency limit.
 func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, failure *wire.Error) {
-	now, store, pathLatency := f.worker.loop.Now(), batch.store, batch.target.getPathLatency()
+	now, store := f.worker.loop.Now(), batch.store
 	if batch.isImmediate() {
 		store.health.RecordReply(batch.sentAt, now)
 	}
@@ -165,7 +165,7 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
 		store.limit.RecordOverload(batch.sentAt, now)
 	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
-		store.limit.RecordSuccess(min(now, batch.sentAt+pathLatencyFactor*pathLatency), now, batch.cost)
+		store.limit.RecordSuccess(min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency()), now, batch.cost)
 	}
-	store.limiter.SetCapacity(max(store.limit.Get(), min(int(minStoreCostPerSecond*pathLatency.Seconds()), maxStoreLimit)))
+	store.limiter.SetCapacity(store.limit.Get())
 }
