@@ -18,9 +18,9 @@ machine reached with 246 peers, one cell at 40,000 arrivals/s had no goodput fro
 | A connection carries too few LISTs to estimate their latency, so behind a queue nearly all were hedged. | They wait at least as long as gets. | 73 MB/s into a cache, get p50 171 ms | 46 MB/s, 64 ms |
 | Caches that forward had no congestion hold. | They space their writes as clients do. | 150 of 18,000 operations/s | All |
 | A late loop shed operations as stalled that only it had delayed. | Its lateness does not count. | 21,500 operations/s at twice the capacity | 37,500 |
-| Short pauses kept a store's limit at 256, which a slow path fills by itself. This was found on machines. | The lowest limit grows with the path's latency. | 29% of the reads shed in its test | None |
 
-The first and the last change had [gained nothing on machines](fleet-overload.md#tried-against-that-and-dropped) earlier, in single noisy runs.
+The first change had [gained nothing on machines](fleet-overload.md#tried-against-that-and-dropped) earlier, in single noisy runs. A fifth change, a floor under the store limit,
+passed all these tests and [lost on machines](two-billion-keys.md#the-floor-under-the-store-limit).
 
 The overload meter, which was meant to end the lasting errors, had not done so. Its test passed with its own seed and failed with 12 of 12 others. Hedging has replaced it.
 

@@ -40,9 +40,9 @@ caches took 28 ms here, and 8 ms at 48,000 in the rehearsal with eight generator
 
 Most of the lasting errors are refusals by caches at their request limit. The survivors carry nine tenths of their load at 6 million, where they already shed.
 
-Two findings are open:
+Two findings led to changes in the controller, which have not run on machines:
 - In three cells the controller revoked a live witness on a saturated machine, because it had not answered for 400 ms. Each rejoined within a second. But many changes of the ranges' witnesses then failed, and 84,000 operations timed out. The cause of those failures was not established.
-- The controllers started 476 moves between cells in 7 minutes, and 355 ranges became 532. What that cost is unknown.
+- The controllers started 476 moves between cells in the 7 minutes of all runs, and 355 ranges became 532. What that cost is unknown.
 
 ## One-core machines
 A cell is nine machines with one role each, and three generators. All runs have 492 clients. **Only 492 machines were available, not 1,000.** Their 41 cells imported the keys in 136 s, and a store held
@@ -62,3 +62,16 @@ A cell is nine machines with one role each, and three generators. All runs have 
 Nearly all refusals were at the caches' request limit. A cache process got 0.15 to 0.19 of its core, because the tunnel has a higher priority, and a get spent over 200 ms in it on average.
 After a ramp, 1.2 million arrivals/s had fewer errors than 820,000 had 30 s after a cold start. So **an overload still outlasts its cause here,** although the [simulation](fleet-simulation.md) recovers.
 Its single core serves packets and the loop in order of arrival, so it lacks that starvation. Giving packets priority in the model is the next step.
+
+## The floor under the store limit
+In the rehearsal, caches shed reads at their limit for stores that were mostly idle. So build `e462353` raised the lowest limit with the path's latency, to a cost of 128,000 per second. In a test with
+stores that pause often, it then shed no read instead of 29%. **That was a wrong guess, and [for the second time](fleet-overload.md#tried-against-that-and-dropped).**
+
+The 492 machines ran four more times for 14 s, with the zone still down and the caches restarted before each. The order was without, with, with and without the floor.
+
+| Arrivals/s | With the floor: errors, get p99, mean time in a cache | Without it |
+| --- | --- | --- |
+| 820,000 | 58%, 3,179 ms, 468 ms | 11%, 975 ms, 63 ms |
+| 410,000 | 6.1%, 1,688 ms, 108 ms | 1.9%, 680 ms, 38 ms |
+
+Those refusals keep a starved cache from admitting more than it can finish. The floor is removed. **All runs in the sections above had it,** and none was repeated. Its effect on the 4-core machines is unknown.
