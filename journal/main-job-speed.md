@@ -249,3 +249,27 @@ On guests that lost 2 to 4% of their CPU time to the host, the p99 followed that
 
 **Wrong guess: that a witness's cost is TCP and TLS.** The three get 7,000 checks of about 95 keys per second, and take 100 µs for each, over either protocol. The table lookups are a sixth of that.
 The rest has no peak in a profile. It is probably code and socket state that the CPU's caches have lost since the last wake-up; the guests have no counters to prove it.
+
+### The roofline after the fourth round
+
+`perf` samples of `ded42b3` at 448,000 operations/s with 20 million keys, during a merge. That run had a get p99 of 6.7 ms.
+
+| Part | Cores | µs per op |
+| --- | --- | --- |
+| Caches: client datagrams, with their encryption and loopback delivery | 2.4 | 5.4 |
+| Caches: TCP and TLS, for peers and LIST pages | 0.9 | 2.1 |
+| Caches: decoding, logic and waiting | 1.8 | 4.0 |
+| Stores: TCP, TLS and the rest of the loop | 1.3 | 2.9 |
+| Stores: lookups | 0.6 | 1.4 |
+| Stores: scans | 0.8 | 1.8 |
+| Stores: applying and the log | 0.7 | 1.5 |
+| Stores: merging, flushing and the runtime | 0.8 | 1.8 |
+| Witnesses, from their process clocks | 0.8 | 1.8 |
+| All | 10.1 | 22.6 |
+
+The get p99 passes 5 ms at about 9 cores on a quiet host. So 600,000 operations/s need 15 µs each, and a third of the work must go. Sockets and encryption are about half of it,
+and the rest is spread over many functions. The next steps:
+
+1. Let flushes and merges give way at once without risking starvation, which took 0.6 to 0.9 ms off the p99 ([scheduling.md](scheduling.md#priorities-within-a-store)).
+2. Send a cache's datagrams from a thread of their own. Four loops could then do the work of six, with a third fewer messages to stores and witnesses. The estimate is 5%.
+3. Pass the kernel's network stack by on the client edge, for example with `AF_XDP`. It is the largest part, but that needs privileges that a default node lacks.
