@@ -182,3 +182,20 @@ The first two runs with imported data stopped at errors of the check itself. No 
 
 - A range "acknowledged a write without a majority". It started between two buckets, and its probe had gone to the first range instead.
 - A store kept its ID after a rollback of 1.5 s. Its cell had only imported keys, which nobody writes, so the saved disk was probably still current. Each rollback now writes to the store's ranges first, and the same seed passes.
+
+The runs shared their cores with other builds and tests. The one with the race detector had `-load 1 -preload 20000`, and reported no race. The others had `-load 3 -preload 150000`, and 260 to 560 ranges.
+
+| Commit | Seed | Time | Operations | Faults | Splits | Merges | Moves | Imports | Restored backups | Findings |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `fa64a09` | 15438986022960538349 | 15 min | 1,434,507 | 109 | 1,547 | 1,220 | 9,489 | 70 | 13 | 0 |
+| `8a5c8cf`, race detector | 13283967897680431360 | 7 min | 286,192 | 44 | 358 | 249 | 1,097 | 32 | 7 | 0 |
+| `bf93809` | 10440733521435887419 | 30 min | 2,083,500 | 197 | 2,866 | 2,482 | 20,448 | 99 | 18 | 0 |
+| `c6f7888` | 7318945037685859240 | 14 min | 1,140,844 | 106 | 1,512 | 1,204 | 8,436 | 64 | 11 | 0 |
+
+Only the last run has the cancellation of revocations. None has `a898c36`, which removes the floor under the caches' store limit.
+
+In the 30 minutes, three backups exited when their cache was killed, and succeeded when repeated. Connect reports a reset connection as `canceled`, which the commands did not retry. Since `2db2b42` they do.
+
+These runs do not cover salvage, S3, `min_age`, or a write that keeps its `location`.
+
+One changed test is less strict than before. With hedging, `TestKeysLeaveSlowCacheAndReturn` moves 14 to 16% of the attempts, and its limit rose from 14 to 20%. It gained limits on the number of attempts and on their delay.
