@@ -133,7 +133,8 @@ func TestSkipPreloadNeedsTheSameDataset(t *testing.T) {
 	require.ErrorContains(t, err, "does not hold the complete preload")
 }
 
-// runGenerators preloads and runs with three generators, and merges their result files.
+// runGenerators preloads and runs with three generators, and merges their result files. They must be
+// ready by StartAt, so its callers do not run in parallel with the other benchmarks of this package.
 func runGenerators(t *testing.T, defect defect) *report.Result {
 	const generatorCount = 3
 	common, directory := newOptions(t, newMemoryTarget(defect)), t.TempDir()
@@ -165,7 +166,6 @@ func runGenerators(t *testing.T, defect defect) *report.Result {
 }
 
 func TestGeneratorsShareOneRun(t *testing.T) {
-	t.Parallel()
 	result := runGenerators(t, noDefect)
 	require.Empty(t, result.ViolationExamples)
 	require.InDelta(t, 533, result.Classes["media"].Get.OK, 130)
@@ -174,6 +174,5 @@ func TestGeneratorsShareOneRun(t *testing.T) {
 }
 
 func TestGeneratorsDetectStaleReads(t *testing.T) {
-	t.Parallel()
 	require.Contains(t, runGenerators(t, defectStaleGet).ViolationCounts, string(checker.KindStaleValue))
 }
