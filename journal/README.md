@@ -106,3 +106,4 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Comparisons of the first release](first-release-comparisons.md)
 - [Faults on separate machines](faults-on-machines.md)
 - [Runs after the change of storage engine](new-engine-runs.md)
+- [The last runs of the second release](second-release-runs.md)
