@@ -199,3 +199,5 @@ In the 30 minutes, three backups exited when their cache was killed, and succeed
 These runs do not cover salvage, S3, `min_age`, or a write that keeps its `location`.
 
 One changed test is less strict than before. With hedging, `TestKeysLeaveSlowCacheAndReturn` moves 14 to 16% of the attempts, and its limit rose from 14 to 20%. It gained limits on the number of attempts and on their delay.
+
+On `5bbf9cf`, which has the last change to the product, a run of 12 minutes had 1,674,528 operations, 91 faults and no finding.
