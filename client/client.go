@@ -90,7 +90,7 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 		return err
 	}
 	coreConfig.MaxBatchDelay, coreConfig.MaxOutstanding, coreConfig.Logger = config.MaxBatchDelay, config.MaxOutstanding, config.Logger
-	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger}
+	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger, IsClientOnly: true}
 	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
 		return err
 	}

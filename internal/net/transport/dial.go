@@ -51,6 +51,6 @@ func (l *Loop) connect(ctx context.Context, address string, expected event.Ident
 	if tlsConfig != nil {
 		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}
 	}
-	own := preamble{identity: expected, address: l.config.Address}
+	own := preamble{identity: expected, address: l.config.Address, isClientOnly: l.config.IsClientOnly}
 	return handshake{tlsConfig: tlsConfig, own: own, isDialer: true}.perform(ctx, tcp.(*net.TCPConn))
 }

@@ -36,6 +36,8 @@ type handshake struct {
 	tlsConfig *tls.Config // nil for plaintext
 	own       preamble
 	isDialer  bool
+	// servesClients lets an acceptor agree to clientFormatVersion.
+	servesClients bool
 	// loopIndex is the index of an acceptor's loop among those of its listener.
 	loopIndex int
 }
@@ -45,9 +47,9 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 	defer func() { _ = tcp.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = tcp.SetDeadline(time.Now()) })()
 
-	wrap, exchangePreambles := tls.Server, answerPreamble
+	wrap := tls.Server
 	if h.isDialer {
-		wrap, exchangePreambles = tls.Client, offerPreamble
+		wrap = tls.Client
 	}
 	result := &handshakeResult{role: event.RoleAny, remoteIP: tcp.RemoteAddr().(*net.TCPAddr).IP}
 	var stream io.ReadWriter = tcp
@@ -58,12 +60,15 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 		}
 		result.role, stream = certs.GetRole(result.tls.conn.ConnectionState()), result.tls.conn
 	}
-	peer, err := exchangePreambles(stream, h.own)
+	peer, err := h.exchangePreambles(stream)
 	if err != nil {
 		if h.isDialer && h.tlsConfig == nil && !errors.Is(err, errWireFormat) {
 			err = fmt.Errorf("%w (the peer may require TLS)", err)
 		}
 		return nil, err
+	}
+	if peer.isClientOnly && !h.isDialer && result.role != 0 {
+		result.role = event.RoleClient
 	}
 	result.peerAddress, result.binding = peer.address, event.Binding{Expected: peer.identity, Acceptor: h.own.identity}
 	if h.isDialer {
@@ -83,6 +88,13 @@ func (h handshake) perform(ctx context.Context, tcp *net.TCPConn) (*handshakeRes
 		result.tls.stream.isDetached = true
 	}
 	return result, nil
+}
+
+func (h handshake) exchangePreambles(stream io.ReadWriter) (peer preamble, err error) {
+	if h.isDialer {
+		return offerPreamble(stream, h.own)
+	}
+	return answerPreamble(stream, h.own, h.servesClients)
 }
 
 func (h handshake) agreeOnPath(result *handshakeResult) (_ datagramPath, err error) {

@@ -118,7 +118,8 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopI
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
 	own := preamble{identity: loop.GetIdentity(), address: loop.config.Address}
-	result, err := handshake{tlsConfig: l.tlsConfig, own: own, loopIndex: loopIndex}.perform(ctx, tcp)
+	servesClients := l.limits.ServesClients || l.limits.Clients == nil
+	result, err := handshake{tlsConfig: l.tlsConfig, own: own, servesClients: servesClients, loopIndex: loopIndex}.perform(ctx, tcp)
 	if err != nil {
 		// A peer that disconnects without sending anything is only probing the port.
 		if l.ctx.Err() == nil && !errors.Is(err, io.EOF) {

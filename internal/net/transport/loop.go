@@ -51,6 +51,9 @@ type LoopConfig struct {
 	// Address is the native address of this node, which it advertises when it dials.
 	// It is empty for a client.
 	Address string
+	// IsClientOnly restricts the connections that the loop dials to the calls of the client role, which
+	// have a format version of their own.
+	IsClientOnly bool
 	// Intake decides how long a busy loop leaves its inbound connections unread.
 	Intake batching.Stage
 	// PollInterval, if positive, makes a busy loop sleep until its next timer, and for at most

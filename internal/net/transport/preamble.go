@@ -16,10 +16,16 @@ import (
 // The first three fields are the header. Every version starts with it, so any two can name each other.
 const (
 	preambleMagic       = "ZPHR"
-	wireFormatVersion   = 2
 	preambleHeaderBytes = len(preambleMagic) + 2 + 1
 	identityBytes       = 8 + 4
 	maxAddressBytes     = 255
+)
+
+const (
+	// wireFormatVersion covers all messages. Nodes and the operator's commands offer it.
+	wireFormatVersion = 3
+	// clientFormatVersion is the last version that changed the calls of the Go client, which offers it.
+	clientFormatVersion = 2
 )
 
 var errWireFormat = errors.New("nodes and clients of different wire formats cannot connect; restart all of them with one release")
@@ -30,26 +36,45 @@ type preamble struct {
 	identity event.Identity
 	// address is the sender's advertised address. It is empty for a client.
 	address string
+	// isClientOnly restricts the connection to the calls of the client role.
+	isClientOnly bool
+}
+
+func (p preamble) getVersion() uint16 {
+	if p.isClientOnly {
+		return clientFormatVersion
+	}
+	return wireFormatVersion
+}
+
+func newVersionError(actual, expected uint16) error {
+	return fmt.Errorf("the peer uses wire format version %d, expected %d: %w", actual, expected, errWireFormat)
 }
 
 func offerPreamble(stream io.ReadWriter, own preamble) (peer preamble, err error) {
 	if err := writePreamble(stream, own); err != nil {
 		return preamble{}, err
 	}
-	return readPreamble(stream)
+	if peer, err = readPreamble(stream); err == nil && peer.isClientOnly != own.isClientOnly {
+		err = newVersionError(peer.getVersion(), own.getVersion())
+	}
+	return peer, err
 }
 
 // answerPreamble sends own even if it refuses the dialer's preamble, so that both can name the cause.
-func answerPreamble(stream io.ReadWriter, own preamble) (peer preamble, err error) {
+func answerPreamble(stream io.ReadWriter, own preamble, servesClients bool) (peer preamble, err error) {
 	peer, err = readPreamble(stream)
 	if errors.Is(err, io.EOF) {
 		return preamble{}, err
+	}
+	if own.isClientOnly = peer.isClientOnly && servesClients && peer.address == ""; own.isClientOnly != peer.isClientOnly {
+		err = newVersionError(peer.getVersion(), own.getVersion())
 	}
 	return peer, errors.Join(err, writePreamble(stream, own))
 }
 
 func writePreamble(writer io.Writer, own preamble) error {
-	data := binary.BigEndian.AppendUint16([]byte(preambleMagic), wireFormatVersion)
+	data := binary.BigEndian.AppendUint16([]byte(preambleMagic), own.getVersion())
 	data = append(data, byte(len(own.address)))
 	data = binary.BigEndian.AppendUint64(data, own.identity.ClusterID)
 	data = binary.BigEndian.AppendUint32(data, own.identity.NodeID)
@@ -68,8 +93,9 @@ func readPreamble(reader io.Reader) (preamble, error) {
 	if string(magic) != preambleMagic {
 		return preamble{}, fmt.Errorf("the peer does not use the native protocol: received %q, expected %q", magic, preambleMagic)
 	}
-	if version := binary.BigEndian.Uint16(fields); version != wireFormatVersion {
-		return preamble{}, fmt.Errorf("the peer uses wire format version %d, expected %d: %w", version, wireFormatVersion, errWireFormat)
+	version := binary.BigEndian.Uint16(fields)
+	if version != wireFormatVersion && version != clientFormatVersion {
+		return preamble{}, newVersionError(version, wireFormatVersion)
 	}
 	body := make([]byte, identityBytes+int(fields[2]))
 	if _, err := io.ReadFull(reader, body); err != nil {
@@ -77,6 +103,6 @@ func readPreamble(reader io.Reader) (preamble, error) {
 	}
 	return preamble{
 		identity: event.Identity{ClusterID: binary.BigEndian.Uint64(body), NodeID: binary.BigEndian.Uint32(body[8:])},
-		address:  string(body[identityBytes:]),
+		address:  string(body[identityBytes:]), isClientOnly: version == clientFormatVersion,
 	}, nil
 }
