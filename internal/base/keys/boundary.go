@@ -49,6 +49,17 @@ func ValidateBoundary(storageKey []byte) error {
 	return err
 }
 
+// TruncateBoundary returns the longest prefix of position that passes ValidateBoundary, or nil. A listing
+// may start at any bytes, such as the successor of a key of the maximum length.
+func TruncateBoundary(position []byte) []byte {
+	for length := len(position); length > 0; length-- {
+		if ValidateBoundary(position[:length]) == nil {
+			return position[:length]
+		}
+	}
+	return nil
+}
+
 // GetSplitKey returns the storage key that request names.
 func GetSplitKey(request *zephyrv1.SplitRequest) []byte {
 	if len(request.GetStartKey()) > 0 {

@@ -37,3 +37,10 @@ func TestSplitNamesOneBoundary(t *testing.T) {
 	require.ErrorContains(t, keys.ValidateSplit(&zephyrv1.SplitRequest{Bucket: "a", StartKey: keys.Encode("b", "")}), "only one")
 	require.Error(t, keys.ValidateSplit(&zephyrv1.SplitRequest{StartKey: []byte(keys.UserEnd)}))
 }
+
+func TestGarbageListingResumesAtOrAfterAnyBoundary(t *testing.T) {
+	for c := range 256 {
+		boundary := []byte{'b', 0, byte(c), 'l'}
+		require.GreaterOrEqual(t, string(keys.DecodeGarbageKey(keys.GetGarbageBound(boundary))), string(boundary))
+	}
+}

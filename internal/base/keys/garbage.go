@@ -45,12 +45,15 @@ func AppendGarbageKey(buffer, objectKey []byte, version uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(appendGarbageBound(buffer, objectKey), garbageTerminator), version)
 }
 
-// DecodeGarbageKey returns the storage key of a record's object. It also inverts GetGarbageBound.
+// DecodeGarbageKey returns the storage key of a record's object. It also inverts GetGarbageBound, except
+// that 0xfe, which no key contains, becomes 0xff. So a listing never resumes below a range's boundary.
 func DecodeGarbageKey(garbageKey []byte) (objectKey []byte) {
 	shifted, _, _ := bytes.Cut(garbageKey[len(GarbageStart):], []byte{garbageTerminator})
 	objectKey = make([]byte, len(shifted), len(shifted)+1)
 	for index, c := range shifted {
-		objectKey[index] = c - 1
+		if objectKey[index] = c; c != 0xff {
+			objectKey[index]--
+		}
 	}
 	return objectKey
 }

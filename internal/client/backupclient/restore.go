@@ -181,11 +181,11 @@ func (r *restorer) loadParts(ctx context.Context) error {
 	})
 }
 
-// divideParts returns streams of at least streamBytes, except for the last.
+// divideParts returns streams of at least streamBytes, except for the last. Each starts where a range can.
 func divideParts(parts []*zephyrv1.BackupPart, streamBytes uint64) (streams [][]*zephyrv1.BackupPart) {
 	first, byteCount := 0, uint64(0)
 	for index, part := range parts {
-		if _, version := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && version == 0 {
+		if key, version := backup.DecodeBound(part.StartBound); byteCount >= streamBytes && version == 0 && keys.ValidateBoundary(key) == nil {
 			streams, first, byteCount = append(streams, parts[first:index]), index, 0
 		}
 		byteCount += countBytes(part, 0)

@@ -1,11 +1,15 @@
 package backupclient
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 func TestOnlyAnInterruptedRestoreMayHaveKeys(t *testing.T) {
@@ -22,4 +26,16 @@ func TestOnlyAnInterruptedRestoreMayHaveKeys(t *testing.T) {
 	require.ErrorContains(t, checkVersions(marker+1, marker+1), "it has bucket/key", "complete")
 	require.Error(t, checkVersions(marker+2, marker), "in use")
 	require.Error(t, checkVersions(7), "never restored")
+}
+
+func TestStreamsStartOnlyAtValidBoundaries(t *testing.T) {
+	manifest, err := backup.FindManifest(t.Context(), repository.Directory("../../backup/testdata/v1cluster"), 0)
+	require.NoError(t, err)
+	streams := divideParts(manifest.Parts, 1)
+	require.Equal(t, manifest.Parts, slices.Concat(streams...))
+	require.Greater(t, len(streams), 1)
+	for _, parts := range streams {
+		key, _ := backup.DecodeBound(parts[0].StartBound)
+		require.NoError(t, keys.ValidateBoundary(key))
+	}
 }

@@ -45,6 +45,15 @@ func chooseSplitKeys(d *wire.Descriptor, units []loadUnit) [][]byte {
 	for _, segment := range [][]loadUnit{units[:start], units[start:end], units[end:]} {
 		splitKeys = append(splitKeys, splitAroundHotUnits(d, segment)...)
 	}
+	return convertToBoundaries(d, splitKeys)
+}
+
+// convertToBoundaries returns ascending, valid boundaries inside d for splitKeys, which may derive from
+// the start of any scan.
+func convertToBoundaries(d *wire.Descriptor, splitKeys [][]byte) [][]byte {
+	for index, key := range splitKeys {
+		splitKeys[index] = keys.TruncateBoundary(key)
+	}
 	splitKeys = slices.DeleteFunc(splitKeys, func(key []byte) bool {
 		return !routing.ContainsKey(d, key) || bytes.Equal(key, d.StartKey)
 	})
@@ -53,11 +62,11 @@ func chooseSplitKeys(d *wire.Descriptor, units []loadUnit) [][]byte {
 }
 
 // chooseHalvingKey returns the key, if any, that best halves units, whose loads sum to at most 1.
-func chooseHalvingKey(units []loadUnit) [][]byte {
+func chooseHalvingKey(d *wire.Descriptor, units []loadUnit) [][]byte {
 	if slices.ContainsFunc(units, func(unit loadUnit) bool { return unit.load > maxHalvingUnitLoad }) {
 		return nil
 	}
-	return splitEvenly(units)
+	return convertToBoundaries(d, splitEvenly(units))
 }
 
 // getLoadShares returns the fraction of the load in each part that splitKeys delimit, or nil if

@@ -113,7 +113,7 @@ func (t *Tracker) Evaluate(elapsed time.Duration, d *wire.Descriptor, total *wir
 		var isFinished bool
 		if t.remainingHalvingDuration > 0 {
 			units, isFinished = t.sampleForHalving(elapsed, d, readLoad, writeLoad)
-			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(units), isFinished
+			decision.SplitKeys, decision.EndsHalving = chooseHalvingKey(d, units), isFinished
 		} else if units, isFinished = t.sampleLoad(elapsed, d, readLoad, writeLoad); sumLoad(units) > partLoad {
 			decision.SplitKeys = chooseSplitKeys(d, units)
 		}
