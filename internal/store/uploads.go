@@ -35,6 +35,8 @@ func (h stagingHost) RequestGenerationEnd(d *wire.Descriptor, generation uint64)
 
 func (h stagingHost) IsDiskFull() bool { return h.disk.isFull }
 
+func (h stagingHost) IsReplaying() bool { return h.replicas.isReplaying() }
+
 // awaitSnapshot replaces the state of a replica that lacks the files of its next entry.
 func (s *Store) awaitSnapshot(r *localReplica) {
 	if s.workers.IsHalted() || r.IsStopped() {

@@ -16,6 +16,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/staging"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -251,6 +252,27 @@ func TestImportSurvivesAPowerLossOfAllStoresAtEachSync(t *testing.T) {
 			require.False(t, offers.hasMatched(), "a store has lost its staged files")
 		})
 	}
+}
+
+func TestStagedFilesOutlastTheReplayOfTheirSplit(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(firstImportedKey)
+	latest := s.putValue(leftKey)
+	i, request := s.startHeldImport(asFiles)
+	responses := s.holdRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgAppendResponse) })
+	request.deliverHeld()
+	s.RunFor(100 * time.Millisecond) // Every store logs the entry, and none applies it.
+	s.cyclePowerOfStores()
+	responses.stop()
+	for _, delay := range []simloop.Interval{{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond}, simloop.DefaultWorkDelay} {
+		for _, store := range s.GetNodes(1, simulation.RoleStore) {
+			store.Process.SetWorkDelay(delay)
+		}
+		s.RunFor(time.Second)
+	}
+	s.waitForImport(i)
+	s.requireImported(importedKeys...)
+	require.Equal(t, latest, s.getValue(leftKey))
 }
 
 // The only other store with the files fails, and the one without them has the longer log and so leads.

@@ -36,6 +36,8 @@ type Host interface {
 	// RequestGenerationEnd asks the leader of a range, without a guarantee, to end a generation.
 	RequestGenerationEnd(d *wire.Descriptor, generation uint64)
 	IsDiskFull() bool
+	// IsReplaying reports whether a split from before the boot may yet create a replica.
+	IsReplaying() bool
 }
 
 // Receiver has the uploads of one store. It belongs to the store's loop.
@@ -174,6 +176,7 @@ func (r *Receiver) Tick(elapsed time.Duration) {
 		u.idleTime += elapsed
 		switch d := r.host.FindDescriptor(u.RangeID); {
 		case u.isWriting:
+		case d == nil && r.host.IsReplaying():
 		case d == nil || d.Generation > u.Generation:
 			r.deleteUpload(u, nil)
 		case u.idleTime < IdleTimeout:
