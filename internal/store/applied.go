@@ -1,8 +1,6 @@
 package store
 
 import (
-	"fmt"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -64,24 +62,35 @@ func (s *Store) adoptChange(r *localReplica, outcome apply.Outcome, absorbed *lo
 	}
 }
 
-// handleApplyDamage lets the entries of r wait for its repair, if the damage may be in its range.
-func (s *Store) handleApplyDamage(r *localReplica, damage *storage.SpanError) {
-	switch {
-	case r.IsStopped():
-	case !damage.Span.Overlaps(apply.GetSpan(r.GetDescriptor())):
-		s.applier.schedule(r)
-	case s.repairer.stopped != nil:
-		s.repairer.runAfterAttempt(func() { s.applier.schedule(r) })
-	case s.repairer.needsRebuild() || !s.repairer.tryRepair(r):
-		s.retire(fmt.Sprintf("the data is damaged: apply committed entries: %v", damage))
+// handleApplyDamage lets a snapshot replace the state of r, if the damage may be in its range. The
+// replica keeps its log and its vote, and the store its other replicas.
+func (s *Store) handleApplyDamage(task *applyTask, damage *storage.SpanError) {
+	if task.absorbed != nil {
+		s.restartReplica(task.absorbed)
 	}
+	switch r := task.replica; {
+	case r.IsStopped():
+	case apply.GetOwnerSpan(damage.Span).Overlaps(apply.GetSpan(r.GetDescriptor())):
+		s.abandonLogApplication(r)
+	default:
+		s.applier.schedule(r)
+	}
+}
+
+// abandonLogApplication requires that no worker has the state of r.
+func (s *Store) abandonLogApplication(r *localReplica) {
+	r.apply.phase = applyEnded
+	s.awaitSnapshot(r)
 }
 
 func (s *Store) tickApplier() {
 	if s.applier.isDeadlocked() {
-		s.retire(fmt.Sprintf("the disk is an old one: range %d merges a frozen replica that the store has confirmed and now lacks",
-			s.applier.blocked[0].GetRangeID()))
-		return
+		for _, r := range s.applier.blocked {
+			if !r.NeedsSnapshot() && s.replicas.lacksAbsorbedReplica(r) {
+				s.logger.Warn("a merge lacks its frozen replica, so a snapshot replaces the range", "range", r.GetRangeID())
+				s.abandonLogApplication(r)
+			}
+		}
 	}
 	s.applier.tick()
 }

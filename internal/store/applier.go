@@ -55,8 +55,8 @@ type applyQueue struct {
 // applyHandlers receive the results of the applier's jobs.
 type applyHandlers struct {
 	onApplied func(task *applyTask, entries []jobEntry)
-	// onDamage receives each replica of a job that has had no effect. Its entries wait for a call of schedule.
-	onDamage func(r *localReplica, damage *storage.SpanError)
+	// onDamage receives each task of a job that has had no effect. Its entries wait for a call of schedule.
+	onDamage func(task *applyTask, damage *storage.SpanError)
 	// onUploadMissing receives a replica that lacks the files of its next entry.
 	onUploadMissing func(r *localReplica)
 }
@@ -231,7 +231,7 @@ func (a *applier) finishJob(job *applyJob) {
 		task.replica.apply.phase = applyIdle
 		if job.damage != nil {
 			task.replica.apply.byteCount += task.byteCount
-			a.handlers.onDamage(task.replica, job.damage)
+			a.handlers.onDamage(task, job.damage)
 			continue
 		}
 		a.handlers.onApplied(task, entries)
@@ -285,7 +285,8 @@ func (a *applier) tick() {
 }
 
 // isDeadlocked reports whether a merge waits for a right replica that nothing is about to advance.
-// Every store had applied the freeze before the merge was proposed, so this one has forgotten it.
+// Every store had applied the freeze before the merge was proposed, so this one has forgotten it, or
+// cannot replay it because of damage.
 func (a *applier) isDeadlocked() bool {
 	return len(a.blocked) > 0 && a.jobCount+a.installCount == 0 && len(a.queue) == 0 && len(a.delayed) == 0 &&
 		!slices.ContainsFunc(a.blocked, func(r *localReplica) bool { return r.apply.commitWrite > a.log.syncedNumber }) &&

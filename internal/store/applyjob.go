@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -151,11 +150,10 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 	return nil
 }
 
-// recordDamage returns err, the result of run, unless it goes to j.damage. A merge cannot be
-// repeated, because it has stopped the right replica.
+// recordDamage returns err, the result of run, unless it goes to j.damage.
 func (j *applyJob) recordDamage(err error) error {
 	damage, isDamage := errors.AsType[*storage.SpanError](err)
-	if !isDamage || hasLocalRecords(damage.Span) || slices.ContainsFunc(j.tasks, func(task applyTask) bool { return task.absorbed != nil }) {
+	if !isDamage || hasLocalRecords(damage.Span) {
 		return err
 	}
 	j.damage = damage

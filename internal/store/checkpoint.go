@@ -40,7 +40,7 @@ func (c *checkpointer) tick() {
 		return
 	}
 	c.dirtyTicks++
-	if !c.isDue() || c.replicas.isReplaying() {
+	if !c.isDue() || c.replicas.mayClaimRecoveredLog() {
 		return
 	}
 	c.replicas.dropDeadLogs()

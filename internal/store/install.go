@@ -88,7 +88,7 @@ func (s *Store) checkInstall(offered *wire.RangeState) (err error) {
 			return fmt.Errorf("the snapshot overlaps the replica of range %d", r.GetRangeID())
 		case absorber != nil && !isSameReplica && !slices.Contains(replaced, absorber):
 			return fmt.Errorf("range %d has yet to absorb range %d", absorber.GetRangeID(), r.GetRangeID())
-		case !r.IsIdle():
+		case !r.IsIdle() || !isSameReplica && s.replicas.isReplaying():
 			err = errReplicaBusy
 		}
 	}

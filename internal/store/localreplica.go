@@ -16,7 +16,7 @@ type localReplica struct {
 	leader *leadership
 	// lastWrite numbers the log batch that holds the newest entry, term or vote of this replica.
 	lastWrite uint64
-	// replayIndex is the commit index that the replica started with.
+	// replayIndex is the commit index of the log that was recovered at boot.
 	replayIndex  uint64
 	apply        applyQueue
 	waitingReads []*read
@@ -44,13 +44,16 @@ func (r *localReplica) hasWaitingRequests() bool {
 // addReplica starts a replica from its applied state. It continues previous, or else the log
 // that was recovered for it at boot. Unless fence admits it, it starts by collecting evidence.
 func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, fence recovery.Fence) *localReplica {
-	if previous == nil {
+	isFirstStart := previous == nil
+	if isFirstStart {
 		previous = s.replicas.claimRecoveredLog(raftlog.GetGroupID(state.Range, s.self.Id))
 	}
 	r := &localReplica{executor: s.executor}
 	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
-	r.replayIndex, r.apply.queuedIndex = r.GetLog().Commit, r.GetApplied().Index()
-	s.replicas.add(r)
+	r.apply.queuedIndex = r.GetApplied().Index()
+	if s.replicas.add(r); isFirstStart {
+		s.replicas.trackReplay(r, r.GetLog().Commit)
+	}
 	s.retainMembers(state.Range)
 	if r.execute(actions); !r.IsStopped() {
 		s.recovery.Start(r.GetRangeID(), recoveringReplica{r})
@@ -65,6 +68,7 @@ func (s *Store) continueReplica(stopped *localReplica, state *wire.RangeState) *
 	previous := &raftlog.Recovered{HardState: log.HardState, Base: log.GetBase(), Entries: log.GetEntriesAfter(log.GetBase().Index())}
 	r := s.addReplica(state, previous, stopped.GetFence())
 	r.lastWrite = max(r.lastWrite, stopped.lastWrite) // The log may not be synced yet.
+	s.replicas.trackReplay(r, stopped.replayIndex)
 	return r
 }
 

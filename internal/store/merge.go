@@ -37,7 +37,18 @@ func (s *replicaSet) findAbsorbed(left *localReplica, change *wire.Change) (abso
 	return right, true
 }
 
-// findAbsorber returns the replica that may yet need the keys of right for a merge, or nil.
+// lacksAbsorbedReplica reports whether the next entry of left is a merge whose right replica is not ready.
+func (s *replicaSet) lacksAbsorbedReplica(left *localReplica) bool {
+	entries := left.GetLog().GetEntriesAfter(left.GetApplied().Index())
+	if left.IsStopped() || len(entries) == 0 {
+		return false
+	}
+	_, isReady := s.findAbsorbed(left, replica.MustDecodeCommand(entries[0]).GetChange())
+	return !isReady
+}
+
+// findAbsorber returns the replica that may yet need the keys of right for a merge, or nil. While the
+// store is replaying, nil proves nothing: that replica may be the child of a split that is not replayed.
 func (s *replicaSet) findAbsorber(right *localReplica) *localReplica {
 	intent := right.GetDescriptor().FrozenFor
 	if left := s.get(intent.GetLeftRangeId()); left != nil && left.GetDescriptor().Generation <= intent.LeftGeneration {

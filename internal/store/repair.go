@@ -37,8 +37,6 @@ type repairer struct {
 
 	// stopped is the replica under repair, or nil.
 	stopped *localReplica
-	// waiters run when the current attempt ends.
-	waiters []func()
 	// waitTicks counts down to the end of the current attempt, or else to the next.
 	waitTicks    int
 	failureCount int
@@ -59,7 +57,7 @@ func (p *repairer) tick() {
 	p.waitTicks = max(0, p.waitTicks-1)
 	if p.stopped != nil {
 		p.watchAttempt()
-	} else if p.waitTicks == 0 {
+	} else if p.waitTicks == 0 && !p.replicas.isReplaying() {
 		p.startAttempt()
 	}
 }
@@ -138,13 +136,4 @@ func (p *repairer) watchAttempt() {
 	}
 }
 
-// runAfterAttempt requires that an attempt is running.
-func (p *repairer) runAfterAttempt(callback func()) { p.waiters = append(p.waiters, callback) }
-
-func (p *repairer) endAttempt(waitTicks int) {
-	waiters := p.waiters
-	p.stopped, p.waitTicks, p.waiters = nil, waitTicks, nil
-	for _, callback := range waiters {
-		callback()
-	}
-}
+func (p *repairer) endAttempt(waitTicks int) { p.stopped, p.waitTicks = nil, waitTicks }

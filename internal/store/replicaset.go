@@ -28,6 +28,8 @@ type replicaSet struct {
 	// recoveredLogs holds the logs that were found at boot and have no replica yet. Replaying a
 	// split that was not flushed creates such a replica.
 	recoveredLogs map[raftlog.GroupID]*raftlog.Recovered
+	// replaying holds the replicas that may not have reached their replayIndex.
+	replaying []*localReplica
 	// reserved has the spans that a worker is replacing or deleting. No snapshot may install into them.
 	reserved []*wire.Descriptor
 	// changed is signaled when a replica is added, removed or stopped, has applied entries or computed a
@@ -140,36 +142,6 @@ func (s *replicaSet) findOverlapping(d *wire.Descriptor) (found []*localReplica)
 		return true
 	})
 	return found
-}
-
-func (s *replicaSet) claimRecoveredLog(id raftlog.GroupID) *raftlog.Recovered {
-	recovered := s.recoveredLogs[id]
-	delete(s.recoveredLogs, id)
-	return recovered
-}
-
-// mayReplay reports whether the replay of a split may yet create a replica of the range with a log.
-func (s *replicaSet) mayReplay(rangeID uint64) bool {
-	for id := range s.recoveredLogs {
-		if id.RangeID == rangeID && id.ReplicaID > s.tombstones[rangeID] {
-			return s.isReplaying()
-		}
-	}
-	return false
-}
-
-// isReplaying reports whether a recovered log may still be claimed. Once every replica has
-// applied what it had committed before the boot, the remaining logs are those of dead replicas.
-func (s *replicaSet) isReplaying() bool {
-	return len(s.recoveredLogs) > 0 &&
-		slices.ContainsFunc(s.list(), func(r *localReplica) bool { return !r.IsStopped() && r.GetApplied().Index() < r.replayIndex })
-}
-
-// dropDeadLogs releases the recovered logs once no replica can claim them.
-func (s *replicaSet) dropDeadLogs() {
-	if !s.isReplaying() {
-		s.recoveredLogs = nil
-	}
 }
 
 // redirect refuses the call with what the store knows about rangeID and the ranges of storageKeys.

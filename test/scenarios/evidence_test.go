@@ -305,13 +305,14 @@ func TestLateAcknowledgementFromBeforeABootIsIgnored(t *testing.T) {
 	require.False(t, isAcknowledged, "only the leader has the write")
 }
 
-func TestStoreThatForgotAConfirmedFreezeIsRebuilt(t *testing.T) {
+func TestStoreThatForgotAConfirmedFreezeTakesASnapshot(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, restored, _ := s.getReplicas(leftKey)
 	s.splitRange(splitKey)
-	latest := s.putValue(leftKey)
+	s.putValue(leftKey)
 	s.dropDurablePositions()
 	image, d := restored.SaveDisk(), s.getRoute(leftKey).Range
+	latest := s.putValue(rightKey)
 	s.holdRaftMessages(func(m raftMessage) bool { // The leader keeps the merge in its log.
 		return m.RangeId == d.RangeId && m.isTo(restored) && m.hasType(raft.MsgAppend) && s.getRoute(rightKey).Range.FrozenFor != nil
 	})
@@ -322,7 +323,11 @@ func TestStoreThatForgotAConfirmedFreezeIsRebuilt(t *testing.T) {
 	}
 	restored.RestoreDisk(image)
 	s.StartAll()
-	s.requireRebuilt(restored, d, latest)
+	merged := s.getRoute(leftKey).Range
+	s.pollUntil("the store has the merged range", func() bool {
+		return s.inspectReplica(restored, d.RangeId).GetRange().GetGeneration() >= merged.Generation
+	})
+	s.requireValue(s.startRead(restored, merged, rightKey, 0), latest)
 }
 
 func TestCrashOfEveryNodeWithOneWipedDiskRecovers(t *testing.T) {

@@ -46,6 +46,8 @@ var recoveryMutants = []mutant{
 	{"diverged-replica-goes-on", scenariosPackage, replace("store/replica/message.go", "case r.log.isCommitContradicted(message):", "case false:")},
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},
 
+	{"replica-is-destroyed-during-replay", scenariosPackage, replace("store/removal.go", " && !s.replicas.isReplaying()", "")},
+
 	{"no-voter-is-absent", scenariosPackage, replace("store/replica/leader.go", "\tl.updateAbsences()\n", "")},
 	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},
 	{"absent-voter-votes", scenariosPackage, replace("store/raft/election.go", "if n.host.IsIgnored(voter.ID) {", "if false {")},

@@ -1,0 +1,108 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// waitForCheckpoint lets every store flush its state. The next checkpoint is 2 minutes away.
+func (s *scenario) waitForCheckpoint() { s.RunFor(2*time.Minute + settleDelay) }
+
+// mergeIntoUnflushedChild lets the child of an unflushed split absorb a range whose state is flushed.
+// The replay of that range ends long before that of the split.
+func (s *scenario) mergeIntoUnflushedChild() (absorbed *wire.Descriptor, latest simulation.Value) {
+	s.splitRange(splitKey)
+	latest = s.putValue(rightKey)
+	s.waitForCheckpoint()
+	for range 40 { // Each admin entry is a job of its own.
+		s.requireSuccess(s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Verify{Verify: &wire.Verify{}}}))
+	}
+	s.splitRange(leftKey)
+	absorbed = s.freezeRightRange()
+	s.commitMerge(absorbed)
+	s.RunFor(settleDelay)
+	return absorbed, latest
+}
+
+func TestReplayKeepsFrozenReplicaThatTheControllerRemoves(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	absorbed, latest := s.mergeIntoUnflushedChild()
+	stores, merged := s.GetNodes(1, simulation.RoleStore), s.getRoute(leftKey).Range
+	members := getMembers(stores)
+	removal := &wire.StoreRequest{RangeId: absorbed.RangeId, Operation: &wire.StoreRequest_RemoveReplica{RemoveReplica: &wire.RemoveReplica{Evidence: merged}}}
+	for _, store := range stores {
+		store.Kill()
+	}
+	for _, store := range stores {
+		store.Start()
+		store.Process.SetWorkDelay(simloop.Interval{Min: 10 * time.Millisecond, Max: 11 * time.Millisecond})
+		s.requireSuccess(s.startStoreRequest(store, removal, time.Second))
+		require.Nil(t, s.inspectReplica(store, merged.RangeId))
+	}
+	require.Equal(t, latest, s.getValue(rightKey))
+	require.Equal(t, members, getMembers(stores))
+}
+
+func TestReplayKeepsFrozenReplicaThatASnapshotOverlaps(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, latest := s.mergeIntoUnflushedChild()
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	_, restarted, _ := s.getReplicas(rightKey)
+	id, absorberID, offers := restarted.GetID(), s.getRangeID(leftKey), s.observeSnapshotOffers(restarted)
+	restarted.Kill()
+	restarted.Start()
+	restarted.Process.SetWorkDelay(simloop.Interval{Min: 50 * time.Millisecond, Max: 51 * time.Millisecond})
+	s.waitUntil("the leader offers a snapshot of the newest range", offers.hasMatched)
+	require.Nil(t, s.inspectReplica(restarted, absorberID))
+
+	s.RunFor(10 * time.Second)
+	require.Equal(t, id, restarted.GetID())
+	s.requireValue(s.startRead(restarted, s.getRoute(rightKey).Range, rightKey, 0), latest)
+}
+
+// The replay of a conditional write reads a damaged table, before the replica is admitted.
+func TestDamageDuringReplayCostsOnlyItsReplica(t *testing.T) {
+	for name, splitsAfterWrite := range map[string]bool{"only writes": false, "split behind the write": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			s.splitRange(splitKey)
+			stores, damagedKeys := s.GetNodes(1, simulation.RoleStore), []string{leftKey, rightKey}
+			for _, key := range damagedKeys { // Each key gets a table file of its own.
+				s.putValue(key)
+				s.waitForCheckpoint()
+			}
+			members, latest := getMembers(stores), map[string]simulation.Value{}
+			for _, key := range damagedKeys {
+				s.applyWrites(key, []*wire.Write{{Key: encodeKey(key), IfAbsent: true}})
+				if latest[key] = s.putValue(key); splitsAfterWrite {
+					s.splitRange(key + "2")
+				}
+			}
+			s.RunFor(settleDelay)
+			for _, store := range stores {
+				store.CutPower()
+			}
+			for index, key := range damagedKeys {
+				s.damageKey(stores[index], encodeKey(key), simulation.FlipBit(0.001))
+			}
+			offers := s.observeSnapshotOffers(stores[0])
+			stores[0].Start()
+			stores[1].Start()
+			s.RunFor(time.Second)
+			s.StartAll()
+			s.RunFor(10 * time.Second)
+			require.Equal(t, members, getMembers(stores))
+			require.True(t, offers.hasMatched())
+			for index, key := range damagedKeys {
+				s.requireValue(s.startRead(stores[index], s.getRoute(key).Range, key, 0), latest[key])
+			}
+		})
+	}
+}
