@@ -64,8 +64,8 @@ func TestRemoveFreesKeysAndNeverLowersTombstone(t *testing.T) {
 func TestRecoveredLogsAreKeptUntilReplayEnds(t *testing.T) {
 	child, dead, recovered := raftlog.GroupID{RangeID: 1}, raftlog.GroupID{RangeID: 2}, &raftlog.Recovered{}
 	set, replicas := newTestSet(map[raftlog.GroupID]*raftlog.Recovered{child: recovered, dead: {}})
-	replicas[0].replayIndex = 9
-	replicas[1].replayIndex = 9
+	set.trackReplay(replicas[0], 9)
+	set.trackReplay(replicas[1], 9)
 	replicas[1].Stop()
 	require.True(t, set.isReplaying())
 	set.dropDeadLogs()
