@@ -79,7 +79,7 @@ func BenchmarkGet(b *testing.B) {
 	const requestsPerIteration, rangeCount, entryCount = 32, 256, 2 << 20
 	for name, keyCount := range map[string]uint64{"hit": entryCount / 2, "miss": 1 << 40} {
 		b.Run(name, func(b *testing.B) {
-			entries, err := entrytable.New(1<<30, entryCount)
+			entries, err := entrytable.New(1<<30, entryCount, rand.NewPCG(1, 1))
 			require.NoError(b, err)
 			defer entries.Close()
 			loop := &instantLoop{}

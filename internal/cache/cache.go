@@ -67,7 +67,7 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 	c := &Cache{}
 	if config.MaxEntries >= 0 {
 		var err error
-		if c.entries, err = entrytable.New(config.MemoryBytes, config.MaxEntries); err != nil {
+		if c.entries, err = entrytable.New(config.MemoryBytes, config.MaxEntries, loops[0].Rand()); err != nil {
 			return nil, err
 		}
 	}

@@ -31,7 +31,10 @@ func newEntryBatcher(loop event.Loop, table *entrytable.Table) *entryBatcher {
 
 // enqueueGet starts the first attempt of g within this iteration.
 func (b *entryBatcher) enqueueGet(g *get) {
-	b.gets, b.keyHashes = append(b.gets, g.getHandle()), append(b.keyHashes, g.keyHash)
+	if b.table != nil {
+		g.entryHash = b.table.HashKey(g.key)
+	}
+	b.gets, b.keyHashes = append(b.gets, g.getHandle()), append(b.keyHashes, g.entryHash)
 	if len(b.gets) == entrytable.MaxBatchLength {
 		b.flush()
 	} else {
@@ -53,24 +56,24 @@ func (b *entryBatcher) flush() {
 }
 
 // lookUp is [entrytable.Table.Lookup] after the pending updates.
-func (b *entryBatcher) lookUp(keyHash uint64, key, buffer []byte, tryReserve func(int) bool) (entry entrytable.Entry, isFound bool) {
+func (b *entryBatcher) lookUp(entryHash uint64, key, buffer []byte, tryReserve func(int) bool) (entry entrytable.Entry, isFound bool) {
 	if b.table == nil {
 		return entrytable.Entry{Value: buffer}, false
 	}
 	b.updater.Flush()
-	return b.table.Lookup(keyHash, key, buffer, tryReserve)
+	return b.table.Lookup(entryHash, key, buffer, tryReserve)
 }
 
-func (b *entryBatcher) store(keyHash uint64, key []byte, entry entrytable.Entry) {
+func (b *entryBatcher) store(key []byte, entry entrytable.Entry) {
 	if b.table != nil {
-		b.updater.Store(keyHash, key, entry)
+		b.updater.Store(b.table.HashKey(key), key, entry)
 		b.flusher.Schedule()
 	}
 }
 
-func (b *entryBatcher) advance(keyHash uint64, key []byte, tag routing.Tag, barrier, position routing.Position) {
+func (b *entryBatcher) advance(entryHash uint64, key []byte, tag routing.Tag, barrier, position routing.Position) {
 	if b.table != nil {
-		b.updater.Advance(keyHash, key, tag, barrier, position)
+		b.updater.Advance(entryHash, key, tag, barrier, position)
 		b.flusher.Schedule()
 	}
 }

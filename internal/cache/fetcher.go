@@ -220,7 +220,7 @@ func (f *fetcher) deliverOutcome(pending *fetch, result candidate, failure *wire
 		f.fills.Set(pending.keyHash, nil)
 	}
 	if failure == nil && pending.scan == nil && len(pending.target.witnesses) > 0 {
-		f.worker.entries.store(pending.keyHash, pending.key,
+		f.worker.entries.store(pending.key,
 			entrytable.Entry{Tag: pending.target.tag, Position: result.position, Value: result.value})
 	}
 	for _, waiter := range pending.waiters {

@@ -13,6 +13,8 @@ const getCost = 1
 // get reads one key, from the entry table if its entry is fresh.
 type get struct {
 	read
+	// entryHash is the hash of the key in the entry table.
+	entryHash   uint64
 	accountName []byte
 
 	// advanceTo is the target's knownPosition from before the check was sent. If the candidate
@@ -78,7 +80,7 @@ func (g *get) startAttempt() {
 
 // loadEntry makes the key's entry the candidate, if it has the target's tag.
 func (g *get) loadEntry(tryReserve func(valueBytes int) bool) (entrytable.Entry, lookupOutcome) {
-	entry, isFound := g.worker.entries.lookUp(g.keyHash, g.key, g.valueBuffer[:0], tryReserve)
+	entry, isFound := g.worker.entries.lookUp(g.entryHash, g.key, g.valueBuffer[:0], tryReserve)
 	// The old candidate may have used valueBuffer.
 	g.valueBuffer, g.candidate = entry.Value, candidate{}
 	switch {
@@ -102,7 +104,7 @@ func (g *get) handleStaleCandidate() {
 func (g *get) serveCandidate(barrier routing.Position) {
 	w := g.worker
 	if !g.isFallback && g.advanceTo > g.candidate.position {
-		w.entries.advance(g.keyHash, g.key, g.target.tag, barrier, g.advanceTo)
+		w.entries.advance(g.entryHash, g.key, g.target.tag, barrier, g.advanceTo)
 	}
 	outcome := g.classifyOutcome()
 	w.stats.lookups[outcome].Add(1)

@@ -47,7 +47,7 @@ func (r *read) evaluateInheritance() {
 		}
 	}
 	if supportCount >= routing.WitnessQuorum {
-		r.worker.entries.store(r.keyHash, r.key, entrytable.Entry{Tag: r.inheritance.to, Position: routing.InitialPosition, Value: r.candidate.value})
+		r.worker.entries.store(r.key, entrytable.Entry{Tag: r.inheritance.to, Position: routing.InitialPosition, Value: r.candidate.value})
 	} else if supportCount+awaitedCount >= routing.WitnessQuorum {
 		return
 	}

@@ -1,13 +1,10 @@
 package cache
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/zeebo/xxh3"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -47,24 +44,4 @@ func decodeWrite(write *wire.Write, accountName, requestID string) *wire.Message
 
 func generateRequestID(random *rand.Rand) string {
 	return fmt.Sprintf("%016x%016x", random.Uint64(), random.Uint64())
-}
-
-// hashRequest returns the identity of a write for deduplication. It is never all zeros. Like
-// hashPayload, it is part of the wire format: all caches must agree on it.
-func hashRequest(key []byte, requestID string) (high, low uint64) {
-	input := make([]byte, 0, 256)
-	input = append(append(append(input, byte(len(requestID))), requestID...), key...)
-	hash := xxh3.Hash128(input)
-	return hash.Hi, max(1, hash.Lo)
-}
-
-// hashPayload covers everything that decides the effect and the result of a write, but its key.
-func hashPayload(write *wire.Write) uint64 {
-	var options [11]byte
-	binary.LittleEndian.PutUint64(options[:], write.IfVersion)
-	for i, flag := range [...]bool{write.IsDelete, write.IfAbsent, write.ReturnPrevious} {
-		options[8+i] = byte(protowire.EncodeBool(flag))
-	}
-	options[10] |= byte(protowire.EncodeBool(write.EnqueuePrevious)) << 1
-	return xxh3.HashSeed(write.Body, xxh3.Hash(options[:]))
 }

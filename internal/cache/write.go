@@ -37,7 +37,7 @@ func (w *worker) startPut(r request, body *zephyrv1.PutRequest) {
 		e.Body = keys.AppendBody(pickLastBuffer(put.requestID, e.Body), body)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = false, body.GetIfVersion(), body.IfAbsent, body.ReturnPrevious
 		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
-		e.PayloadHash = hashPayload(e)
+		hashPayload(e)
 		put.startAttempt()
 	}
 }
@@ -52,7 +52,7 @@ func (w *worker) startDelete(r request, body *zephyrv1.DeleteRequest) {
 		deletion.identify(body.RequestId, body.FirstSentAt)
 		e.IsDelete, e.IfVersion, e.IfAbsent, e.ReturnPrevious = true, body.GetIfVersion(), false, body.ReturnPrevious
 		e.EnqueuePrevious, e.AcknowledgesGarbage = body.EnqueuePrevious, false
-		e.PayloadHash = hashPayload(e)
+		hashPayload(e)
 		deletion.startAttempt()
 	}
 }
@@ -83,7 +83,7 @@ func (w *write) identify(requestID string, firstSentAt *timestamppb.Timestamp) {
 		requestID = generateRequestID(loop.Rand())
 	}
 	w.requestID = append(getSpareCapacity(w.accountName), requestID...)
-	w.encoded.RequestHashHigh, w.encoded.RequestHashLow = hashRequest(w.encoded.Key, requestID)
+	hashRequest(&w.encoded, requestID)
 	if firstSentAt == nil {
 		w.encoded.FirstSentUnixMilliseconds = loop.WallTime().UnixMilli()
 	} else {
@@ -186,7 +186,7 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 	if !w.encoded.IsDelete {
 		value = keys.AppendValue(value, result.Version, result.ModifiedUnixNanoseconds, w.encoded.Body)
 	}
-	w.worker.entries.store(w.keyHash, w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
+	w.worker.entries.store(w.encoded.Key, entrytable.Entry{Tag: tag, Position: position, Value: value})
 	w.worker.valueBuffer = value
 }
 

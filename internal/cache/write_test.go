@@ -127,11 +127,13 @@ func TestPayloadHashDependsOnlyOnPayload(t *testing.T) {
 	hashes := map[uint64]bool{}
 	variants := []*wire.Write{{}, {Body: body}, {IsDelete: true}, {IfAbsent: true}, {IfVersion: 1}, {ReturnPrevious: true}}
 	for _, write := range variants {
-		hashes[hashPayload(write)] = true
+		hashPayload(write)
+		hashes[write.PayloadHash] = true
 	}
 	require.Len(t, hashes, len(variants))
 
-	_, first := hashRequest([]byte("bc"), "a")
-	_, second := hashRequest([]byte("c"), "ab")
-	require.NotEqual(t, first, second)
+	first, second := &wire.Write{Key: []byte("bc")}, &wire.Write{Key: []byte("c")}
+	hashRequest(first, "a")
+	hashRequest(second, "ab")
+	require.NotEqual(t, first.RequestHashLow, second.RequestHashLow)
 }

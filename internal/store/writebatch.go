@@ -59,7 +59,9 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 			Key: copyInto(&b.data, write.Key), Body: copyInto(&b.data, write.Body), IsDelete: write.IsDelete,
 			IfVersion: write.IfVersion, IfAbsent: write.IfAbsent, ReturnPrevious: write.ReturnPrevious,
 			EnqueuePrevious: write.EnqueuePrevious, AcknowledgesGarbage: write.AcknowledgesGarbage,
-			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow, PayloadHash: write.PayloadHash,
+			RequestHashHigh: write.RequestHashHigh, RequestHashLow: write.RequestHashLow,
+			PayloadHashHigh: write.PayloadHashHigh, PayloadHash: write.PayloadHash, LegacyPayloadHash: write.LegacyPayloadHash,
+			LegacyRequestHashHigh: write.LegacyRequestHashHigh, LegacyRequestHashLow: write.LegacyRequestHashLow,
 			FirstSentUnixMilliseconds: write.FirstSentUnixMilliseconds, Account: write.Account,
 		}
 		b.writes, b.results = append(b.writes, &b.values[index]), append(b.results, nil)

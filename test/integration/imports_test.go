@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/cache", "internal/control/controller", "internal/store", "internal/client/clientcore"},
 	{"internal/store/snapshot", "internal/store/datadir", "internal/store/exporter", "internal/store/salvage", "internal/store/garbagemeter", "internal/store/staging"},
 	{"internal/store/replica", "internal/store/liveness", "internal/store/worker"},
-	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil/simloop"},
+	{"internal/witness", "internal/control/placement", "internal/store/apply", "internal/store/upgrade", "internal/net/transport", "internal/testutil"},
 	{"internal/storage/lsm", "internal/storage/storagetest"},
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
 	{"internal/storage/page"},

@@ -7,7 +7,8 @@ const dedupPackage, statePackage = "internal/store/dedup", "internal/store/apply
 var clockMutants = []mutant{
 	{"request-id-needs-no-first-sent-at", "internal/base/keys", replace("base/keys/validate.go", `requestID != "" && firstSentAt == nil`, "false")},
 	{"json-null-is-unset", "internal/server/httpapi", replace("server/httpapi/input.go", "return rejectIgnoredValues(data)", "return nil")},
-	{"expired-request-is-new", simulationPackage, replace("store/dedup/table.go", " || t.GetHistory().mayContain(hash.getDigest(), firstSent)", "")},
+	{"expired-request-is-new", simulationPackage, replace("store/dedup/table.go", "t.GetHistory().mayContain(hash.getDigest(), firstSent)", "false")},
+	{"retry-across-upgrade-is-new", "test/scenarios", replace("store/dedup/table.go", "write.LegacyRequestHashLow != 0", "false")},
 	{"history-is-a-horizon", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if b.times.first = 0; true {")},
 	{"future-write-becomes-a-span", simulationPackage, replace("store/dedup/history.go", "if h.isContinuedBy(b.times, windowStart) {", "if true {")},
 	{"snapshot-omits-history", statePackage, replace("store/apply/snapshot.go", "history: m.requests.table.GetHistory(),", "")},

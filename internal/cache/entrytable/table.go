@@ -15,6 +15,9 @@ package entrytable
 import (
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
+
+	"github.com/dchest/siphash"
 
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -44,15 +47,16 @@ type Entry struct {
 }
 
 // Table maps keys to entries. It is safe for concurrent use. Each method takes the key together
-// with its keys.Hash.
+// with its [Table.HashKey].
 type Table struct {
 	arena  *arena
 	shards []shard // a power of two
+	secret [2]uint64
 }
 
 // New returns a table that uses at most memoryBytes, and holds at most maxEntries unless that is 0.
-// Memory becomes resident only as entries need it.
-func New(memoryBytes, maxEntries int64) (*Table, error) {
+// Memory becomes resident only as entries need it. It draws the secret of HashKey from random.
+func New(memoryBytes, maxEntries int64, random rand.Source) (*Table, error) {
 	if memoryBytes < MinMemoryBytes {
 		return nil, fmt.Errorf("cache memory is %d bytes; the minimum is %d", memoryBytes, MinMemoryBytes)
 	}
@@ -68,12 +72,16 @@ func New(memoryBytes, maxEntries int64) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{arena: memory, shards: make([]shard, shardCount)}
+	t := &Table{arena: memory, shards: make([]shard, shardCount), secret: [2]uint64{random.Uint64(), random.Uint64()}}
 	for i := range t.shards {
 		t.shards[i].initialize(memory, int(blocksPerShard), int(maxEntries/shardCount))
 	}
 	return t, nil
 }
+
+// HashKey returns the hash under which the table indexes key. A lookup compares all keys of one hash,
+// so users must not be able to predict it.
+func (t *Table) HashKey(key []byte) uint64 { return siphash.Hash(t.secret[0], t.secret[1], key) }
 
 // Lookup returns the entry of key and counts the access. It appends the value to buffer.
 // If buffer would have to grow, it first calls tryReserve, unless that is nil, with the size of the

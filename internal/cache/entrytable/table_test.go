@@ -18,7 +18,7 @@ import (
 var testTag = routing.Tag{RangeID: 7, WitnessEpoch: 1}
 
 func newTable(t testing.TB, memoryBytes, maxEntries int64) *Table {
-	table, err := New(memoryBytes, maxEntries)
+	table, err := New(memoryBytes, maxEntries, rand.NewPCG(1, 1))
 	require.NoError(t, err)
 	t.Cleanup(table.Close)
 	return table
@@ -128,7 +128,7 @@ func TestMemoryIsUsedOnDemandAndReleased(t *testing.T) {
 		require.False(t, readThrough(table, 1))
 	}
 
-	_, err := New(MinMemoryBytes-1, 0)
+	_, err := New(MinMemoryBytes-1, 0, rand.NewPCG(1, 1))
 	require.ErrorContains(t, err, "minimum")
 }
 

@@ -1,11 +1,10 @@
 package listing
 
 import (
-	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"sync"
-
-	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -16,17 +15,16 @@ const (
 
 // PageCache remembers the encoding of recently listed records. The directories that are listed most
 // are those being written, whose records are in memtables and have no stored page to copy. A page is
-// found by a hash of its records, so nothing is ever invalidated. It is safe for concurrent use.
+// found by the SHA-256 of its records, so nothing is ever invalidated. It is safe for concurrent use.
 type PageCache struct {
 	slots []cachedPage
 }
 
 // cachedPage is overwritten in place, because most pages are never used again.
 type cachedPage struct {
-	mutex sync.Mutex
-	hash  xxh3.Uint128
-	// firstKey has the bucket, so that a crafted collision cannot reach another one.
-	firstKey, encoded []byte
+	mutex   sync.Mutex
+	hash    [sha256.Size]byte
+	encoded []byte
 }
 
 // NewPageCache returns a cache of about maxBytes at most.
@@ -34,21 +32,21 @@ func NewPageCache(maxBytes int64) *PageCache {
 	return &PageCache{slots: make([]cachedPage, max(1, maxBytes/maxCachedPageBytes))}
 }
 
-// appendPage appends a field with the encoding of records, which start with firstKey, to items. c may be nil.
-func (c *PageCache) appendPage(items, firstKey, records []byte, encode func() []byte) []byte {
+// appendPage appends a field with the encoding of records to items. c may be nil.
+func (c *PageCache) appendPage(items, records []byte, encode func() []byte) []byte {
 	if c == nil || len(records) < minCachedPageBytes {
 		return appendBytesField(items, pagesField, encode())
 	}
-	hash := xxh3.Hash128(records)
-	cached := &c.slots[hash.Lo%uint64(len(c.slots))]
+	hash := sha256.Sum256(records)
+	cached := &c.slots[binary.BigEndian.Uint64(hash[:])%uint64(len(c.slots))]
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
-	if cached.hash == hash && bytes.Equal(cached.firstKey, firstKey) {
+	if cached.hash == hash {
 		return appendBytesField(items, pagesField, cached.encoded)
 	}
 	encoded := encode()
 	if len(encoded) >= minCachedPageBytes && len(encoded) <= maxCachedPageBytes {
-		cached.hash, cached.firstKey = hash, append(cached.firstKey[:0], firstKey...)
+		cached.hash = hash
 		cached.encoded = append(slices.Grow(cached.encoded[:0], maxCachedPageBytes), encoded...)
 	}
 	return appendBytesField(items, pagesField, encoded)

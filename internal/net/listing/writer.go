@@ -84,8 +84,7 @@ func (w *Writer) Finish() []byte {
 
 func (w *Writer) flushRecords() {
 	if w.recordCount > 0 {
-		firstKey, _ := protowire.ConsumeBytes(w.records)
-		w.items = w.cache.appendPage(w.items, firstKey, w.records, w.encodeRecords)
+		w.items = w.cache.appendPage(w.items, w.records, w.encodeRecords)
 		w.records, w.recordCount = w.records[:0], 0
 	}
 }

@@ -22,7 +22,8 @@ const (
 	// A key bound takes at most this many bytes per record, and as many again per section. Short
 	// bounds keep small sections small, and only make a snapshot select more of them.
 	boundBytesPerRecord = 8
-	hashBytes           = 24
+	// sha256Flag is set in the code of each record that is not a legacy one.
+	sha256Flag = 1 << 6
 	// maxSectionSpread bounds, in milliseconds, how much the first-sent times in a section differ. The
 	// highest one is the section's time.
 	maxSectionSpread = 2 * windowMilliseconds
@@ -31,16 +32,31 @@ const (
 	targetBlobBytes    = 1300
 )
 
-type requestHash struct{ high, low uint64 }
+type requestHash struct {
+	high, low uint64
+	// isLegacy marks the XXH3 hash of disk formats 1 and 2. Users can give that any value, so it must
+	// never equal a current one.
+	isLegacy bool
+}
+
+type payloadHash struct{ high, low uint64 }
 
 func getRequestHash(write *wire.Write) requestHash {
-	return requestHash{high: write.RequestHashHigh, low: write.RequestHashLow}
+	return requestHash{high: write.RequestHashHigh, low: write.RequestHashLow, isLegacy: write.PayloadHashHigh == 0}
+}
+
+func getLegacyRequestHash(write *wire.Write) requestHash {
+	return requestHash{high: write.LegacyRequestHashHigh, low: write.LegacyRequestHashLow, isLegacy: true}
+}
+
+func getPayloadHash(write *wire.Write) payloadHash {
+	return payloadHash{high: write.PayloadHashHigh, low: write.PayloadHash}
 }
 
 // record is the first result of one request, without its previous value.
 type record struct {
 	hash                    requestHash
-	payloadHash             uint64
+	payloadHash             payloadHash
 	version                 uint64
 	modifiedUnixNanoseconds int64
 	code                    wire.Code
@@ -78,7 +94,7 @@ func (b *SectionBuilder) Add(write *wire.Write, result *wire.WriteResult) {
 	}
 	b.minFirstSent, b.maxFirstSent = min(b.minFirstSent, firstSent), max(b.maxFirstSent, firstSent)
 	b.addRecord(record{
-		hash: getRequestHash(write), payloadHash: write.PayloadHash,
+		hash: getRequestHash(write), payloadHash: getPayloadHash(write),
 		code: result.Code, version: result.Version, modifiedUnixNanoseconds: result.ModifiedUnixNanoseconds,
 	}, result.Previous)
 }
@@ -87,8 +103,12 @@ func (b *SectionBuilder) addRecord(r record, previous []byte) {
 	b.recordCount++
 	b.records = binary.LittleEndian.AppendUint64(b.records, r.hash.high)
 	b.records = binary.LittleEndian.AppendUint64(b.records, r.hash.low)
-	b.records = binary.LittleEndian.AppendUint64(b.records, r.payloadHash)
-	b.records = protowire.AppendVarint(b.records, uint64(r.code))
+	b.records = binary.LittleEndian.AppendUint64(b.records, r.payloadHash.low)
+	if r.hash.isLegacy {
+		b.records = protowire.AppendVarint(b.records, uint64(r.code))
+	} else {
+		b.records = binary.LittleEndian.AppendUint64(protowire.AppendVarint(b.records, uint64(r.code)|sha256Flag), r.payloadHash.high)
+	}
 	b.records = protowire.AppendVarint(b.records, r.version)
 	if r.version != 0 {
 		b.records = protowire.AppendVarint(b.records, protowire.EncodeZigZag(r.modifiedUnixNanoseconds-b.lastModified))
@@ -193,11 +213,13 @@ func (s section) visitRecords(visit func(r record, previous []byte)) error {
 	for d := (fields.Reader{Remaining: s.records}); len(d.Remaining) > 0; {
 		r := record{
 			hash:        requestHash{high: d.ReadFixed64(), low: d.ReadFixed64()},
-			payloadHash: d.ReadFixed64(),
+			payloadHash: payloadHash{low: d.ReadFixed64()},
 			code:        wire.Code(d.ReadVarint()),
-			version:     d.ReadVarint(),
 		}
-		if r.version != 0 {
+		if r.hash.isLegacy = r.code&sha256Flag == 0; !r.hash.isLegacy {
+			r.code, r.payloadHash.high = r.code&^sha256Flag, d.ReadFixed64()
+		}
+		if r.version = d.ReadVarint(); r.version != 0 {
 			lastModified += protowire.DecodeZigZag(d.ReadVarint())
 			r.modifiedUnixNanoseconds = lastModified
 		}

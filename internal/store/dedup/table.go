@@ -103,12 +103,24 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time, readBlob BlobReade
 	if !hasRequestHash(write) {
 		return nil
 	}
-	hash := getRequestHash(write)
+	firstSent := write.FirstSentUnixMilliseconds
+	result := t.findResult(getRequestHash(write), getPayloadHash(write), firstSent, readBlob)
+	if result == nil && write.LegacyRequestHashLow != 0 {
+		result = t.findResult(getLegacyRequestHash(write), payloadHash{low: write.LegacyPayloadHash}, firstSent, readBlob)
+	}
+	if result == nil && !isInWindow(firstSent, wallTime) {
+		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
+	}
+	return result
+}
+
+// findResult returns nil unless the table has or may have had a record of hash.
+func (t *Table) findResult(hash requestHash, payload payloadHash, firstSent int64, readBlob BlobReader) *wire.WriteResult {
 	switch r, previous, err := t.findRecord(hash, readBlob); {
 	case err != nil:
 		return &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
 	case r == nil:
-	case r.payloadHash != write.PayloadHash:
+	case r.payloadHash != payload:
 		return &wire.WriteResult{Code: wire.Code_CODE_INVALID_ARGUMENT}
 	default:
 		return &wire.WriteResult{
@@ -116,8 +128,7 @@ func (t *Table) Lookup(write *wire.Write, wallTime time.Time, readBlob BlobReade
 		}
 	}
 	// The history is read last, so it covers a record that was evicted concurrently.
-	firstSent := write.FirstSentUnixMilliseconds
-	if !isInWindow(firstSent, wallTime) || t.GetHistory().mayContain(hash.getDigest(), firstSent) {
+	if t.GetHistory().mayContain(hash.getDigest(), firstSent) {
 		return &wire.WriteResult{Code: wire.Code_CODE_DEADLINE_EXCEEDED}
 	}
 	return nil
@@ -132,9 +143,11 @@ func isInWindow(firstSent int64, wallTime time.Time) bool {
 func (t *Table) PrefetchLookups(writes []*wire.Write) {
 	for _, write := range writes {
 		t.index.prefetchShard(getRequestHash(write).getFingerprint())
+		t.index.prefetchShard(getLegacyRequestHash(write).getFingerprint())
 	}
 	for _, write := range writes {
 		t.index.prefetchSlot(getRequestHash(write).getFingerprint())
+		t.index.prefetchSlot(getLegacyRequestHash(write).getFingerprint())
 	}
 }
 

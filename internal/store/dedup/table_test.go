@@ -20,7 +20,7 @@ func newWrite(number uint64, firstSent time.Time) *wire.Write {
 	random := rand.NewPCG(number, 1)
 	return &wire.Write{
 		Key: []byte("bucket\x00key"), RequestHashHigh: random.Uint64(), RequestHashLow: random.Uint64(),
-		PayloadHash: number, FirstSentUnixMilliseconds: firstSent.UnixMilli(),
+		PayloadHash: number, PayloadHashHigh: 1, FirstSentUnixMilliseconds: firstSent.UnixMilli(),
 	}
 }
 
@@ -115,6 +115,32 @@ func TestLookupOutcomes(t *testing.T) {
 	for _, offset := range []time.Duration{-Window - time.Millisecond, Window + time.Millisecond} {
 		require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, table.Lookup(newWrite(9, startTime.Add(offset)), startTime).Code)
 	}
+}
+
+func TestLegacyHashMatchesOnlyLegacyRecords(t *testing.T) {
+	legacy, current := newWrite(2, startTime), newWrite(3, startTime)
+	legacy.PayloadHashHigh = 0
+	var builder SectionBuilder
+	builder.Add(legacy, newResult(2))
+	builder.Add(current, newResult(3))
+	var table testTable
+	require.NoError(t, table.Insert(builder.Finish(nil)))
+	lookUpByLegacyHash := func(recorded *wire.Write) *wire.WriteResult {
+		write := newWrite(9, startTime)
+		write.LegacyRequestHashHigh, write.LegacyRequestHashLow = recorded.RequestHashHigh, recorded.RequestHashLow
+		write.LegacyPayloadHash = recorded.PayloadHash
+		return table.Lookup(write, startTime)
+	}
+	require.Equal(t, newResult(2), lookUpByLegacyHash(legacy))
+	require.Nil(t, lookUpByLegacyHash(current))
+
+	current.PayloadHashHigh++
+	require.Equal(t, wire.Code_CODE_INVALID_ARGUMENT, table.Lookup(current, startTime).Code)
+
+	// The record expires, and the wall clock then steps back.
+	table.expire(t, 0, startTime)
+	table.expire(t, MaxRetention, startTime.Add(MaxRetention))
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, lookUpByLegacyHash(legacy).Code)
 }
 
 func TestWriteWithoutRequestHashIsNotRecorded(t *testing.T) {
