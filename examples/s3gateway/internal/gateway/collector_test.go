@@ -218,6 +218,9 @@ func TestInvalidEntryDoesNotStopCollector(t *testing.T) {
 		_, err := zephyr.Put(ctx, client.PutRequest{Bucket: namespace, Key: "key", Location: []byte(body), EnqueuePrevious: true})
 		require.NoError(t, err)
 	}
+	// In a repetition of the test, the first Put would enqueue this record.
+	_, err := zephyr.Delete(ctx, client.DeleteRequest{Bucket: namespace, Key: "key"})
+	require.NoError(t, err)
 	require.ErrorContains(t, f.collector.CollectGarbage(ctx, 0), namespace+"/key")
 	require.Len(t, f.listFiles(), 1)
 	invalid, err := zephyr.ListGarbage(ctx, client.ListGarbageRequest{Bucket: namespace})
