@@ -28,8 +28,8 @@ import (
 
 const accessKey, secretKey, region = "test-access", "test-secret", "us-east-1"
 
-// zephyrEndpoint belongs to the `zephyr dev` cluster that all tests share.
-var zephyrEndpoint string
+// zephyrEndpoint belongs to the `zephyr dev` cluster that the tests share, which runs zephyrBinary.
+var zephyrEndpoint, zephyrBinary string
 
 func TestMain(m *testing.M) {
 	if err := runWithCluster(m); err != nil {
@@ -44,30 +44,52 @@ func runWithCluster(m *testing.M) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	binary := filepath.Join(directory, "zephyr")
-	if output, err := exec.Command("go", "build", "-C", "../../../..", "-o", binary, "./cmd/zephyr").CombinedOutput(); err != nil {
+	zephyrBinary = filepath.Join(directory, "zephyr")
+	if output, err := exec.Command("go", "build", "-C", "../../../..", "-o", zephyrBinary, "./cmd/zephyr").CombinedOutput(); err != nil {
 		return fmt.Errorf("build zephyr: %w\n%s", err, output)
 	}
-	dev := exec.Command(binary, "dev", "--dir", filepath.Join(directory, "cluster"), "--port", "0")
-	dev.Stderr, dev.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	output, err := dev.StdoutPipe()
-	if err != nil {
+	var stopCluster func() error
+	if zephyrEndpoint, stopCluster, err = startCluster(filepath.Join(directory, "cluster")); err != nil {
 		return err
 	}
-	if err := dev.Start(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, dev.Process.Signal(syscall.SIGTERM), dev.Wait()) }()
-	line, err := bufio.NewReader(output).ReadString('\n')
-	if err != nil {
-		return fmt.Errorf("wait for zephyr dev: %w", err)
-	}
-	zephyrEndpoint = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(line)
+	defer func() { err = errors.Join(err, stopCluster()) }()
 	if err := os.Setenv("AWS_EC2_METADATA_DISABLED", "true"); err != nil {
 		return err
 	}
 	m.Run()
 	return nil
+}
+
+func startCluster(directory string) (endpoint string, stop func() error, err error) {
+	dev := exec.Command(zephyrBinary, "dev", "--dir", directory, "--port", "0")
+	dev.Stderr, dev.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	output, err := dev.StdoutPipe()
+	if err != nil {
+		return "", nil, err
+	}
+	if err := dev.Start(); err != nil {
+		return "", nil, err
+	}
+	stop = func() error { return errors.Join(dev.Process.Signal(syscall.SIGTERM), dev.Wait()) }
+	line, err := bufio.NewReader(output).ReadString('\n')
+	if err != nil {
+		return "", nil, errors.Join(fmt.Errorf("wait for zephyr dev: %w", err), stop())
+	}
+	return regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(line), stop, nil
+}
+
+// startPrivateCluster returns the endpoint of an empty cluster that belongs to t.
+func startPrivateCluster(t *testing.T) string {
+	endpoint, stop, err := startCluster(t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stop()) })
+	return endpoint
+}
+
+func runCommand(t *testing.T, name string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
 
 // interceptedMetadata lets a test run code around the metadata calls of one gateway.
@@ -127,6 +149,7 @@ func (m interceptedMetadata) Delete(ctx context.Context, request client.DeleteRe
 // fixture is a bucket and an object directory that belong to one test.
 type fixture struct {
 	t         *testing.T
+	endpoint  string
 	directory string
 	bucket    *string
 	// first and second are clients of two gateways.
@@ -134,18 +157,24 @@ type fixture struct {
 	collector     *catalog.Catalog
 }
 
-func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir()}
+func newFixture(t *testing.T) *fixture { return newFixtureInCluster(t, zephyrEndpoint) }
+
+func newFixtureInCluster(t *testing.T, endpoint string) *fixture {
+	f := &fixture{t: t, endpoint: endpoint, directory: t.TempDir()}
 	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
-	f.first, f.second = f.startGateway(interceptedMetadata{}), f.startGateway(interceptedMetadata{})
-	f.collector = f.openCatalog(interceptedMetadata{})
+	f.startGateways()
 	_, err := f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
 	require.NoError(t, err)
 	return f
 }
 
+func (f *fixture) startGateways() {
+	f.first, f.second = f.startGateway(interceptedMetadata{}), f.startGateway(interceptedMetadata{})
+	f.collector = f.openCatalog(interceptedMetadata{})
+}
+
 func (f *fixture) dialZephyr() *client.Client {
-	zephyr, err := client.Dial(f.t.Context(), client.Config{Endpoints: []string{zephyrEndpoint}})
+	zephyr, err := client.Dial(f.t.Context(), client.Config{Endpoints: []string{f.endpoint}})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, zephyr.Close()) })
 	return zephyr
