@@ -69,6 +69,9 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	for _, awaited := range cell.AwaitedStores {
 		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(awaited.Advice))
 	}
+	for _, description := range cell.BlockedRevocations {
+		fmt.Fprintf(writer, "WAITING: %s\n", escapeMessage(description))
+	}
 	return errors.Join(err, printNodes(writer, cell))
 }
 

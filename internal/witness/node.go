@@ -71,8 +71,10 @@ func New(loop event.Loop, config Config) *Node {
 		JoinAddresses: config.JoinAddresses,
 		ClusterID:     config.ClusterID,
 		Logger:        n.logger,
-		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) { heartbeat.ReleasedWitnessId = n.releasedID },
-		OnResponse:    n.handleHeartbeatResponse,
+		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) {
+			heartbeat.ReleasedWitnessId, heartbeat.ConfirmedRosterVersion = n.releasedID, n.registrations.GetVersion()
+		},
+		OnResponse: n.handleHeartbeatResponse,
 	})
 	return n
 }

@@ -73,6 +73,7 @@ func TestScriptRevocationAfterACancelledOneWaitsForTheNewLeases(t *testing.T) {
 	require.Zero(t, s.countRevoked())
 
 	s.separate(s.witnesses[0], s.witnesses[1], s.readerCache)
+	s.scheduleRemoval(s.witnessIDs[1])
 	outage := s.measureWrite()
 	s.requireFreshReads()
 	require.Greater(t, outage, leaseWait)

@@ -22,8 +22,6 @@ type injector struct {
 	repairs   []func()
 	isStopped bool
 
-	suspensions []*suspension
-
 	network *networkFaults
 }
 

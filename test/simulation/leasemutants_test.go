@@ -3,12 +3,13 @@ package simulation
 import "slices"
 
 const leasesFile, registryFile = "control/controller/leases.go", "control/controller/registry.go"
+const fencingFile = "control/controller/fencing.go"
 
 func init() { mutants = append(mutants, leaseMutants...) }
 
 // leaseMutants remove the rules of cache registrations and of revocation without a wait.
 var leaseMutants = []mutant{
-	{"revocation-without-confirmations", simulationPackage, replace(leasesFile, " && m.registry.haveAllConfirmed(n.intentVersion)", "")},
+	{"revocation-without-confirmations", simulationPackage, replace(leasesFile, " && m.registry.haveAllConfirmed(n)", "")},
 	{"witness-answers-for-released-id", simulationPackage,
 		replace("witness/node.go", "\tn.setID(0)\n\tif err := n.identity.Reset(); err != nil {", "\tif err := error(nil); err != nil {")},
 	{"roster-before-intent-confirms", simulationPackage, replace(leasesFile, "n.intentVersion = m.record.Version", "n.intentVersion = m.record.Version - 1")},
@@ -21,11 +22,15 @@ var leaseMutants = []mutant{
 	{"registration-is-not-committed", simulationPackage, replace("control/controller/membership.go", "nil, m.registry.getRecords()", "nil, nil")},
 	{"registration-is-per-address", simulationPackage, replace(registryFile, "\tif cache == nil {\n",
 		"if cache == nil {\ng.registrations = slices.DeleteFunc(g.registrations, func(old *registration) bool { return old.Address == heartbeat.Node.Address })\n")},
-	{"expiry-without-wait", simulationPackage, replace(registryFile, "c.runAfterLeases(func() {", "c.loop.Post(func() {")},
-	{"expiring-registration-counts-as-confirmed", simulationPackage, replace(registryFile, "return cache.confirmedRosterVersion <", "return !cache.IsExpiring && cache.confirmedRosterVersion <")},
+	{"expiry-without-wait", simulationPackage, replace(registryFile, "g.members.runAfterLeases(func() {", "g.members.cell.loop.Post(func() {")},
+	{"expiring-registration-counts-as-confirmed", simulationPackage, replace(fencingFile, "return cache.confirmedRosterVersion <", "return !cache.IsExpiring && cache.confirmedRosterVersion <")},
 	{"expiring-registration-is-listed", simulationPackage, replace(registryFile, "\t\tif !cache.IsExpiring {\n", "{\n")},
 	{"returned-cache-expires", simulationPackage, replace(registryFile, " && cache.Id == expiringID", " && expiringID > 0")},
 	{"witness-answers-ended-registration", simulationPackage, replace("witness/server.go", "if id == 0 || ", "if true || ")},
+	{"second-witness-is-revoked-on-time", simulationPackage, replace(fencingFile, "m.registry.findBlocker(n); blocker != nil", "m.registry.findBlocker(n); false")},
+	{"registration-is-removed-on-time", simulationPackage, replace(registryFile, "!g.members.mayQuorumAnswer(cache)", "true")},
+	{"controller-waits-only-for-its-own-leases", simulationPackage, replace(leasesFile, "max(own, earlier)", "own")},
+	{"plan-runs-before-the-commit", simulationPackage, replace("control/controller/scheduler.go", "c.storage.runAfterCommits(executePlan)", "executePlan()")},
 	{"revocation-acknowledges", simulationPackage, replace("witness/gate.go", "acknowledgedCount >= min(routing.WitnessQuorum, routing.WitnessCount-revokedCount)",
 		"acknowledgedCount+revokedCount >= routing.WitnessQuorum")},
 	{"cache-ignores-its-lease", simulationPackage, replace("cache/checker.go", "if !granted.lease.IsValid(sinceBoot, wallTime) {", "if !granted.lease.IsValid(sinceBoot, wallTime) && false {")},

@@ -227,7 +227,7 @@ func TestScriptFalselyRevokedWitnessesServeAgainSoon(t *testing.T) {
 	require.Less(t, s.Now()-startedAt, 10*time.Millisecond)
 }
 
-// Of a cache and two witnesses that are cut off together, one clock that runs is enough.
+// If an operator removes a witness that is only cut off, one running clock of the three is still enough.
 func TestScriptSuspendedLeaseHoldersServeNoStaleValue(t *testing.T) {
 	for name, suspendedIndexes := range map[string][]int{
 		"none": nil, "two witnesses": {0, 1}, "cache": {2}, "cache and one witness": {1, 2},
@@ -243,6 +243,7 @@ func TestScriptSuspendedLeaseHoldersServeNoStaleValue(t *testing.T) {
 				if restartsController {
 					s.After(2*time.Second, s.restartController)
 				}
+				s.scheduleRemoval(s.witnessIDs[1])
 				outage := s.measureWrite()
 				s.requireFreshReads()
 				require.InDelta(t, leaseWait+2*time.Second, outage, float64(2*time.Second))
@@ -310,6 +311,7 @@ func TestScriptExpiringRegistrationDelaysRevocation(t *testing.T) {
 			if restartsController {
 				s.restartController()
 			}
+			s.scheduleRemoval(s.witnessIDs[1])
 			s.putValue(s.writer)
 			s.requireFreshReads()
 		})
@@ -363,6 +365,7 @@ func TestScriptCacheRegistersWithAnotherCellAndReleasesThat(t *testing.T) {
 	s.separate(s.witnesses[0], s.witnesses[1], s.readerCache)
 	s.witnesses[0].Suspend()
 	s.witnesses[1].Suspend()
+	s.scheduleRemoval(s.witnessIDs[1])
 	require.Greater(t, s.measureWrite(), leaseWait)
 	s.requireFreshReads()
 
@@ -386,6 +389,7 @@ func TestScriptCacheThatReturnsBeforeItsExpiryStaysRegistered(t *testing.T) {
 	s.readerCache.Process.Resume()
 	s.RunFor(leaseWait - 3*time.Second)
 	s.separate(s.witnesses[0], s.witnesses[1], s.readerCache)
+	s.scheduleRemoval(s.witnessIDs[1])
 	s.putValue(s.writer)
 	s.requireFreshReads()
 }
@@ -402,6 +406,7 @@ func TestScriptSuspendedControllerGrantsNoOutdatedLease(t *testing.T) {
 	s.separate(s.witnesses[0], s.witnesses[1], deposed, s.readerCache)
 	deposed.Suspend()
 	s.readerCache.Suspend()
+	s.scheduleRemoval(s.witnessIDs[1])
 	s.putValue(s.writer)
 	require.Equal(t, 2, s.countRevoked())
 

@@ -207,6 +207,7 @@ func TestScriptRevokedWitnessesNeverAnswerUnderTheirOldIDs(t *testing.T) {
 				packet.From == node.Address && packet.Message.GetControl() != nil && dropsHeartbeats
 		})
 	}
+	s.scheduleRemoval(revoked[1].GetID())
 	s.putValue(s.writer)
 	s.RunFor(time.Second)
 

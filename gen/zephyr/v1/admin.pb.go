@@ -130,9 +130,11 @@ type CellStatus struct {
 	MayLackRanges bool            `protobuf:"varint,14,opt,name=may_lack_ranges,json=mayLackRanges,proto3" json:"may_lack_ranges,omitempty"`
 	AwaitedStores []*AwaitedStore `protobuf:"bytes,15,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
 	// The cell is being emptied, and then leaves the cluster.
-	IsDraining    bool `protobuf:"varint,16,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,16,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// For each witness whose revocation lacks evidence, the reason and the operator's choice, in sentences.
+	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -275,6 +277,13 @@ func (x *CellStatus) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *CellStatus) GetBlockedRevocations() []string {
+	if x != nil {
+		return x.BlockedRevocations
+	}
+	return nil
 }
 
 // AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
@@ -1871,7 +1880,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xd9\x05\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x8a\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1894,7 +1903,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0fmay_lack_ranges\x18\x0e \x01(\bR\rmayLackRanges\x12>\n" +
 	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\x12\x1f\n" +
 	"\vis_draining\x18\x10 \x01(\bR\n" +
-	"isDraining\"\xf8\x01\n" +
+	"isDraining\x12/\n" +
+	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\"\xf8\x01\n" +
 	"\fAwaitedStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +

@@ -29,6 +29,13 @@ type Binding struct {
 	Acceptor Identity
 }
 
+// WrongNodeError means that another node than the dialed one has the address.
+type WrongNodeError struct{ ActualID, ExpectedID uint32 }
+
+func (e *WrongNodeError) Error() string {
+	return fmt.Sprintf("the dialed node has ID %d, and the dialer expects ID %d", e.ActualID, e.ExpectedID)
+}
+
 // Check returns an error if the connection must be refused.
 func (b Binding) Check() error {
 	expected, actual := b.Expected, b.Acceptor
@@ -37,7 +44,7 @@ func (b Binding) Check() error {
 		return fmt.Errorf("the dialed node belongs to cluster %s, and the dialer to cluster %s",
 			FormatClusterID(actual.ClusterID), FormatClusterID(expected.ClusterID))
 	case expected.NodeID != AnyNode && expected.NodeID != actual.NodeID:
-		return fmt.Errorf("the dialed node has ID %d, and the dialer expects ID %d", actual.NodeID, expected.NodeID)
+		return &WrongNodeError{ActualID: actual.NodeID, ExpectedID: expected.NodeID}
 	}
 	return nil
 }

@@ -42,8 +42,7 @@ type Config struct {
 	// after half as long, or at once if it blocks writes. At least MinDeadTimeout.
 	// Default: 30 s.
 	DeadTimeout time.Duration
-	// LeaseDuration is the length of a witness's or cache's lease. It must be the same on all stores
-	// of a cell, because a controller waits out the leases of its predecessors. Default: 10 s.
+	// LeaseDuration is the length of a witness's or cache's lease. Default: 10 s.
 	LeaseDuration time.Duration
 	// VerifyInterval is the time in which every range's checksums are compared once. A negative
 	// value disables it. Default: 24 h.

@@ -179,6 +179,9 @@ func handleRetireNode(c *cellController, r request, id uint32) {
 			c.members.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
 		}
 		c.members.retire(n, "an operator has removed it")
+		if !n.isStore() {
+			c.members.declareExited(n)
+		}
 	}
 	c.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -15,10 +16,9 @@ import (
 //     no earlier controller grants one that was requested after this controller was elected.
 //  2. This controller commits its intent to revoke. From then on no controller grants the witness
 //     a lease, or a cache a lease that names the witness.
-//  3. It waits until every registered cache has confirmed such a roster, which needs no clock. If
-//     one is silent, it waits out the leases instead, counted from the commit, or from its own
-//     start if an earlier controller committed the intent. Either end's clock then suffices.
-//     A witness that reports that it has given up the ID ends the wait too.
+//  3. It waits until every registered cache has confirmed such a roster, or the witness reports that
+//     it has given up the ID. Otherwise it waits out the leases, counted from the commit, or from its
+//     own start if an earlier controller committed the intent, and then applies the rule of fencing.go.
 //  4. It commits the removal of the ID, and only then sends stores a roster without it.
 //
 // Before step 4, stores treat the witness like any other, so the controller may commit a
@@ -35,9 +35,23 @@ func (c *cellController) grantLease(r request, response *wire.HeartbeatResponse)
 }
 
 // runAfterLeases calls callback once every lease has run out that predates the commits so far.
-func (c *cellController) runAfterLeases(callback func()) {
-	lease := c.config.LeaseDuration
+func (m *membership) runAfterLeases(callback func()) {
+	c, lease := m.cell, time.Duration(m.record.MaxLeaseMilliseconds)*time.Millisecond
 	c.storage.runAfterCommits(func() { c.loop.After(lease+lease/driftMarginDivisor, callback) })
+}
+
+// recordLeaseDuration makes the record cover the leases of this controller and, until they have run
+// out, those of earlier ones, which may have had another setting. It reports whether the record changed.
+func (m *membership) recordLeaseDuration() bool {
+	own, earlier := uint32(m.cell.config.LeaseDuration.Milliseconds()), m.record.MaxLeaseMilliseconds
+	m.record.MaxLeaseMilliseconds = max(own, earlier)
+	if own < earlier {
+		m.runAfterLeases(func() {
+			m.record.MaxLeaseMilliseconds = own
+			m.save()
+		})
+	}
+	return own > earlier
 }
 
 func (m *membership) renewLease(r request, n *node) {
@@ -61,17 +75,19 @@ func (m *membership) startRevocation(n *node, reason string) {
 // awaitRevocation requires that the current version of the membership has the intent to revoke n.
 func (m *membership) awaitRevocation(n *node) {
 	n.intentVersion = m.record.Version
+	n.haveLeasesRunOut = false
 	awaitedVersion := n.intentVersion
-	m.cell.runAfterLeases(func() {
+	m.runAfterLeases(func() {
 		if m.find(n.Id) == n && n.IsRevoking && n.intentVersion == awaitedVersion {
-			m.finishRevocation(n, "the leases have run out")
+			n.haveLeasesRunOut = true
+			m.finishExpiredRevocation(n)
 		}
 	})
 }
 
 func (m *membership) cancelRevocation(n *node) {
 	m.cell.events.add("join", 0, "witness %s keeps ID %d: it answers again", n.getName(), n.Id)
-	n.IsRevoking, n.isRevocationCancellable = false, false
+	n.IsRevoking, n.isRevocationCancellable, n.HasExited = false, false, false
 	m.save()
 	m.cell.storage.runAfterCommits(m.notifyCaches)
 }
@@ -84,13 +100,14 @@ func (m *membership) notifyCaches() {
 
 func (m *membership) finishConfirmedRevocations() {
 	for _, n := range slices.Clone(m.nodes) {
-		if n.IsRevoking && m.registry.haveAllConfirmed(n.intentVersion) {
+		if n.IsRevoking && m.registry.haveAllConfirmed(n) {
 			m.finishRevocation(n, "no cache asks it")
 		}
 	}
 }
 
 func (m *membership) finishReleasedRevocation(witnessID uint32) {
+	m.registry.recordFencedWitness(witnessID)
 	if n := m.find(witnessID); n != nil && n.IsRevoking {
 		m.finishRevocation(n, "it has given up the ID")
 	}

@@ -35,6 +35,10 @@ type node struct {
 	isProbing     bool
 	// isRevocationCancellable means that a failed probe is the only reason for IsRevoking.
 	isRevocationCancellable bool
+	// haveLeasesRunOut means that only evidence is missing to finish the revocation.
+	haveLeasesRunOut bool
+	// confirmedListVersion is that of the newest list of registrations that the witness has reported.
+	confirmedListVersion uint64
 
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
 	replicas                                 map[uint64]*wire.Descriptor
@@ -115,6 +119,7 @@ func (m *membership) tick() {
 	c := m.cell
 	m.registry.tick()
 	m.finishConfirmedRevocations()
+	m.retryBlockedRevocations()
 	for _, n := range slices.Clone(m.nodes) {
 		switch silence := c.uptime - n.lastSeenAt; {
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:

@@ -34,8 +34,9 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 		m.recordDrainOrder(address, true)
 	}
 	m.record.DrainingCacheAddresses = nil
+	isLeaseLonger := m.recordLeaseDuration()
 	m.registry = newRegistry(m)
-	if record == nil {
+	if record == nil || isLeaseLonger {
 		m.save()
 	}
 	for _, n := range m.nodes {
@@ -108,6 +109,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		if n.isStore() {
 			m.handleStoreHeartbeat(r, n, heartbeat.Store)
 		} else {
+			n.confirmedListVersion = max(n.confirmedListVersion, heartbeat.ConfirmedRosterVersion)
 			m.renewLease(r, n)
 		}
 	}

@@ -11,11 +11,12 @@ import (
 // registry lists the cache processes, of any cell, that may be asking this cell's witnesses. It is
 // part of the membership record.
 //
-// A registration ends only by release or expiry. Another process at its address proves nothing,
-// because the first may be a suspended virtual machine. For the same reason expiry does not rely on
+// A registration ends only by release or expiry, and never at once because another process has its
+// address. A silent cache may be a suspended virtual machine, so expiry does not rely on
 // the cache's clocks alone: the controller commits its intent, from then on tells each witness with
 // its lease to refuse the registration's ID, and removes the registration after the earlier leases.
-// Otherwise a cache that woke with a lease could ask witnesses that were revoked without it.
+// It keeps it for as long as a quorum of witnesses may not know that, because the cache could
+// otherwise wake with a lease and ask two that were revoked without it.
 type registry struct {
 	members       *membership
 	registrations []*registration
@@ -28,12 +29,18 @@ type registration struct {
 	conn                   event.Conn
 	lastSeenAt             time.Duration // controller uptime
 	confirmedRosterVersion uint64
+	// Every list from expiryVersion on omits the ID, and every roster from fenceVersion on omits UnfencedWitness.
+	expiryVersion, fenceVersion uint64
+	// isExpired means that the leases from before the intent to expire have run out.
+	isExpired bool
+	// hasExited means that the address has refused a connection since the last heartbeat.
+	hasExited bool
 }
 
 func newRegistry(m *membership) *registry {
 	g := &registry{members: m}
 	for _, record := range m.record.Registrations {
-		cache := &registration{RegistrationRecord: record, lastSeenAt: m.cell.uptime}
+		cache := &registration{RegistrationRecord: record, lastSeenAt: m.cell.uptime, fenceVersion: m.record.Version}
 		if g.registrations = append(g.registrations, cache); cache.IsExpiring {
 			g.awaitExpiry(cache)
 		}
@@ -61,8 +68,12 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		cache.Id, cache.IsExpiring = m.record.LastRegistrationId, false
 		m.save()
 	}
-	cache.conn, cache.lastSeenAt = r.conn, c.uptime
+	cache.conn, cache.lastSeenAt, cache.isExpired, cache.hasExited = r.conn, c.uptime, false, false
 	cache.confirmedRosterVersion = max(cache.confirmedRosterVersion, heartbeat.ConfirmedRosterVersion)
+	if cache.UnfencedWitness != nil && cache.confirmedRosterVersion >= cache.fenceVersion {
+		cache.UnfencedWitness = nil
+		m.save()
+	}
 	m.finishConfirmedRevocations()
 	c.grantLease(r, &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster()})
 }
@@ -75,8 +86,11 @@ func (g *registry) find(incarnation uint64) *registration {
 	return nil
 }
 
-func (g *registry) haveAllConfirmed(rosterVersion uint64) bool {
-	return !slices.ContainsFunc(g.registrations, func(cache *registration) bool { return cache.confirmedRosterVersion < rosterVersion })
+// haveAllConfirmed reports whether no cache uses a witness that is revoking.
+func (g *registry) haveAllConfirmed(witness *node) bool {
+	return !slices.ContainsFunc(g.registrations, func(cache *registration) bool {
+		return cache.mayAsk(witness) && (!cache.isExpired || witness.mayAnswer(cache))
+	})
 }
 
 func (g *registry) tick() {
@@ -88,17 +102,28 @@ func (g *registry) tick() {
 			g.awaitExpiry(cache)
 		}
 	}
+	g.removeExpired()
 }
 
 func (g *registry) awaitExpiry(cache *registration) {
-	c, expiringID := g.members.cell, cache.Id
-	c.runAfterLeases(func() {
+	cache.expiryVersion = g.members.record.Version
+	expiringID := cache.Id
+	g.members.runAfterLeases(func() {
 		// A cache that has returned has another ID.
 		if g.find(cache.Incarnation) == cache && cache.Id == expiringID {
-			c.events.add("retire", 0, "the registration of cache %s has expired", cache.Address)
-			g.remove(cache)
+			cache.isExpired = true
+			g.removeExpired()
 		}
 	})
+}
+
+func (g *registry) removeExpired() {
+	for _, cache := range slices.Clone(g.registrations) {
+		if cache.isExpired && (g.hasExited(cache) || !g.members.mayQuorumAnswer(cache)) {
+			g.members.cell.events.add("retire", 0, "the registration of cache %s has expired", cache.Address)
+			g.remove(cache)
+		}
+	}
 }
 
 func (g *registry) remove(cache *registration) {
@@ -116,7 +141,7 @@ func (g *registry) getRecords() (records []*wire.RegistrationRecord) {
 
 // getList returns the registrations that a witness may answer. It may be sent once they are committed.
 func (g *registry) getList() *wire.RegistrationList {
-	list := &wire.RegistrationList{LastIssuedId: g.members.record.LastRegistrationId}
+	list := &wire.RegistrationList{LastIssuedId: g.members.record.LastRegistrationId, Version: g.members.record.Version}
 	for _, cache := range g.registrations {
 		if !cache.IsExpiring {
 			list.Ids = append(list.Ids, cache.Id)

@@ -129,7 +129,7 @@ func (s *scheduler) startPlan() {
 
 	var actions []placement.Action
 	var assessment *placement.Assessment
-	c.loop.Go(func() { actions, assessment = placement.Plan(summary), placement.Assess(summary) }, func() {
+	executePlan := func() {
 		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
 		for _, action := range actions {
 			if action.Kind != placement.MigrateIn {
@@ -144,7 +144,9 @@ func (s *scheduler) startPlan() {
 		if s.isRunning, s.lastFinishedAt = false, c.loop.Now(); s.isOutdated {
 			s.requestPlan()
 		}
-	})
+	}
+	// The summary may show changes of the membership that a deposed controller can never commit.
+	c.loop.Go(func() { actions, assessment = placement.Plan(summary), placement.Assess(summary) }, func() { c.storage.runAfterCommits(executePlan) })
 }
 
 func (s *scheduler) answerOffers(offers []pendingOffer, actions []placement.Action) {

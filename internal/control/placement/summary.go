@@ -214,6 +214,7 @@ func Plan(summary *Summary) []Action {
 		p.planCellDrain()
 		return p.actions
 	}
+	p.diversifyWitnesses()
 	p.planInboundMigrations()
 	p.planOutboundMigrations()
 	p.planMerges()

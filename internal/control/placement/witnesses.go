@@ -71,6 +71,29 @@ func (p *planner) pickWitnesses(current []uint32) []uint32 {
 	return set
 }
 
+// diversifyWitnesses replaces a witness of one range, if a live one shares fewer machines and zones
+// with the other two. It takes one range per plan, because each loses its cached entries.
+func (p *planner) diversifyWitnesses() {
+	if len(p.witnesses) <= routing.WitnessCount {
+		return
+	}
+	for _, r := range p.Ranges {
+		if !p.isMovable(r) || p.sumConflicts(r.Witnesses) == 0 || p.countNodes(r.Witnesses, Live) < routing.WitnessCount {
+			continue
+		}
+		for _, id := range r.Witnesses {
+			others := removeID(r.Witnesses, id)
+			best := p.pickNode(p.witnesses, others, func(n *node) (float64, bool) { return n.witnessLoad, true })
+			if p.getConflicts(best, others, 0) < p.getConflicts(p.getNode(id), others, 0) {
+				target := r.Placement
+				target.Witnesses = replaceID(r.Witnesses, id, best.ID)
+				p.addAction(ChangeWitnesses, ForDiversity, r, target)
+				return
+			}
+		}
+	}
+}
+
 // balanceWitnesses moves at most one range from the busiest witness to the idlest.
 func (p *planner) balanceWitnesses() {
 	if len(p.witnesses) <= routing.WitnessCount {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,7 +15,7 @@ import (
 const socketBufferBytes = 256 << 10
 
 var (
-	errRefused = errors.New("connection refused")
+	errRefused = syscall.ECONNREFUSED
 	errReset   = errors.New("connection reset by peer")
 )
 

@@ -900,6 +900,7 @@ type Heartbeat struct {
 	// Unset if the cache belongs to another cell, and only asks the witnesses of node.cell.
 	Cache *CacheReport `protobuf:"bytes,6,opt,name=cache,proto3" json:"cache,omitempty"`
 	// For a cache: none of its loops asks a witness that this version of the roster omits.
+	// For a witness: it refuses the caches that this version of the registrations omits.
 	ConfirmedRosterVersion uint64 `protobuf:"varint,7,opt,name=confirmed_roster_version,json=confirmedRosterVersion,proto3" json:"confirmed_roster_version,omitempty"`
 	// For a cache: none of its loops will ever ask a witness under this incarnation's registration.
 	ReleasesRegistration bool `protobuf:"varint,8,opt,name=releases_registration,json=releasesRegistration,proto3" json:"releases_registration,omitempty"`
@@ -1192,9 +1193,11 @@ func (x *HeartbeatResponse) GetWitnessAddresses() []string {
 // RegistrationList tells which registrations of caches have ended: those up to last_issued_id
 // that are absent from ids.
 type RegistrationList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastIssuedId  uint64                 `protobuf:"varint,1,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
-	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	LastIssuedId uint64                 `protobuf:"varint,1,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
+	Ids          []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The version of the membership, as in a roster.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,6 +1244,13 @@ func (x *RegistrationList) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *RegistrationList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // StoreReport is a delta against the earlier reports on the same connection.
@@ -2324,8 +2334,10 @@ type MembershipRecord struct {
 	Registrations          []*RegistrationRecord `protobuf:"bytes,11,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	DrainOrders            []*DrainOrder         `protobuf:"bytes,20,rep,name=drain_orders,json=drainOrders,proto3" json:"drain_orders,omitempty"`
 	CellState              CellState             `protobuf:"varint,21,opt,name=cell_state,json=cellState,proto3,enum=zephyr.wire.v1.CellState" json:"cell_state,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// No lease that may still be running is longer.
+	MaxLeaseMilliseconds uint32 `protobuf:"varint,40,opt,name=max_lease_milliseconds,json=maxLeaseMilliseconds,proto3" json:"max_lease_milliseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -2414,6 +2426,13 @@ func (x *MembershipRecord) GetCellState() CellState {
 	return CellState_CELL_STATE_UNSPECIFIED
 }
 
+func (x *MembershipRecord) GetMaxLeaseMilliseconds() uint32 {
+	if x != nil {
+		return x.MaxLeaseMilliseconds
+	}
+	return 0
+}
+
 // DrainOrder is the last order of an operator for an address. It outlasts the node's ID.
 type DrainOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2484,9 +2503,11 @@ type RegistrationRecord struct {
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The cache was silent. It gets no further lease under this ID, and witnesses refuse the ID.
-	IsExpiring    bool `protobuf:"varint,4,opt,name=is_expiring,json=isExpiring,proto3" json:"is_expiring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExpiring bool `protobuf:"varint,4,opt,name=is_expiring,json=isExpiring,proto3" json:"is_expiring,omitempty"`
+	// The revoked witness that would still answer this cache if the clocks of both had stopped.
+	UnfencedWitness *Member `protobuf:"bytes,5,opt,name=unfenced_witness,json=unfencedWitness,proto3" json:"unfenced_witness,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegistrationRecord) Reset() {
@@ -2547,6 +2568,13 @@ func (x *RegistrationRecord) GetIsExpiring() bool {
 	return false
 }
 
+func (x *RegistrationRecord) GetUnfencedWitness() *Member {
+	if x != nil {
+		return x.UnfencedWitness
+	}
+	return nil
+}
+
 type MemberRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2554,7 +2582,9 @@ type MemberRecord struct {
 	Node        *Node                  `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	IsDraining  bool                   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The intent to revoke a witness. It gets no further lease.
-	IsRevoking    bool `protobuf:"varint,5,opt,name=is_revoking,json=isRevoking,proto3" json:"is_revoking,omitempty"`
+	IsRevoking bool `protobuf:"varint,5,opt,name=is_revoking,json=isRevoking,proto3" json:"is_revoking,omitempty"`
+	// No process has a lease of this revoking witness, by evidence or by the word of an operator.
+	HasExited     bool `protobuf:"varint,40,opt,name=has_exited,json=hasExited,proto3" json:"has_exited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2620,6 +2650,13 @@ func (x *MemberRecord) GetIsDraining() bool {
 func (x *MemberRecord) GetIsRevoking() bool {
 	if x != nil {
 		return x.IsRevoking
+	}
+	return false
+}
+
+func (x *MemberRecord) GetHasExited() bool {
+	if x != nil {
+		return x.HasExited
 	}
 	return false
 }
@@ -2780,10 +2817,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
 	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12+\n" +
-	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"J\n" +
+	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"d\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
-	"\x03ids\x18\x02 \x03(\x04R\x03ids\"\xb2\x04\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb2\x04\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2879,7 +2917,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
-	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xb9\x03\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xef\x03\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -2890,19 +2928,21 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rregistrations\x18\v \x03(\v2\".zephyr.wire.v1.RegistrationRecordR\rregistrations\x12=\n" +
 	"\fdrain_orders\x18\x14 \x03(\v2\x1a.zephyr.wire.v1.DrainOrderR\vdrainOrders\x128\n" +
 	"\n" +
-	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\"]\n" +
+	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\x124\n" +
+	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"]\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
 	"\vis_draining\x18\x03 \x01(\bR\n" +
-	"isDraining\"\x81\x01\n" +
+	"isDraining\"\xc4\x01\n" +
 	"\x12RegistrationRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1f\n" +
 	"\vis_expiring\x18\x04 \x01(\bR\n" +
-	"isExpiring\"\xac\x01\n" +
+	"isExpiring\x12A\n" +
+	"\x10unfenced_witness\x18\x05 \x01(\v2\x16.zephyr.wire.v1.MemberR\x0funfencedWitness\"\xcb\x01\n" +
 	"\fMemberRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12(\n" +
@@ -2910,7 +2950,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12\x1f\n" +
 	"\vis_revoking\x18\x05 \x01(\bR\n" +
-	"isRevoking\"R\n" +
+	"isRevoking\x12\x1d\n" +
+	"\n" +
+	"has_exited\x18( \x01(\bR\thasExited\"R\n" +
 	"\x0fDirectoryRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0eroot_addresses\x18\x02 \x03(\tR\rrootAddresses*f\n" +
@@ -2986,6 +3028,7 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Span)(nil),                 // 48: zephyr.wire.v1.Span
 	(*Descriptor)(nil),           // 49: zephyr.wire.v1.Descriptor
 	(CellState)(0),               // 50: zephyr.wire.v1.CellState
+	(*Member)(nil),               // 51: zephyr.wire.v1.Member
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -3045,12 +3088,13 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	26, // 54: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
 	25, // 55: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
 	50, // 56: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	3,  // 57: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	51, // 57: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 58: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

@@ -17,6 +17,7 @@ export function createProblemBadges(cells) {
     [sumField(cells, "unavailableRangeCount"), "range", " without a quorum", "critical"],
     [sumField(cells, "leaderlessRangeCount"), "range", " without a leader", "critical"],
     [cells.flatMap((cell) => cell.awaitedStores).length, "awaited store", "", "critical"],
+    [cells.flatMap((cell) => cell.blockedRevocations).length, "blocked revocation", "", "critical"],
     [cells.filter(hasNoCache).length, "cell", " without a cache", "warning"],
     [sumField(cells, "underReplicatedRangeCount"), "under-replicated range", "", "warning"],
     [sumField(cells, "underWitnessedRangeCount"), "under-witnessed range", "", "warning"],

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// A lease does not run out on a machine whose clocks have stopped. So if a witness is revoked while it
+// and a cache are silent, it may still answer that cache: it is unfenced. A stale read needs the answers
+// of two revoked witnesses, so each registration may have one unfenced witness, and never a second.
+//
+// The second revocation waits until one of the three nodes confirms, or is known to have exited: its
+// address refuses connections or has another process, or an operator has removed it. That evidence
+// counts only after the leases, so a false refusal is harmless unless the clocks have stopped too.
+
+// mayAsk reports whether cache may lack the news that witness is revoking.
+func (cache *registration) mayAsk(witness *node) bool {
+	return cache.confirmedRosterVersion < witness.intentVersion
+}
+
+// mayAnswer reports whether the witness n may still accept the checks of cache.
+func (n *node) mayAnswer(cache *registration) bool {
+	return !n.HasExited && (!cache.IsExpiring || n.confirmedListVersion < cache.expiryVersion)
+}
+
+func (m *membership) mayQuorumAnswer(cache *registration) bool {
+	witnessCount := 0
+	if cache.UnfencedWitness != nil {
+		witnessCount++
+	}
+	for _, n := range m.nodes {
+		if !n.isStore() && n.mayAnswer(cache) {
+			witnessCount++
+		}
+	}
+	return witnessCount >= routing.WitnessQuorum
+}
+
+// hasExited reports whether the address of cache refuses connections or has a later process.
+func (g *registry) hasExited(cache *registration) bool {
+	return cache.hasExited || cache.IsExpiring && slices.ContainsFunc(g.registrations, func(other *registration) bool {
+		return other.Address == cache.Address && other.Id > cache.Id
+	})
+}
+
+// listUsers returns the caches that only a clock keeps from using a revoking witness.
+func (g *registry) listUsers(witness *node) []*registration {
+	return slices.DeleteFunc(slices.Clone(g.registrations), func(cache *registration) bool {
+		return !cache.mayAsk(witness) || !witness.mayAnswer(cache) || g.hasExited(cache)
+	})
+}
+
+// findBlocker returns a cache for which witness would be the second unfenced one, or nil.
+func (g *registry) findBlocker(witness *node) *registration {
+	for _, cache := range g.listUsers(witness) {
+		if cache.UnfencedWitness != nil {
+			return cache
+		}
+	}
+	return nil
+}
+
+// recordFencedWitness notes that a revoked witness answers no cache any more.
+func (g *registry) recordFencedWitness(witnessID uint32) {
+	for _, cache := range g.registrations {
+		if cache.UnfencedWitness != nil && cache.UnfencedWitness.Id == witnessID {
+			cache.UnfencedWitness = nil
+			g.members.save()
+		}
+	}
+}
+
+func (m *membership) awaitsEvidence(n *node) bool {
+	return n.IsRevoking && n.haveLeasesRunOut && m.find(n.Id) == n
+}
+
+// finishExpiredRevocation revokes n after its leases, or looks for the evidence that is missing for that.
+func (m *membership) finishExpiredRevocation(n *node) {
+	if !m.awaitsEvidence(n) {
+		return
+	}
+	if blocker := m.registry.findBlocker(n); blocker != nil {
+		m.probeLeaseHolders(n, blocker)
+		return
+	}
+	for _, cache := range m.registry.listUsers(n) {
+		cache.UnfencedWitness, cache.fenceVersion = n.getMember(), n.intentVersion
+	}
+	m.finishRevocation(n, "the leases have run out")
+}
+
+func (m *membership) retryBlockedRevocations() {
+	for _, n := range slices.Clone(m.nodes) {
+		m.finishExpiredRevocation(n)
+	}
+}
+
+// probeLeaseHolders finds out whether n, cache or the cache's unfenced witness has exited.
+func (m *membership) probeLeaseHolders(n *node, cache *registration) {
+	peers, unfenced, intentVersion := m.cell.stores.peers, cache.UnfencedWitness, n.intentVersion
+	probeAddress := func(peer *rpc.Peer, recordExit func()) {
+		peer.Call(newPing(), returnPingTimeout, func(reply *wire.Message) {
+			_, hasOtherNode := errors.AsType[*event.WrongNodeError](peer.GetLastError())
+			hasExited := reply.GetError().GetCode() == wire.Code_CODE_UNAVAILABLE && (hasOtherNode || errors.Is(peer.GetLastError(), syscall.ECONNREFUSED))
+			if hasExited && m.awaitsEvidence(n) && n.intentVersion == intentVersion {
+				recordExit()
+			}
+		})
+	}
+	probeAddress(peers.GetMember(n.getMember()), func() { n.HasExited = true })
+	probeAddress(peers.GetMember(unfenced), func() { m.registry.recordFencedWitness(unfenced.Id) })
+	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
+}
+
+// declareExited takes an operator's word that the revoking witness n is gone.
+func (m *membership) declareExited(n *node) {
+	n.HasExited = true
+	m.save()
+	m.finishExpiredRevocation(n)
+}
+
+func (m *membership) describeBlockedRevocations() (descriptions []string) {
+	for _, n := range m.nodes {
+		if cache := m.registry.findBlocker(n); cache != nil && m.awaitsEvidence(n) {
+			descriptions = append(descriptions, fmt.Sprintf(
+				`Writes to ranges with the witnesses %[1]s and %[2]s wait, because both are silent and may still answer the silent cache %[3]s. `+
+					`Start or reconnect one of the three. If %[1]s is switched off for good, run "zephyr remove %[4]s".`,
+				n.getName(), cache.UnfencedWitness.Address, cache.Address, n.Node.Address))
+		}
+	}
+	return descriptions
+}
