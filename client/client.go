@@ -48,6 +48,7 @@ type Config struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use.
 type Client struct {
+	clusterID   uint64
 	credentials *certs.Credentials
 	loop        *transport.Loop
 	// core and running are used only on loop.
@@ -89,6 +90,7 @@ func (c *Client) connect(ctx, lifetime context.Context, config Config) (err erro
 	if err != nil {
 		return err
 	}
+	c.clusterID = coreConfig.ClusterID
 	coreConfig.MaxBatchDelay, coreConfig.MaxOutstanding, coreConfig.Logger = config.MaxBatchDelay, config.MaxOutstanding, config.Logger
 	loopConfig := transport.LoopConfig{Credentials: c.credentials, Logger: config.Logger, IsClientOnly: true}
 	if c.loop, err = transport.NewLoop(loopConfig); err != nil {
@@ -118,6 +120,10 @@ func (c *Client) waitUntilReady(ctx context.Context) error {
 	}
 	return fmt.Errorf("load the routing map: %w", err)
 }
+
+// GetClusterID returns the ID of the only cluster that the client talks to, in the form of
+// Config.ClusterID. A cluster that was restored from a backup has an ID of its own.
+func (c *Client) GetClusterID() string { return event.FormatClusterID(c.clusterID) }
 
 // ReloadCertificates reads CertificateDirectory again, for the connections opened from now on.
 // After an error the old certificates stay in use. Without TLS it does nothing.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/gateway"
 )
@@ -38,6 +39,8 @@ type options struct {
 	gateway   gateway.Config
 	directory string
 	retention time.Duration
+	// isAdoption replaces serving with catalog.AdoptDirectory.
+	isAdoption, deletesMissing bool
 }
 
 func main() {
@@ -62,6 +65,9 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&parsed.gateway.Region, "region", "us-east-1", "`REGION` that requests are signed for")
 	flags.DurationVar(&parsed.retention, "retention", defaultRetention,
 		"keep the bytes of replaced and deleted objects this long; an older backup of Zephyr may refer to deleted bytes")
+	flags.BoolVar(&parsed.isAdoption, "adopt", false,
+		"after a finished zephyr restore, bind --dir to the restored cluster and exit; the previous cluster loses the directory")
+	flags.BoolVar(&parsed.deletesMissing, "delete-missing", false, "with --adopt, delete the restored objects and parts whose bytes are not in --dir")
 	_ = flags.Parse(arguments) // It exits after an error.
 	parsed.zephyr.Endpoints = strings.Split(*endpoints, ",")
 	parsed.gateway.AccessKey, parsed.gateway.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
@@ -73,7 +79,9 @@ func parseOptions(arguments []string) (options, error) {
 		return parsed, errors.New("--dir is required")
 	case parsed.retention < 0:
 		return parsed, fmt.Errorf("--retention is %v; it must not be negative", parsed.retention)
-	case parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == "":
+	case parsed.deletesMissing && !parsed.isAdoption:
+		return parsed, errors.New("--delete-missing requires --adopt")
+	case !parsed.isAdoption && (parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == ""):
 		return parsed, fmt.Errorf("set %s and %s to the credentials that S3 clients must use", accessKeyVariable, secretKeyVariable)
 	}
 	return parsed, nil
@@ -90,16 +98,34 @@ func run(options options) error {
 	}
 	defer zephyr.Close()
 	go reloadCertificates(zephyr, reloadSignals)
+	if options.isAdoption {
+		return adoptDirectory(ctx, zephyr, options)
+	}
 	objects, err := catalog.Open(ctx, zephyr, options.directory)
+	if errors.Is(err, blobstore.ErrRestoredCluster) {
+		return fmt.Errorf("%w; run s3gateway --adopt once, on a copy of the directory if the other cluster is still needed", err)
+	}
 	if err != nil {
 		return err
 	}
+	defer objects.Close()
 	var collector sync.WaitGroup
 	collector.Go(func() { objects.RunCollector(ctx, options.retention) })
 	options.gateway.OnListen = func(address net.Addr) { fmt.Printf("ready: http://%s\n", address) }
 	err = gateway.Serve(ctx, objects, options.gateway)
 	stop()
 	collector.Wait()
+	return err
+}
+
+func adoptDirectory(ctx context.Context, zephyr *client.Client, options options) error {
+	err := catalog.AdoptDirectory(ctx, zephyr, options.directory, options.deletesMissing)
+	if errors.Is(err, catalog.ErrMissingBlobs) {
+		return fmt.Errorf("%w; restore the files or a newer backup, or add --delete-missing", err)
+	}
+	if err == nil {
+		fmt.Printf("%s is bound to cluster %s\n", options.directory, zephyr.GetClusterID())
+	}
 	return err
 }
 

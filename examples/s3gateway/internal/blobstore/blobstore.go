@@ -41,6 +41,8 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 // Store is a directory of blobs. It is safe for concurrent use.
 type Store struct {
 	directory string
+	// lockFile is the open directory. See BindCluster.
+	lockFile *os.File
 }
 
 // Open creates or opens directory. The first call binds the directory to owner, and later calls
@@ -51,12 +53,7 @@ func Open(directory, owner string) (*Store, error) {
 			return nil, err
 		}
 	}
-	// A symbolic link is created atomically with its content, so concurrent calls need no lock.
-	ownerPath := filepath.Join(directory, ownerFileName)
-	if err := os.Symlink(owner, ownerPath); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	actualOwner, err := os.Readlink(ownerPath)
+	actualOwner, err := initializeLink(filepath.Join(directory, ownerFileName), owner)
 	if err != nil {
 		return nil, err
 	}
@@ -67,8 +64,15 @@ func Open(directory, owner string) (*Store, error) {
 	if err := errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, ".."))); err != nil {
 		return nil, err
 	}
-	return &Store{directory: directory}, nil
+	lockFile, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{directory: directory, lockFile: lockFile}, nil
 }
+
+// Close releases the lock on the directory.
+func (s *Store) Close() error { return s.lockFile.Close() }
 
 // Write stores content up to its EOF. The blob and its directory entry are fsynced on return. After an
 // error, a part of the blob may exist.
@@ -84,9 +88,47 @@ func (s *Store) Write(id ID, content io.Reader) (size int64, err error) {
 	return size, errors.Join(err, file.Close())
 }
 
-// OpenBlob opens a blob for reading. The file stays readable if the blob is removed afterwards.
-func (s *Store) OpenBlob(id ID) (*os.File, error) {
-	return os.Open(s.getPath(id))
+// OpenBlob opens a blob for reading, and fails unless it has expectedSize bytes. The file stays readable
+// if the blob is removed afterwards.
+func (s *Store) OpenBlob(id ID, expectedSize uint64) (*os.File, error) {
+	file, err := os.Open(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && uint64(info.Size()) != expectedSize {
+		err = fmt.Errorf("blob %s is damaged: it has %d bytes, expected %d", file.Name(), info.Size(), expectedSize)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// HasBlob reports whether a blob exists.
+func (s *Store) HasBlob(id ID) (bool, error) {
+	_, err := os.Stat(s.getPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ListBlobs returns the set of all blobs. It ignores files with other names.
+func (s *Store) ListBlobs() (map[ID]bool, error) {
+	ids := map[ID]bool{}
+	for index := range subdirectoryCount {
+		entries, err := os.ReadDir(filepath.Dir(s.getPath(ID{byte(index)})))
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if decoded, err := hex.DecodeString(entry.Name()); err == nil && len(decoded) == len(ID{}) {
+				ids[ID(decoded)] = true
+			}
+		}
+	}
+	return ids, nil
 }
 
 // Remove durably deletes blobs. A missing blob is a success.

@@ -96,10 +96,13 @@ func (b *Bucket) GetCreationTime() (time.Time, error) {
 	return time.Parse(time.RFC3339, b.record.UserMetadata[createdAtField])
 }
 
-func (b *Bucket) tryDelete(ctx context.Context) error {
-	markedVersion, err := b.setDeletionMark(ctx, true)
-	if err != nil {
-		return err
+func (b *Bucket) tryDelete(ctx context.Context) (err error) {
+	// An existing mark serves as well, and a new one would fail the deletion that has set it.
+	markedVersion := b.record.Version
+	if b.record.UserMetadata[isDeletingField] == "" {
+		if markedVersion, err = b.setDeletionMark(ctx, true); err != nil {
+			return err
+		}
 	}
 	page, err := b.ListObjects(ctx, Query{Limit: 1})
 	if err != nil {

@@ -3,9 +3,9 @@
 //
 // Three rules keep every record's bytes readable without a lock:
 //
-//  1. A blob is fsynced before the write of the one record that ever refers to it.
+//  1. A blob is fsynced before a record refers to it, and only records of one key ever do.
 //  2. A blob is removed only on proof that no record refers to it: its record is in Zephyr's garbage
-//     queue, or Zephyr refused the write.
+//     queue, Zephyr refused the write, or nothing names it after a restore.
 //  3. A reader that finds a blob removed reads the record again, and gets a later version.
 //
 // No crash leaks a blob, because an intent, a record or an entry of the garbage queue always names it.
@@ -46,6 +46,7 @@ var (
 
 // Metadata is the part of *client.Client that a Catalog uses.
 type Metadata interface {
+	GetClusterID() string
 	Get(context.Context, client.GetRequest) (*client.Object, error)
 	Put(context.Context, client.PutRequest) (*client.PutResult, error)
 	Delete(context.Context, client.DeleteRequest) (*client.DeleteResult, error)
@@ -62,8 +63,23 @@ type Catalog struct {
 }
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used
-// with another cluster.
+// with another cluster, with blobstore.ErrRestoredCluster if AdoptDirectory can change that.
 func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
+	c, err := openUnbound(ctx, metadata, directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.blobs.BindCluster(metadata.GetClusterID()); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Close releases the directory.
+func (c *Catalog) Close() error { return c.blobs.Close() }
+
+// openUnbound accepts the cluster that first used directory, and every restored copy of it.
+func openUnbound(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
 	const ownerKey = "owner"
 	_, err := metadata.Put(ctx, client.PutRequest{
 		Bucket: settingsNamespace, Key: ownerKey, Location: []byte(rand.Text()), IfAbsent: true,

@@ -6,12 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
 )
 
-// claimLifetime is the age at which the write of a claim can no longer be applied: Zephyr's retry
+// claimLifetime is the age at which no leader accepts the write of a claim any more: Zephyr's retry
 // window of 30 s, and a margin for the clocks, which it requires to agree within 30 s.
 const claimLifetime = 2 * time.Minute
 
@@ -22,9 +23,10 @@ var errClaimUnresolved = errors.New("the outcome of an earlier completion of the
 //
 // A completion changes two keys, and Zephyr has no transactions. A mere lock on the upload would
 // not tell others whether its holder has written the object, or is about to. So the claim holds
-// the whole request with its request ID. Any process may send it: Zephyr applies it at most once,
-// and gives all senders the same result. After a success the upload ends. After a failed condition
-// the claim is released. Nothing else changes a claimed record before claimLifetime.
+// the whole request with its request ID, for which Zephyr records at most one write. Another process
+// cancels the claim by using that ID first, or else learns the result. It never applies the write, which
+// would undo what clients have written since the completion failed. After a success the upload ends, and
+// otherwise the claim is released. Nothing else changes a claimed record before claimLifetime.
 type claim struct {
 	Location []byte `json:"location"`
 	Size     uint64 `json:"size"`
@@ -40,6 +42,17 @@ type claim struct {
 // executeClaim sends the write of u.Claim and acts on its result. It returns
 // client.ErrFailedPrecondition if the write was not applied and the claim is released.
 func (u *Upload) executeClaim(ctx context.Context) error {
+	switch err := u.sendClaim(ctx); {
+	case err == nil:
+		return u.finishClaim(ctx)
+	case errors.Is(err, client.ErrFailedPrecondition), errors.Is(err, client.ErrInvalidArgument): // The latter follows a cancellation.
+		return cmp.Or(u.releaseClaim(ctx), client.ErrFailedPrecondition)
+	default:
+		return fmt.Errorf("%w: %w", errClaimUnresolved, err)
+	}
+}
+
+func (u *Upload) sendClaim(ctx context.Context) error {
 	objects := u.bucket.getObjects()
 	request := client.PutRequest{
 		Bucket: objects.namespace, Key: u.Key, Account: objects.account, EnqueuePrevious: true,
@@ -51,41 +64,68 @@ func (u *Upload) executeClaim(ctx context.Context) error {
 		request.IfVersion = &u.Claim.ReplacedVersion
 	}
 	_, err := u.bucket.catalog.metadata.Put(ctx, request)
-	if errors.Is(err, client.ErrFailedPrecondition) {
-		return cmp.Or(u.releaseClaim(ctx), err)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errClaimUnresolved, err)
-	}
-	return u.finishClaim(ctx)
+	return err
 }
 
 // recoverClaim ends the upload or releases its claim, on behalf of the call that made the claim.
-// If Zephyr no longer returns the result of the write, the object's record decides.
 func (u *Upload) recoverClaim(ctx context.Context) error {
-	var unresolvedErr error
-	if time.Since(u.Claim.FirstSentAt) < claimLifetime {
-		if unresolvedErr = u.executeClaim(ctx); !errors.Is(unresolvedErr, errClaimUnresolved) {
-			return ignoreConflict(unresolvedErr)
+	isApplied, err := u.cancelClaim(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := withTimeout(ctx) // A search of the garbage queue may have outlasted the first timeout.
+	defer cancel()
+	if isApplied {
+		return u.finishClaim(ctx)
+	}
+	return u.releaseClaim(ctx)
+}
+
+// cancelClaim reports whether the write of u.Claim has been applied. If not, it never will be.
+func (u *Upload) cancelClaim(ctx context.Context) (isApplied bool, err error) {
+	objects := u.bucket.getObjects()
+	if time.Since(u.Claim.FirstSentAt) >= claimLifetime {
+		if err := objects.awaitEarlierWrites(ctx, u.Key); err != nil {
+			return false, err
+		}
+		return u.findClaimedObject(ctx)
+	}
+	if err = objects.sendFailingWrite(ctx, u.Key, u.Claim.RequestID, u.Claim.FirstSentAt); errors.Is(err, client.ErrInvalidArgument) {
+		err = u.sendClaim(ctx) // The claim's write has used the ID, so this only returns its result.
+	}
+	if err == nil || errors.Is(err, client.ErrFailedPrecondition) {
+		return err == nil, nil
+	}
+	if isFound, searchErr := u.findClaimedObject(ctx); isFound || searchErr != nil {
+		return isFound, searchErr
+	}
+	return false, fmt.Errorf("%w: %w", errClaimUnresolved, err)
+}
+
+// findClaimedObject reports whether the key has ever referred to the blob of u.Claim. Such a blob passes
+// from the key to the garbage queue, and is removed before it leaves the queue. The reads follow that order.
+func (u *Upload) findClaimedObject(ctx context.Context) (bool, error) {
+	objects := u.bucket.getObjects()
+	switch current, err := objects.get(ctx, u.Key); {
+	case err == nil && bytes.Equal(current.Location, u.Claim.Location):
+		return true, nil
+	case err != nil && !errors.Is(err, client.ErrNotFound):
+		return false, err
+	}
+	request := client.ListGarbageRequest{Bucket: objects.namespace, Account: objects.account}
+	for entries, err := range objects.catalog.listGarbage(context.WithoutCancel(ctx), request) {
+		if err != nil {
+			return false, err
+		}
+		if slices.ContainsFunc(entries, func(entry client.GarbageEntry) bool { return bytes.Equal(entry.Object.Location, u.Claim.Location) }) {
+			return true, nil
+		}
+		if len(entries) > 0 && entries[len(entries)-1].Object.Key > u.Key {
+			break
 		}
 	}
-	object, err := u.bucket.GetObject(ctx, u.Key)
-	if errors.Is(err, client.ErrNotFound) {
-		object, err = &client.Object{}, nil
-	}
-	switch {
-	case err != nil:
-		return err
-	case bytes.Equal(object.Location, u.Claim.Location):
-		return u.finishClaim(ctx)
-	case unresolvedErr != nil:
-		return unresolvedErr
-	case object.Version == u.Claim.ReplacedVersion:
-		return u.releaseClaim(ctx)
-	default:
-		// The object may have been visible before a later write, so it must not appear again.
-		return u.finishClaim(ctx)
-	}
+	isPresent, err := objects.catalog.hasBlob(u.Claim.Location)
+	return !isPresent && err == nil, err
 }
 
 func (u *Upload) finishClaim(ctx context.Context) error {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -38,17 +40,33 @@ func (c *Catalog) RunCollector(ctx context.Context, retention time.Duration) {
 // CollectGarbage makes one pass over Zephyr's garbage queue, and frees what belonged to the records that
 // were replaced or deleted at least retention ago. It leaves the entries of other applications alone.
 func (c *Catalog) CollectGarbage(ctx context.Context, retention time.Duration) error {
-	// The request names no bucket, because those of deleted S3 buckets have garbage too.
-	request := client.ListGarbageRequest{Account: collectorAccount, MinAge: retention}
 	var firstErr error
-	for {
-		page, err := c.metadata.ListGarbage(ctx, request)
+	// The request names no bucket, because those of deleted S3 buckets have garbage too.
+	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Account: collectorAccount, MinAge: retention}) {
 		if err != nil {
-			return fmt.Errorf("list garbage: %w", err)
+			return err
 		}
-		firstErr = cmp.Or(firstErr, c.collectEntries(ctx, page.Entries))
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			return firstErr
+		// Zephyr has compared the age with its own clocks. One that is ahead must not shorten the retention.
+		entries = slices.DeleteFunc(entries, func(entry client.GarbageEntry) bool {
+			return retention > 0 && time.Since(entry.ReplacedAt) < retention
+		})
+		firstErr = cmp.Or(firstErr, c.collectEntries(ctx, entries))
+	}
+	return firstErr
+}
+
+// listGarbage yields the entries of each page, and ends after an error.
+func (c *Catalog) listGarbage(ctx context.Context, request client.ListGarbageRequest) iter.Seq2[[]client.GarbageEntry, error] {
+	return func(yield func([]client.GarbageEntry, error) bool) {
+		for {
+			page, err := c.metadata.ListGarbage(ctx, request)
+			if err != nil {
+				yield(nil, fmt.Errorf("list garbage: %w", err))
+				return
+			}
+			if request.PageToken = page.NextPageToken; !yield(page.Entries, nil) || request.PageToken == "" {
+				return
+			}
 		}
 	}
 }
@@ -63,6 +81,8 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 		switch bucket, suffix := c.parseNamespace(entry.Bucket); {
 		case entry.Bucket == bucketsNamespace:
 			err = (&Bucket{catalog: c, record: entry.Object}).abortUploads(ctx)
+		case entry.Bucket == settingsNamespace && entry.Object.Key == adoptionKey:
+			err = c.removeUnreferencedBlobs(ctx)
 		case suffix == uploadsSuffix:
 			err = bucket.removeParts(ctx, entry.Object.Key)
 		case bucket != nil || entry.Bucket == intentsNamespace:

@@ -115,7 +115,8 @@ func (u *Upload) validateCompletion(ctx context.Context, completion Completion) 
 // confirmRefusal returns cause once it holds for concurrent Complete calls too. It returns
 // ErrNoSuchUpload if one of them has won, because that removes the parts and writes the object.
 func (u *Upload) confirmRefusal(ctx context.Context, cause error) error {
-	return cmp.Or(u.advanceVersion(ctx), cause)
+	_, err := u.ListParts(ctx)
+	return cmp.Or(err, cause)
 }
 
 func (u *Upload) copyParts(ctx context.Context, destination io.Writer, completion Completion) error {

@@ -15,9 +15,9 @@ import (
 
 const (
 	// maxCommitDelay is the greatest age of an intent when the write of its record is first sent, and so
-	// limits the duration of an upload. Zephyr applies no write more than 30 s after that.
+	// limits the duration of an upload. No leader accepts a write more than 30 s after that.
 	maxCommitDelay = 11 * time.Hour
-	// IntentLifetime is the age at which the record of an intent has been written or never will be. Its
+	// IntentLifetime is the age at which the record of an intent has been accepted or never will be. Its
 	// excess over maxCommitDelay is the tolerated clock skew.
 	IntentLifetime = 12 * time.Hour
 )
@@ -55,12 +55,43 @@ func (i intent) validateCommitDelay(firstSentAt time.Time) error {
 
 // finish deletes the intent. A failure only leaves work for the collector.
 func (i intent) finish(ctx context.Context) {
-	ctx, cancel := withTimeout(ctx)
-	defer cancel()
-	request := client.DeleteRequest{Bucket: intentsNamespace, Key: i.blobID.String(), Account: i.keys.account}
-	if _, err := i.keys.catalog.metadata.Delete(ctx, request); err != nil {
+	if err := i.keys.deleteIntent(ctx, i.blobID.String()); err != nil {
 		slog.Warn("could not delete an intent", "blob", i.blobID, "error", err)
 	}
+}
+
+// checkFinished reports whether finishIntents has deleted the intent.
+func (i intent) checkFinished(ctx context.Context) (bool, error) {
+	if _, err := i.keys.getIntents().get(ctx, i.blobID.String()); !errors.Is(err, client.ErrNotFound) {
+		return false, err
+	}
+	return true, i.validateCommitDelay(time.Now()) // The collector deletes older intents too.
+}
+
+// finishIntents deletes the intents that the records of parts still have.
+func (k keyspace) finishIntents(ctx context.Context, parts []Part) error {
+	locations := make(map[string]bool, len(parts))
+	for _, part := range parts {
+		locations[string(part.Location)] = true
+	}
+	records, err := k.getIntents().listAll(ctx, "")
+	for index := 0; err == nil && index < len(records); index++ {
+		if locations[string(records[index].Location)] {
+			err = k.deleteIntent(ctx, records[index].Key)
+		}
+	}
+	return err
+}
+
+func (k keyspace) deleteIntent(ctx context.Context, key string) error {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	_, err := k.catalog.metadata.Delete(ctx, client.DeleteRequest{Bucket: intentsNamespace, Key: key, Account: k.account})
+	return err
+}
+
+func (k keyspace) getIntents() keyspace {
+	return keyspace{catalog: k.catalog, namespace: intentsNamespace, account: k.account}
 }
 
 // abandon removes the blob, to which no record may ever have referred, and then the intent.
@@ -97,6 +128,9 @@ func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) erro
 		return fmt.Errorf("the namespace %q is invalid", namespace)
 	}
 	if uploadID := record.UserMetadata[uploadIDField]; uploadID != "" {
+		if err := bucket.getUploads().awaitEarlierWrites(ctx, uploadID); err != nil {
+			return err
+		}
 		// This resolves the claim of an interrupted completion, which would keep its parts.
 		switch _, err := bucket.GetUpload(ctx, uploadID); {
 		case errors.Is(err, errClaimUnresolved):
@@ -104,6 +138,9 @@ func (c *Catalog) resolveIntent(ctx context.Context, record *client.Object) erro
 		case err != nil && !errors.Is(err, ErrNoSuchUpload) && !errors.Is(err, ErrNoSuchBucket):
 			return err
 		}
+	}
+	if err := bucket.getKeyspace(suffix).awaitEarlierWrites(ctx, key); err != nil {
+		return err
 	}
 	current, err := bucket.getKeyspace(suffix).get(ctx, key)
 	isReferenced := err == nil && bytes.Equal(current.Location, record.Location)

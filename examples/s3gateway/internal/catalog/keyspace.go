@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"time"
 
@@ -41,6 +42,11 @@ type keyspace struct {
 func (k keyspace) get(ctx context.Context, key string) (*client.Object, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
+	return k.readRecord(ctx, key)
+}
+
+// readRecord is get within the deadline of ctx.
+func (k keyspace) readRecord(ctx context.Context, key string) (*client.Object, error) {
 	return k.catalog.metadata.Get(ctx, client.GetRequest{Bucket: k.namespace, Key: key, Account: k.account})
 }
 
@@ -56,7 +62,7 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 		if err != nil {
 			return nil, nil, err
 		}
-		file, err := k.catalog.blobs.OpenBlob(id)
+		file, err := k.catalog.blobs.OpenBlob(id, record.Size)
 		// Reads are linearizable, so the same version twice means that the blob is lost.
 		if !errors.Is(err, fs.ErrNotExist) || record.Version == staleVersion {
 			return record, file, err
@@ -91,7 +97,7 @@ func isRefusal(err error) bool {
 
 // put stores content under key. It then calls confirm, which deletes the record again if its bucket or
 // upload is gone.
-func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition, confirm func() error) (*client.Object, error) {
+func (k keyspace) put(ctx context.Context, key string, content Content, condition Condition, confirm func(intent) error) (*client.Object, error) {
 	pending, request, err := k.writeBlob(ctx, key, content)
 	if err != nil {
 		return nil, err
@@ -109,7 +115,7 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 		result, err := k.catalog.metadata.Put(ctx, request)
 		switch {
 		case err == nil:
-			if err = confirm(); err == nil {
+			if err = confirm(pending); err == nil {
 				pending.finish(ctx)
 			}
 			return &result.Object, err
@@ -125,7 +131,13 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 
 // remove deletes key, and leaves its bytes to the collector.
 func (k keyspace) remove(ctx context.Context, key string, condition Condition) error {
-	ctx, cancel := withTimeout(ctx)
+	return k.removeForRequest(ctx, key, condition, time.Now())
+}
+
+// removeForRequest is remove for a request that began at startedAt. Its timeout counts from then, and so
+// does Zephyr's retry window, after which no leader accepts the write, wherever it was delayed.
+func (k keyspace) removeForRequest(ctx context.Context, key string, condition Condition, startedAt time.Time) error {
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), startedAt.Add(metadataTimeout))
 	defer cancel()
 	for {
 		version, err := k.evaluateCondition(ctx, key, condition)
@@ -133,12 +145,27 @@ func (k keyspace) remove(ctx context.Context, key string, condition Condition) e
 			return err
 		}
 		_, err = k.catalog.metadata.Delete(ctx, client.DeleteRequest{
-			Bucket: k.namespace, Key: key, Account: k.account, IfVersion: version, EnqueuePrevious: true,
+			Bucket: k.namespace, Key: key, Account: k.account, IfVersion: version, EnqueuePrevious: true, FirstSentAt: startedAt,
 		})
 		if !errors.Is(err, client.ErrFailedPrecondition) {
 			return err
 		}
 	}
+}
+
+// awaitEarlierWrites returns nil once each write of key that a leader has accepted is applied or lost for
+// good. No delay proves that, because such a write can wait in the log of a leader that is cut off.
+func (k keyspace) awaitEarlierWrites(ctx context.Context, key string) error {
+	return ignoreConflict(k.sendFailingWrite(ctx, key, "", time.Time{}))
+}
+
+// sendFailingWrite passes a write through the log of key's range. Its condition never holds.
+func (k keyspace) sendFailingWrite(ctx context.Context, key, requestID string, firstSentAt time.Time) error {
+	_, err := k.catalog.metadata.Delete(ctx, client.DeleteRequest{
+		Bucket: k.namespace, Key: key, Account: k.account,
+		IfVersion: new(uint64(math.MaxUint64)), RequestID: requestID, FirstSentAt: firstSentAt,
+	})
+	return err
 }
 
 func (k keyspace) removeAll(ctx context.Context, prefix string) error {
@@ -167,7 +194,7 @@ func (k keyspace) evaluateCondition(ctx context.Context, key string, condition C
 	if condition == nil {
 		return nil, nil
 	}
-	current, err := k.get(ctx, key)
+	current, err := k.readRecord(ctx, key)
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, condition(nil)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"sync"
+	"time"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -37,7 +39,38 @@ func (b *Bucket) OpenObject(ctx context.Context, key string) (*client.Object, *o
 
 // PutObject creates or replaces key, if condition holds.
 func (b *Bucket) PutObject(ctx context.Context, key string, content Content, condition Condition) (*client.Object, error) {
-	return b.getObjects().put(ctx, key, content, condition, func() error { return b.confirmObject(ctx, key) })
+	return b.getObjects().put(ctx, key, content, condition, func(intent) error { return b.confirmObject(ctx, key) })
+}
+
+// UpdateAttributes atomically replaces the attributes of key with those that update returns for its
+// current record, and keeps its bytes. update is called again if the key changes before the write.
+func (b *Bucket) UpdateAttributes(
+	ctx context.Context, key string, update func(current *client.Object) (map[string]string, error),
+) (*client.Object, error) {
+	ctx, cancel := withTimeout(ctx)
+	defer cancel()
+	objects := b.getObjects()
+	for {
+		current, file, err := objects.open(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		_ = file.Close() // Opening it has shown that the bytes are there.
+		attributes, err := update(current)
+		if err != nil {
+			return nil, err
+		}
+		result, err := b.catalog.metadata.Put(ctx, client.PutRequest{
+			Bucket: objects.namespace, Key: key, Account: objects.account, IfVersion: &current.Version,
+			Size: current.Size, Location: current.Location, Checksum: current.Checksum, UserMetadata: attributes,
+		})
+		if err == nil {
+			return &result.Object, b.confirmObject(ctx, key)
+		}
+		if !errors.Is(err, client.ErrFailedPrecondition) {
+			return nil, err
+		}
+	}
 }
 
 // confirmObject follows each write of key. It deletes the object again if the bucket is deleted.
@@ -52,6 +85,30 @@ func (b *Bucket) confirmObject(ctx context.Context, key string) error {
 // DeleteObject deletes key, if condition holds. A missing key is a success.
 func (b *Bucket) DeleteObject(ctx context.Context, key string, condition Condition) error {
 	return b.getObjects().remove(ctx, key, condition)
+}
+
+// Deletion is one key of DeleteObjects.
+type Deletion struct {
+	Key       string
+	Condition Condition
+}
+
+// DeleteObjects returns the error of each deletion. All share one timeout, so that none is applied long
+// after its client has given up.
+func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []error {
+	// The 1,000 keys of a request fit in the timeout if one takes up to about a second.
+	const maxConcurrentDeletions = 64
+	startedAt, results := time.Now(), make([]error, len(deletions))
+	var workers sync.WaitGroup
+	for firstIndex := range min(maxConcurrentDeletions, len(deletions)) {
+		workers.Go(func() {
+			for index := firstIndex; index < len(deletions); index += maxConcurrentDeletions {
+				results[index] = b.getObjects().removeForRequest(ctx, deletions[index].Key, deletions[index].Condition, startedAt)
+			}
+		})
+	}
+	workers.Wait()
+	return results
 }
 
 // ListObjects returns one page, whose objects have no location and no attributes. It reads one item

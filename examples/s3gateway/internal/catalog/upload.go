@@ -58,16 +58,16 @@ type Part struct {
 	client.Object
 }
 
-// CreateUpload starts a multipart upload and returns its ID.
+// CreateUpload starts a multipart upload and returns its ID. Later uploads have higher IDs.
 func (b *Bucket) CreateUpload(ctx context.Context, key string, attributes map[string]string, checksum ChecksumScheme) (string, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
-	upload := Upload{ID: uuid.NewString(), Key: key, uploadState: uploadState{Checksum: checksum}, bucket: b, attributes: attributes}
+	upload := Upload{ID: uuid.Must(uuid.NewV7()).String(), Key: key, uploadState: uploadState{Checksum: checksum}, bucket: b, attributes: attributes}
 	return upload.ID, upload.writeRecord(ctx, nil)
 }
 
 // GetUpload returns an upload without a claim, or ErrNoSuchUpload. If a Complete call has claimed
-// the upload, it first finishes that call's work, because the caller may have crashed.
+// the upload, it first finishes or cancels that call's work, because the caller may have crashed.
 func (b *Bucket) GetUpload(ctx context.Context, id string) (*Upload, error) {
 	ctx, cancel := withTimeout(ctx)
 	defer cancel()
@@ -168,13 +168,18 @@ func (b *Bucket) removeParts(ctx context.Context, uploadID string) error {
 // PutPart creates or replaces a part.
 func (u *Upload) PutPart(ctx context.Context, number int, body io.Reader) (*client.Object, error) {
 	parts, key := u.bucket.getParts(), fmt.Sprintf("%s/%05d", u.ID, number)
-	return parts.put(ctx, key, Content{Body: body}, nil, func() error {
-		err := u.advanceVersion(ctx)
-		if errors.Is(err, ErrNoSuchUpload) {
-			// The call that ended the upload may have listed the parts before this one existed.
-			err = errors.Join(err, parts.remove(ctx, key, nil))
+	return parts.put(ctx, key, Content{Body: body}, nil, func(pending intent) error {
+		if err := u.advanceVersion(ctx); !errors.Is(err, ErrNoSuchUpload) {
+			return err
 		}
-		return err
+		// The call that ended the upload may have listed the parts before this one existed.
+		if err := parts.remove(ctx, key, nil); err != nil {
+			return err
+		}
+		if wasListed, err := pending.checkFinished(ctx); wasListed || err != nil {
+			return err
+		}
+		return ErrNoSuchUpload
 	})
 }
 
@@ -194,13 +199,22 @@ func (u *Upload) advanceVersion(ctx context.Context) error {
 }
 
 // ListParts returns all parts in ascending order. A part is listed before its PutPart call has
-// advanced the version, so ListParts does that too: no later Complete uses an older part.
+// advanced the version, so ListParts does that too: no later Complete uses an older part. It also
+// finishes the part's intent, so that the PutPart call succeeds even if the upload has ended by then.
 func (u *Upload) ListParts(ctx context.Context) ([]Part, error) {
 	parts, err := u.readParts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return parts, u.advanceVersion(ctx)
+	if err := u.advanceVersion(ctx); err != nil {
+		return nil, err
+	}
+	if err := u.bucket.getParts().finishIntents(ctx, parts); err != nil {
+		return nil, err
+	}
+	// If the upload has ended meanwhile, a PutPart call may have found its intent and failed.
+	_, err = u.bucket.GetUpload(ctx, u.ID)
+	return parts, err
 }
 
 // readParts may miss parts if the upload ends meanwhile.

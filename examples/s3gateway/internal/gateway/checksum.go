@@ -61,9 +61,9 @@ func getHashType(algorithm types.ChecksumAlgorithm) utils.HashType {
 }
 
 // newChecksumReader returns a reader that computes the checksum of body, and fails at EOF if it
-// differs from the header in *input. versitygw itself verifies the signed hash, Content-MD5 and
-// trailing checksums.
-func newChecksumReader(body io.Reader, algorithm types.ChecksumAlgorithm, input any) (*utils.HashReader, error) {
+// differs from the header in *input, or if body does not have length bytes. versitygw and guardPayload
+// verify the signed hash, Content-MD5 and trailing checksums.
+func newChecksumReader(body io.Reader, length int64, algorithm types.ChecksumAlgorithm, input any) (*utils.HashReader, error) {
 	expected, err := findChecksum(input)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func newChecksumReader(body io.Reader, algorithm types.ChecksumAlgorithm, input 
 	if algorithm, err = chooseAlgorithm(algorithm, expected.algorithm); err != nil {
 		return nil, err
 	}
-	return utils.NewHashReader(body, expected.value, getHashType(algorithm))
+	return utils.NewHashReader(&exactLengthReader{body, length}, expected.value, getHashType(algorithm))
 }
 
 // completionVerifier checks the checksums of a CompleteMultipartUpload request against the bytes of

@@ -246,3 +246,22 @@ func TestInvalidIntentDoesNotStopCollector(t *testing.T) {
 	_, err = zephyr.Get(ctx, client.GetRequest{Bucket: namespace, Key: "!valid"})
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
+
+// skewedMetadata lists garbage as a cluster whose clocks have jumped far ahead.
+type skewedMetadata struct{ *client.Client }
+
+func (m skewedMetadata) ListGarbage(ctx context.Context, request client.ListGarbageRequest) (*client.GarbagePage, error) {
+	request.MinAge = 0
+	return m.Client.ListGarbage(ctx, request)
+}
+
+func TestRetentionHoldsWhenClocksOfClusterAreAhead(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	f.putObject("key", "new")
+	collector, err := catalog.Open(t.Context(), skewedMetadata{f.dialZephyr()}, f.directory)
+	require.NoError(t, err)
+	require.NoError(t, collector.CollectGarbage(t.Context(), time.Hour))
+	require.Len(t, f.listFiles(), 2)
+	require.Len(t, f.listBlobs(), 1)
+}

@@ -222,6 +222,8 @@ func (f *fixture) crashCompletion(key string, isObjectWritten bool, claimAge tim
 			state := request.UserMetadata[":state"]
 			isClaim := strings.Contains(state, `"claim"`)
 			if isClaim && claimAge > 0 {
+				// Zephyr would have forgotten the request ID of a claim of this age.
+				state = strings.Replace(state, `"request_id":"`, `"request_id":"forgotten-`, 1)
 				request.UserMetadata[":state"] = regexp.MustCompile(`"first_sent_at":"[^"]+"`).
 					ReplaceAllString(state, fmt.Sprintf(`"first_sent_at":%q`, time.Now().Add(-claimAge).Format(time.RFC3339)))
 			}

@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"fmt"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
@@ -63,13 +67,28 @@ func (b *s3Backend) listPage(ctx context.Context, bucketName string, query catal
 	page, err := bucket.ListObjects(ctx, query)
 	result := listing{nextAfter: page.NextAfter}
 	for _, record := range page.Objects {
+		err = cmp.Or(err, validateListedName(ctx, record.Key))
 		result.contents = append(result.contents, s3response.Object{
 			Key: &record.Key, ETag: new(string(record.Checksum)), Size: new(int64(record.Size)),
 			LastModified: &record.ModifiedAt, StorageClass: types.ObjectStorageClassStandard,
 		})
 	}
 	for _, prefix := range page.CommonPrefixes {
+		err = cmp.Or(err, validateListedName(ctx, prefix))
 		result.commonPrefixes = append(result.commonPrefixes, types.CommonPrefix{Prefix: &prefix})
 	}
 	return result, err
+}
+
+// validateListedName fails if the response to the request of ctx would alter name. The XML encoder replaces
+// each character that XML 1.0 lacks, and as a marker the altered name would skip other keys.
+func validateListedName(ctx context.Context, name string) error {
+	isOutsideXML := func(character rune) bool {
+		return character < ' ' && !strings.ContainsRune("\t\n\r", character) || character == 0xfffe || character == 0xffff
+	}
+	request, isRequest := ctx.(*fasthttp.RequestCtx)
+	if !strings.ContainsFunc(name, isOutsideXML) || isRequest && len(request.QueryArgs().Peek("encoding-type")) > 0 {
+		return nil
+	}
+	return newInvalidArgumentError(fmt.Sprintf("XML cannot represent the name %+q: repeat the request with encoding-type=url", name))
 }

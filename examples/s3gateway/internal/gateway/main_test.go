@@ -157,10 +157,8 @@ type fixture struct {
 	collector     *catalog.Catalog
 }
 
-func newFixture(t *testing.T) *fixture { return newFixtureInCluster(t, zephyrEndpoint) }
-
-func newFixtureInCluster(t *testing.T, endpoint string) *fixture {
-	f := &fixture{t: t, endpoint: endpoint, directory: t.TempDir()}
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
 	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
 	f.startGateways()
 	_, err := f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})

@@ -45,7 +45,7 @@ func (b *s3Backend) UploadPart(ctx context.Context, input *s3.UploadPartInput) (
 	if err != nil {
 		return nil, err
 	}
-	body, err := newChecksumReader(input.Body, algorithm, input)
+	body, err := newChecksumReader(input.Body, *input.ContentLength, algorithm, input)
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +64,14 @@ func (b *s3Backend) UploadPartCopy(ctx context.Context, input *s3.UploadPartCopy
 	if err != nil {
 		return result, err
 	}
-	source, file, err := b.openCopySource(ctx, *input.CopySource, backend.PreConditions{
+	selector, err := parseCopySource(*input.CopySource, backend.PreConditions{
 		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
 		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
 	})
+	if err != nil {
+		return result, err
+	}
+	source, file, err := b.openCopySource(ctx, selector)
 	if err != nil {
 		return result, err
 	}
@@ -174,25 +178,44 @@ func (b *s3Backend) ListMultipartUploads(
 		Bucket: *input.Bucket, Prefix: *input.Prefix, Delimiter: *input.Delimiter,
 		KeyMarker: *input.KeyMarker, UploadIDMarker: *input.UploadIdMarker, MaxUploads: int(*input.MaxUploads),
 	}
-	var matches []s3response.Upload
+	err = fillUploadPage(ctx, &result, uploads)
+	return result, err
+}
+
+// fillUploadPage adds the uploads that follow the markers of page, ordered by key and upload ID. The upload
+// that the markers name need not exist any more.
+func fillUploadPage(ctx context.Context, page *s3response.ListMultipartUploadsResult, uploads []*catalog.Upload) error {
+	slices.SortFunc(uploads, func(left, right *catalog.Upload) int {
+		return cmp.Or(cmp.Compare(left.Key, right.Key), cmp.Compare(left.ID, right.ID))
+	})
+	lastName, lastID := page.KeyMarker, page.UploadIDMarker
 	for _, upload := range uploads {
-		if strings.HasPrefix(upload.Key, result.Prefix) {
-			matches = append(matches, s3response.Upload{
-				Key: upload.Key, UploadID: upload.ID, Initiated: upload.StartedAt, StorageClass: types.StorageClassStandard,
+		name, id := upload.Key, upload.ID
+		suffix, hasPrefix := strings.CutPrefix(name, page.Prefix)
+		if segment, _, hasDelimiter := strings.Cut(suffix, page.Delimiter); hasDelimiter && page.Delimiter != "" {
+			name, id = page.Prefix+segment+page.Delimiter, ""
+		}
+		if !hasPrefix || name < lastName || name == lastName && (lastID == "" || id <= lastID) {
+			continue
+		}
+		if len(page.Uploads)+len(page.CommonPrefixes) == page.MaxUploads {
+			page.IsTruncated = page.MaxUploads > 0
+			break
+		}
+		if err := validateListedName(ctx, name); err != nil {
+			return err
+		}
+		if id == "" {
+			page.CommonPrefixes = append(page.CommonPrefixes, s3response.CommonPrefix{Prefix: name})
+		} else {
+			page.Uploads = append(page.Uploads, s3response.Upload{
+				Key: name, UploadID: id, Initiated: upload.StartedAt, StorageClass: types.StorageClassStandard,
 			})
 		}
+		lastName, lastID = name, id
+		page.NextKeyMarker, page.NextUploadIDMarker = name, id
 	}
-	slices.SortFunc(matches, func(left, right s3response.Upload) int {
-		return cmp.Or(cmp.Compare(left.Key, right.Key), left.Initiated.Compare(right.Initiated), cmp.Compare(left.UploadID, right.UploadID))
-	})
-	page, err := backend.ListMultipartUploads(matches, result.Prefix,
-		result.Delimiter, result.KeyMarker, result.UploadIDMarker, result.MaxUploads)
-	if err != nil {
-		return result, err
-	}
-	result.Uploads, result.CommonPrefixes, result.IsTruncated = page.Uploads, page.CommonPrefixes, page.IsTruncated
-	result.NextKeyMarker, result.NextUploadIDMarker = page.NextKeyMarker, page.NextUploadIDMarker
-	return result, nil
+	return nil
 }
 
 func (b *s3Backend) getUpload(ctx context.Context, bucketName, key, id string) (*catalog.Upload, error) {

@@ -98,3 +98,14 @@ func TestPutIntoDeletedBucketIsNotAcknowledged(t *testing.T) {
 	require.Empty(t, f.listV2("", "", 1000))
 	require.Empty(t, f.listBlobs())
 }
+
+// If each deletion wrote its own mark, concurrent deletions would fail each other.
+func TestDeletionOfMarkedBucketKeepsTheMark(t *testing.T) {
+	f := newFixture(t)
+	input := &s3.DeleteBucketInput{Bucket: f.bucket}
+	second := f.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) { assert.NotEqual(t, *f.bucket, request.Key) }})
+	first := f.startGateway(interceptedMetadata{beforeDelete: func(client.DeleteRequest) {
+		assert.Empty(t, getErrorCode(second.DeleteBucket(t.Context(), input)))
+	}})
+	require.Equal(t, "NoSuchBucket", getErrorCode(first.DeleteBucket(t.Context(), input)))
+}

@@ -45,10 +45,14 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		config.Region,
 		auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin}),
 		nil, nil, nil, nil, // No audit logs, event sender or metrics.
+		s3api.WithMiddleware("/", protectConnection),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
+		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
+		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{Listener: listener} }),
 		s3api.WithQuiet(),
 		s3api.WithKeepAlive(),
-		s3api.WithConcurrencyLimiter(maxConnections, maxRequests),
+		// The server also counts the evicted connections whose goroutines have not ended yet.
+		s3api.WithConcurrencyLimiter(2*maxConnections, maxRequests),
 		s3api.WithMpMaxParts(maxPartCount),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) {
 			config.OnListen(addresses[0])

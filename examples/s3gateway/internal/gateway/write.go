@@ -19,7 +19,7 @@ import (
 
 func (b *s3Backend) PutObject(ctx context.Context, input s3response.PutObjectInput) (output s3response.PutObjectOutput, err error) {
 	defer translateError(&err)
-	body, err := newChecksumReader(input.Body, "", &input)
+	body, err := newChecksumReader(input.Body, *input.ContentLength, "", &input)
 	if err != nil {
 		return output, err
 	}
@@ -44,28 +44,50 @@ func (b *s3Backend) CopyObject(ctx context.Context, input s3response.CopyObjectI
 	if err != nil {
 		return output, err
 	}
-	source, file, err := b.openCopySource(ctx, *input.CopySource, backend.PreConditions{
-		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
-		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
-	})
-	if err != nil {
-		return output, err
-	}
-	defer file.Close()
-	content := catalog.Content{Body: file, Attributes: source.UserMetadata}
-	if input.MetadataDirective == types.MetadataDirectiveReplace {
-		content.Attributes = attributes{
-			contentType: input.ContentType, contentEncoding: input.ContentEncoding,
-			contentDisposition: input.ContentDisposition, contentLanguage: input.ContentLanguage,
-			cacheControl: input.CacheControl, expires: input.Expires, userMetadata: input.Metadata,
-		}.encode()
-	}
-	record, err := bucket.PutObject(ctx, *input.Key, content, newPutCondition(input.IfMatch, input.IfNoneMatch))
+	record, err := b.writeCopy(ctx, bucket, input)
 	if err != nil {
 		return output, err
 	}
 	output.CopyObjectResult = &s3response.CopyObjectResult{ETag: new(string(record.Checksum)), LastModified: &record.ModifiedAt}
 	return output, nil
+}
+
+func (b *s3Backend) writeCopy(ctx context.Context, bucket *catalog.Bucket, input s3response.CopyObjectInput) (*client.Object, error) {
+	source, err := parseCopySource(*input.CopySource, backend.PreConditions{
+		IfMatch: input.CopySourceIfMatch, IfNoneMatch: input.CopySourceIfNoneMatch,
+		IfModSince: input.CopySourceIfModifiedSince, IfUnmodeSince: input.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return nil, err
+	}
+	condition := newPutCondition(input.IfMatch, input.IfNoneMatch)
+	if source.bucket == *input.Bucket && source.key == *input.Key {
+		// Writing the bytes again would undo a concurrent PUT or DELETE.
+		return bucket.UpdateAttributes(ctx, source.key, func(current *client.Object) (map[string]string, error) {
+			err := source.evaluateConditions(current)
+			if err == nil && condition != nil {
+				err = condition(current)
+			}
+			return getCopyAttributes(input, current), err
+		})
+	}
+	record, file, err := b.openCopySource(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return bucket.PutObject(ctx, *input.Key, catalog.Content{Body: file, Attributes: getCopyAttributes(input, record)}, condition)
+}
+
+func getCopyAttributes(input s3response.CopyObjectInput, source *client.Object) map[string]string {
+	if input.MetadataDirective != types.MetadataDirectiveReplace {
+		return source.UserMetadata
+	}
+	return attributes{
+		contentType: input.ContentType, contentEncoding: input.ContentEncoding,
+		contentDisposition: input.ContentDisposition, contentLanguage: input.ContentLanguage,
+		cacheControl: input.CacheControl, expires: input.Expires, userMetadata: input.Metadata,
+	}.encode()
 }
 
 func (b *s3Backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInput) (_ *s3.DeleteObjectOutput, err error) {
@@ -74,10 +96,9 @@ func (b *s3Backend) DeleteObject(ctx context.Context, input *s3.DeleteObjectInpu
 	if err != nil {
 		return nil, err
 	}
-	return &s3.DeleteObjectOutput{}, deleteObject(ctx, bucket, types.ObjectIdentifier{
-		Key: input.Key, VersionId: input.VersionId,
-		ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
-	})
+	return &s3.DeleteObjectOutput{}, bucket.DeleteObject(ctx, *input.Key, newDeleteCondition(types.ObjectIdentifier{
+		VersionId: input.VersionId, ETag: input.IfMatch, LastModifiedTime: input.IfMatchLastModifiedTime, Size: input.IfMatchSize,
+	}))
 }
 
 func (b *s3Backend) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsInput) (result s3response.DeleteResult, err error) {
@@ -86,8 +107,13 @@ func (b *s3Backend) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsIn
 	if err != nil {
 		return result, err
 	}
+	var deletions []catalog.Deletion
 	for _, object := range input.Delete.Objects {
-		if err := deleteObject(ctx, bucket, object); err != nil {
+		deletions = append(deletions, catalog.Deletion{Key: aws.ToString(object.Key), Condition: newDeleteCondition(object)})
+	}
+	for index, err := range bucket.DeleteObjects(ctx, deletions) {
+		object := input.Delete.Objects[index]
+		if translateError(&err); err != nil {
 			result.Error = append(result.Error, s3err.ObjectDeleteError(object.Key, object.VersionId, err))
 		} else {
 			result.Deleted = append(result.Deleted, types.DeletedObject{Key: object.Key, VersionId: object.VersionId})
@@ -96,41 +122,49 @@ func (b *s3Backend) DeleteObjects(ctx context.Context, input *s3.DeleteObjectsIn
 	return result, nil
 }
 
-func deleteObject(ctx context.Context, bucket *catalog.Bucket, object types.ObjectIdentifier) (err error) {
-	defer translateError(&err)
+func newDeleteCondition(object types.ObjectIdentifier) catalog.Condition {
 	if err := rejectVersionID(object.VersionId); err != nil {
-		return err
+		return func(*client.Object) error { return err }
 	}
-	var condition catalog.Condition
 	headers := backend.ObjectDeletePreconditions{
 		IfMatch: object.ETag, IfMatchLastModTime: object.LastModifiedTime, IfMatchSize: object.Size,
 	}
-	if headers.IsSet() {
-		condition = func(current *client.Object) error {
-			if current == nil {
-				return nil // As without a condition, so that a retry of a delete succeeds.
-			}
-			return backend.EvaluateObjectDeletePreconditions(string(current.Checksum), current.ModifiedAt, int64(current.Size), headers)
-		}
+	if !headers.IsSet() {
+		return nil
 	}
-	return bucket.DeleteObject(ctx, aws.ToString(object.Key), condition)
+	return func(current *client.Object) error {
+		if current == nil {
+			return nil // As without a condition, so that a retry of a delete succeeds.
+		}
+		return backend.EvaluateObjectDeletePreconditions(string(current.Checksum), current.ModifiedAt, int64(current.Size), headers)
+	}
 }
 
-// openCopySource opens the object that an x-amz-copy-source header names.
-func (b *s3Backend) openCopySource(ctx context.Context, header string, conditions backend.PreConditions) (*client.Object, *os.File, error) {
-	bucketName, key, versionID, err := backend.ParseCopySource(header)
-	if err = cmp.Or(err, rejectVersionID(&versionID)); err != nil {
-		return nil, nil, err
-	}
-	bucket, err := b.catalog.GetBucket(ctx, bucketName)
+// copySource is the object that an x-amz-copy-source header names, with the conditions on it.
+type copySource struct {
+	bucket, key string
+	conditions  backend.PreConditions
+}
+
+func parseCopySource(header string, conditions backend.PreConditions) (copySource, error) {
+	bucket, key, versionID, err := backend.ParseCopySource(header)
+	return copySource{bucket, key, conditions}, cmp.Or(err, rejectVersionID(&versionID))
+}
+
+func (s copySource) evaluateConditions(record *client.Object) error {
+	return backend.EvaluateCopySourcePreconditions(string(record.Checksum), record.ModifiedAt, s.conditions)
+}
+
+func (b *s3Backend) openCopySource(ctx context.Context, source copySource) (*client.Object, *os.File, error) {
+	bucket, err := b.catalog.GetBucket(ctx, source.bucket)
 	if err != nil {
 		return nil, nil, err
 	}
-	record, file, err := bucket.OpenObject(ctx, key)
+	record, file, err := bucket.OpenObject(ctx, source.key)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := backend.EvaluateCopySourcePreconditions(string(record.Checksum), record.ModifiedAt, conditions); err != nil {
+	if err := source.evaluateConditions(record); err != nil {
 		_ = file.Close() // The file was only read.
 		return nil, nil, err
 	}

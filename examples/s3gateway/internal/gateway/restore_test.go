@@ -1,0 +1,65 @@
+package gateway_test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
+)
+
+func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
+	ctx, binary, backupURL := t.Context(), buildGateway(t), "file://"+t.TempDir()
+	original := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
+	process := original.startProcess(binary)
+	original.first, original.second = process.client, process.client
+	require.Empty(t, getErrorCode(original.first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: original.bucket})))
+	original.putObject("freed", "body")
+	freedPath := original.listFiles()[0]
+	original.putObject("kept", "body")
+	completion := original.uploadParts("multipart", "part")
+	runCommand(t, zephyrBinary, "backup", "--endpoint", original.endpoint, "--to", backupURL)
+	original.putObject("after the backup", "body")
+	require.NoError(t, os.Remove(freedPath)) // The collector does so once the object has been deleted for the retention.
+
+	restored := &fixture{t: t, endpoint: startPrivateCluster(t), directory: original.directory, bucket: original.bucket}
+	runCommand(t, zephyrBinary, "restore", "--endpoint", restored.endpoint, "--from", backupURL)
+	adoption := []string{"--endpoint", restored.endpoint, "--dir", restored.directory, "--adopt"}
+	requireRefusal := func(expectedPattern string) {
+		output, err := exec.CommandContext(ctx, binary, adoption...).CombinedOutput()
+		require.Error(t, err)
+		require.Regexp(t, expectedPattern, string(output))
+		_, err = catalog.Open(ctx, restored.dialZephyr(), restored.directory)
+		require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
+	}
+	requireRefusal("is in use")
+	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, process.Wait())
+	requireRefusal("key=freed\n.* 1 objects or parts have no bytes")
+
+	runCommand(t, binary, append(adoption, "--delete-missing")...)
+	_, err := catalog.Open(ctx, original.dialZephyr(), original.directory)
+	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
+	restored.startGateways()
+	require.Equal(t, []string{"kept"}, restored.listV2("", "", 1000))
+
+	// The blob that was written after the backup stays for the retention. Its removal spares a running PUT.
+	require.NoError(t, restored.collector.CollectGarbage(ctx, time.Hour))
+	require.Len(t, restored.listFiles(), 3)
+	restored.first = restored.startGateway(interceptedMetadata{beforePut: func(request *client.PutRequest) {
+		if request.Key == "running" {
+			assert.NoError(t, restored.collector.CollectGarbage(ctx, 0))
+		}
+	}})
+	restored.putObject("running", "body")
+	restored.requireExactBlobs()
+	require.Equal(t, "part", restored.readObject(*completion.Key))
+}
