@@ -3,6 +3,7 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -81,7 +83,12 @@ func (f *fixture) writeKey(index int, isDelete bool) {
 
 // runJob writes the parts of a backup, and skips the requests that start at one of skippedKeys.
 func (f *fixture) runJob(mode backup.Mode, boundaries [][]byte, skippedKeys ...string) *backup.Job {
-	job, err := backup.NewJob(f.t.Context(), f.files, nil, mode, time.Unix(f.random.Int64N(1<<30), 0))
+	return f.runJobIn(f.files, mode, boundaries, skippedKeys...)
+}
+
+// runJobIn is runJob for a job that reaches the fixture's files through files.
+func (f *fixture) runJobIn(files repository.Repository, mode backup.Mode, boundaries [][]byte, skippedKeys ...string) *backup.Job {
+	job, err := backup.NewJob(f.t.Context(), files, nil, mode, time.Unix(f.random.Int64N(1<<30), 0))
 	require.NoError(f.t, err)
 	requests := job.Plan(boundaries)
 	f.random.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
@@ -101,7 +108,7 @@ func (f *fixture) runJob(mode backup.Mode, boundaries [][]byte, skippedKeys ...s
 func (f *fixture) exportPart(request *zephyrv1.ExportPartRequest) *zephyrv1.BackupPart {
 	require.NoError(f.t, backup.ValidateRequest(request))
 	export := &backup.Export{Request: request, Repository: f.files, PartBytes: partBytes}
-	export.Prepare(f.t.Context(), f.state)
+	export.Prepare(f.t.Context())
 	view, err := f.engine.NewView(storage.AllKeys)
 	require.NoError(f.t, err)
 	require.NoError(f.t, export.Read(view, f.state))
@@ -226,7 +233,7 @@ func TestDamagedFileIsRefusedByName(t *testing.T) {
 	dataNames, _ := f.listFiles("data")
 	manifestNames, _ := f.listFiles("manifests")
 	for _, name := range append(dataNames, manifestNames[0]) {
-		content, err := f.files.Read(t.Context(), name, 0)
+		content, err := f.files.Read(t.Context(), name, nil)
 		require.NoError(t, err)
 		altered := bytes.Clone(content)
 		altered[f.random.IntN(len(altered))] ^= 1
@@ -248,6 +255,64 @@ func TestNextBackupReplacesAMissingFile(t *testing.T) {
 	names, _ := f.listFiles("data")
 	require.NoError(t, f.files.Delete(t.Context(), names[0]))
 	f.requireBackup(f.backUp().Number, f.records)
+}
+
+// damageFiles flips the first bit of each data file that the backup with the given number has written.
+func (f *fixture) damageFiles(number uint32) {
+	names, _ := f.listFiles(fmt.Sprintf("data/%08d", number))
+	require.NotEmpty(f.t, names)
+	for _, name := range names {
+		content, err := f.files.Read(f.t.Context(), name, nil)
+		require.NoError(f.t, err)
+		content[0] ^= 1
+		require.NoError(f.t, f.files.Write(f.t.Context(), name, content))
+	}
+}
+
+func TestNextBackupReplacesADamagedFile(t *testing.T) {
+	f := newFixture(t, 1, 3000)
+	f.damageFiles(f.backUp().Number)
+	f.requireBackup(f.backUp().Number, f.records) // The range is unchanged.
+	f.damageFiles(2)
+	f.writeKey(1, false)
+	f.requireBackup(f.backUp().Number, f.records)
+	f.writeKey(2, false)
+	f.damageFiles(f.backUp().Number) // a delta file
+	f.requireBackup(f.backUp().Number, f.records)
+}
+
+func TestPartialBackupKeepsNoDamagedPart(t *testing.T) {
+	f := newFixture(t, 1, 100)
+	f.damageFiles(f.backUp().Number)
+	require.Len(t, backup.ListGaps(f.commit(f.runJob(backup.Partial, [][]byte{getKey(50)}, string(getKey(50)))).Parts), 1)
+	require.Len(t, f.readBackup(2), 50)
+}
+
+func TestExportIgnoresAnImpossibleFingerprintCount(t *testing.T) {
+	f := newFixture(t, 1, 100)
+	previous := f.backUp().Parts[0]
+	f.writeKey(1, false)
+	for _, count := range []uint64{0, 101, 1 << 59, 1<<64 - 1} {
+		previous.Base.FingerprintCount = count
+		part := f.exportPart(&zephyrv1.ExportPartRequest{BackupNumber: 2, StartBound: previous.StartBound, EndBound: previous.EndBound, Previous: previous})
+		require.EqualValues(t, 2, part.Base.BackupNumber)
+	}
+}
+
+// XXH3 multiplies the first 8 bytes of an input, after an XOR with a known secret, by the next 8. So a
+// user can make that product 0, and the hash independent of the latter.
+func TestIncrementalBackupHasAValueWithTheSameXXH3Hash(t *testing.T) {
+	const firstSecretWord = 0xbe4ba423396cfeb8
+	f, key := newFixture(t, 1, 100), getKey(1)
+	seed, hashes := xxh3.Hash(key), map[uint64]bool{}
+	for _, text := range []string{"old text", "new text"} {
+		value := append(binary.LittleEndian.AppendUint64(nil, firstSecretWord+seed), text+", a constant end"...)
+		require.NoError(t, f.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value}}}))
+		f.records[string(key)], hashes[xxh3.HashSeed(value, seed)] = string(value), true
+		f.state.AppliedPosition++
+		f.requireBackup(f.backUp().Number, f.records)
+	}
+	require.Len(t, hashes, 1)
 }
 
 func TestOnlyAFullBackupFollowsADamagedManifest(t *testing.T) {
@@ -310,7 +375,7 @@ func TestSlowerOfTwoConcurrentBackupsWithdraws(t *testing.T) {
 	_, err = slower.Commit(t.Context())
 	require.ErrorContains(t, err, "another backup")
 	names, _ := f.listFiles("manifests")
-	require.Len(t, names, 1)
+	require.Equal(t, []string{names[0], names[0] + ".claim"}, names)
 	f.requireBackup(0, f.records)
 }
 
@@ -355,4 +420,20 @@ func TestFormatVersion1StaysReadable(t *testing.T) {
 		return nil
 	}))
 	require.True(t, maps.Equal(f.records, actual), "the records differ")
+}
+
+func TestBackupBuildsOnFormatVersion1(t *testing.T) {
+	f, files := newFixture(t, 1, 200), repository.Directory("testdata/v1")
+	sizes, err := files.List(t.Context(), ".")
+	require.NoError(t, err)
+	for name := range sizes {
+		content, err := files.Read(t.Context(), name, nil)
+		require.NoError(t, err)
+		require.NoError(t, f.files.Write(t.Context(), name, content))
+	}
+	f.writeKey(7, true)
+	f.writeKey(101, false)
+	f.writeKey(102, false)
+	require.NoError(t, backup.Prune(t.Context(), f.files, f.backUp(), 1))
+	f.requireBackup(3, f.records)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/binary"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/page"
 )
@@ -11,6 +12,7 @@ import (
 type baseWriter struct {
 	*pageWriter
 	fingerprints []byte
+	hasher       recordHasher
 	reader       page.Reader
 }
 
@@ -36,7 +38,7 @@ func (w *baseWriter) addSpan(view storage.View, span storage.Span, maxBytes int)
 			recordCount = 1
 		}
 		for ; recordCount > 0 && key != nil; recordCount-- {
-			w.fingerprints = binary.LittleEndian.AppendUint64(w.fingerprints, computeFingerprint(key, value))
+			w.fingerprints = binary.LittleEndian.AppendUint64(w.fingerprints, w.hasher.computeFingerprint(key, value))
 			key, value = iterator.Next()
 		}
 	}
@@ -53,4 +55,10 @@ func (w *baseWriter) tryPassPage(iterator storage.Iterator) (recordCount int) {
 		}
 	}
 	return 0
+}
+
+// decodeBase returns the two halves of the content of file.
+func decodeBase(content []byte, file *zephyrv1.BackupFile) (pages, fingerprints []byte) {
+	pageBytes := len(content) - fingerprintBytes*int(min(file.FingerprintCount, uint64(len(content)/fingerprintBytes)))
+	return content[:pageBytes], content[pageBytes:]
 }

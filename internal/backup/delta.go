@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
-	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/zephyrline/zephyr/internal/storage"
 )
@@ -19,7 +21,16 @@ const (
 
 var errNeedsBase = errors.New("the part needs a new base file")
 
-func computeFingerprint(key, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(key)) }
+// recordHasher has the memory for the input of a hash.
+type recordHasher struct{ buffer []byte }
+
+// computeFingerprint uses a cryptographic hash, because users choose the bytes, and a record whose new
+// value had the old fingerprint would count as unchanged.
+func (h *recordHasher) computeFingerprint(key, value []byte) uint64 {
+	h.buffer = append(protowire.AppendBytes(h.buffer[:0], key), value...)
+	digest := sha256.Sum256(h.buffer)
+	return binary.LittleEndian.Uint64(digest[:])
+}
 
 // matcher finds ascending records in a base file by their fingerprints.
 //
@@ -74,10 +85,11 @@ func (e *Export) readDelta(view storage.View) error {
 	added, maxBytes := newPageWriter(e.Buffer), min(int(base.Size)/maxDeltaDivisor, e.PartBytes)
 	objects, garbage := getEngineSpans(e.part)
 	recordCounts, isUsable := [2]uint64{}, true
+	var hasher recordHasher
 	for spanIndex, span := range []storage.Span{objects, garbage} {
 		err := storage.VisitSpan(view, span, func(key, value []byte) bool {
 			recordCounts[spanIndex]++
-			if index, isFound := matches.findIndex(computeFingerprint(key, value)); isFound {
+			if index, isFound := matches.findIndex(hasher.computeFingerprint(key, value)); isFound {
 				isUsable = index >= matches.nextIndex
 				matches.addMatch(index)
 			} else {
@@ -96,7 +108,9 @@ func (e *Export) readDelta(view storage.View) error {
 	e.part.Base, e.part.ObjectCount, e.part.GarbageCount = base, recordCounts[0], recordCounts[1]
 	if added.finishPage(); len(added.content) > 0 || matches.removedCount > 0 {
 		content := binary.LittleEndian.AppendUint32(append(added.content, matches.removals...), uint32(len(matches.removals)))
-		e.part.Delta = e.setContent(content, e.Request.Previous.Delta)
+		if e.part.Delta = e.Request.Previous.Delta; !bytes.Equal(content, e.previousDelta) {
+			e.part.Delta = e.setContent(content)
+		}
 	}
 	return nil
 }

@@ -5,7 +5,7 @@
 // memory, and a split, merge, move or failover costs at most the part in progress.
 //
 // A part has a base file, with the storage engine's pages and a fingerprint of each record. A later
-// backup reads only the fingerprints, and writes the records that differ to a delta file. That works
+// backup verifies the file, and writes the records with other fingerprints to a delta file. That works
 // on any replica, whatever files its engine has. A delta holds all changes since its base, so a
 // restore reads two files per part, however many backups there have been.
 //

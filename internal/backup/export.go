@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/zeebo/xxh3"
 
@@ -34,23 +31,32 @@ type Export struct {
 
 	// fingerprints are those of the previous base file, or nil if there is none to build on.
 	fingerprints []byte
-	part         *zephyrv1.BackupPart
+	// previousDelta is the content of the previous delta file, or nil if there is none to reuse.
+	previousDelta []byte
+	part          *zephyrv1.BackupPart
 	// newFile describes Buffer, or is nil if the part needs no new file.
 	newFile *zephyrv1.BackupFile
 }
 
-// Prepare fetches what Read needs of the previous part. state is a recent one of the range. If the
-// previous base file cannot be read, the part gets a new one.
-func (e *Export) Prepare(ctx context.Context, state *wire.RangeState) {
-	base := e.Request.Previous.GetBase()
-	if base == nil || e.isUnchanged(e.newPart(state)) {
-		return
+// Prepare reads and verifies the files of the previous part. The part gets a new file in place of each
+// that is missing, damaged or unreadable.
+func (e *Export) Prepare(ctx context.Context) {
+	base, delta := e.Request.Previous.GetBase(), e.Request.Previous.GetDelta()
+	if base != nil {
+		e.reserveBuffer()
+		if content, err := readFile(ctx, e.Repository, getFileName(base), e.Buffer); err == nil {
+			if _, fingerprints := decodeBase(content, base); xxh3.Hash(fingerprints) == base.FingerprintChecksum {
+				e.fingerprints = bytes.Clone(fingerprints)
+			}
+		}
 	}
-	fingerprints, err := e.Repository.Read(ctx, getFileName(base), int64(base.Size-base.FingerprintCount*fingerprintBytes))
-	if err == nil && xxh3.Hash(fingerprints) == base.FingerprintChecksum {
-		e.fingerprints = fingerprints
+	if delta != nil {
+		e.previousDelta, _ = readFile(ctx, e.Repository, getFileName(delta), nil) // It is nil after an error.
 	}
 }
+
+// reserveBuffer allocates a whole part, because growing by steps would allocate five times as much.
+func (e *Export) reserveBuffer() { e.Buffer = slices.Grow(e.Buffer[:0], e.PartBytes+e.PartBytes/8) }
 
 func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 	return &zephyrv1.BackupPart{
@@ -60,10 +66,12 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 	}
 }
 
+// isUnchanged reports whether the previous part has the same state as part, in intact files.
 func (e *Export) isUnchanged(part *zephyrv1.BackupPart) bool {
 	previous := e.Request.Previous
 	return previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position &&
-		bytes.Equal(previous.StartBound, part.StartBound) && bytes.Equal(previous.EndBound, part.EndBound)
+		bytes.Equal(previous.StartBound, part.StartBound) && bytes.Equal(previous.EndBound, part.EndBound) &&
+		(previous.Base == nil || e.fingerprints != nil) && (previous.Delta == nil || e.previousDelta != nil)
 }
 
 // Read encodes the part from view, in which the range that contains the request's start has state.
@@ -94,7 +102,7 @@ func (v pacedView) NewIterator(span storage.Span, options storage.IteratorOption
 // readBase ends the part where its objects reach PartBytes. If their garbage records add more than half
 // of that, it starts again with an earlier end.
 func (e *Export) readBase(view storage.View) error {
-	e.Buffer = slices.Grow(e.Buffer[:0], e.PartBytes+e.PartBytes/8) // Growing by steps would allocate five times as much.
+	e.reserveBuffer()
 	base := &baseWriter{pageWriter: newPageWriter(e.Buffer)}
 	objects, _ := getEngineSpans(e.part)
 	endBound, err := base.addSpan(view, objects, e.PartBytes)
@@ -112,28 +120,28 @@ func (e *Export) readBase(view storage.View) error {
 		e.part.EndBound, e.Buffer = endBound, base.content
 		return e.readBase(view)
 	}
-	if base.finishPage(); base.countRecords() > 0 {
-		e.part.Base = e.setContent(append(base.content, base.fingerprints...), e.Request.Previous.GetBase())
+	switch base.finishPage(); {
+	case base.countRecords() == 0:
+	case bytes.Equal(base.fingerprints, e.fingerprints):
+		e.part.Base = e.Request.Previous.Base
+	default:
+		e.part.Base = e.setContent(append(base.content, base.fingerprints...))
 		e.part.Base.FingerprintCount, e.part.Base.FingerprintChecksum = base.countRecords(), xxh3.Hash(base.fingerprints)
 	}
 	return nil
 }
 
-// setContent returns the file that will have content, which is a copy of previous if that has it already.
-func (e *Export) setContent(content []byte, previous *zephyrv1.BackupFile) *zephyrv1.BackupFile {
-	checksum := computeChecksum(content)
-	if e.Buffer = content; e.fingerprints != nil && bytes.Equal(checksum, previous.GetChecksum()) {
-		return proto.CloneOf(previous)
-	}
-	e.newFile = &zephyrv1.BackupFile{BackupNumber: e.Request.BackupNumber, Checksum: checksum, Size: uint64(len(content))}
+// setContent returns the file that Write will create with content.
+func (e *Export) setContent(content []byte) *zephyrv1.BackupFile {
+	e.Buffer, e.newFile = content, &zephyrv1.BackupFile{BackupNumber: e.Request.BackupNumber, Checksum: computeChecksum(content), Size: uint64(len(content))}
 	return e.newFile
 }
 
 // Write stores the part's new file, if it has one.
 func (e *Export) Write(ctx context.Context) (*zephyrv1.BackupPart, error) {
 	if e.newFile != nil {
-		if err := e.Repository.Write(ctx, getFileName(e.newFile), e.Buffer); err != nil {
-			return nil, fmt.Errorf("write backup file %s: %w", getFileName(e.newFile), err)
+		if err := writeFile(ctx, e.Repository, getFileName(e.newFile), e.Buffer); err != nil {
+			return nil, err
 		}
 	}
 	return e.part, nil

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -16,7 +17,7 @@ import (
 // Every file is named DIRECTORY/BACKUP_NUMBER/CHECKSUM, so no write can change what a manifest refers to.
 const dataDirectory, manifestDirectory = "data", "manifests"
 
-// namePattern also matches a temporary file, whose suffix is its second group.
+// namePattern also matches a temporary file, a claim or a revocation, whose suffix is its second group.
 var namePattern = regexp.MustCompile(`^[a-z]+/([0-9]{8})/[0-9a-f]{32}(\.\w+)?$`)
 
 func formatName(directory string, backupNumber uint32, checksum []byte) string {
@@ -24,13 +25,18 @@ func formatName(directory string, backupNumber uint32, checksum []byte) string {
 }
 
 // parseName returns backup number 0 for a file that no backup has written.
-func parseName(name string) (backupNumber uint32, isTemporary bool) {
+func parseName(name string) (backupNumber uint32, suffix string) {
 	groups := namePattern.FindStringSubmatch(name)
 	if groups == nil {
-		return 0, false
+		return 0, ""
 	}
 	number, _ := strconv.ParseUint(groups[1], 10, 32) // Eight digits always fit.
-	return uint32(number), groups[2] != ""
+	return uint32(number), groups[2]
+}
+
+func getBackupNumber(name string) uint32 {
+	number, _ := parseName(name)
+	return number
 }
 
 func getFileName(file *zephyrv1.BackupFile) string {
@@ -64,14 +70,23 @@ func checkFiles(part *zephyrv1.BackupPart, sizes map[string]int64) error {
 	return nil
 }
 
-// readFile returns the content of a file after comparing it with the checksum in its name.
-func readFile(ctx context.Context, files repository.Repository, name string) ([]byte, error) {
-	content, err := files.Read(ctx, name, 0)
+var errChecksumMismatch = errors.New("its checksum differs")
+
+// readFile returns the content of a file after comparing it with the checksum in its name. It may use buffer.
+func readFile(ctx context.Context, files repository.Repository, name string, buffer []byte) ([]byte, error) {
+	content, err := files.Read(ctx, name, buffer)
 	if err != nil {
 		return nil, fmt.Errorf("read backup file %s: %w", name, err)
 	}
 	if !bytes.HasSuffix([]byte(name), fmt.Appendf(nil, "/%x", computeChecksum(content))) {
-		return nil, fmt.Errorf("backup file %s is damaged: its checksum differs", name)
+		return nil, fmt.Errorf("backup file %s is damaged: %w", name, errChecksumMismatch)
 	}
 	return content, nil
+}
+
+func writeFile(ctx context.Context, files repository.Repository, name string, content []byte) error {
+	if err := files.Write(ctx, name, content); err != nil {
+		return fmt.Errorf("write backup file %s: %w", name, err)
+	}
+	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"sort"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
-
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -47,6 +47,8 @@ const (
 type Job struct {
 	files    repository.Repository
 	location *zephyrv1.BackupLocation
+	// previousNumber is that of the newest backup at the start, or 0.
+	previousNumber uint32
 	// previous has those parts of the previous backup whose files exist.
 	previous []*zephyrv1.BackupPart
 	manifest *zephyrv1.BackupManifest
@@ -55,15 +57,15 @@ type Job struct {
 // NewJob starts the next backup in files, which stores find at location.
 func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1.BackupLocation, mode Mode, now time.Time) (*Job, error) {
 	j := &Job{files: files, location: location, manifest: &zephyrv1.BackupManifest{
-		FormatVersion: formatVersion, Number: 1, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
+		FormatVersion: formatVersion, StartedAt: timestamppb.New(now), IsPartial: mode == Partial,
 	}}
-	names, err := listManifests(ctx, files)
-	if err != nil || len(names) == 0 {
+	c, err := readCatalog(ctx, files)
+	if j.manifest.Number = c.lastNumber + 1; err != nil || len(c.manifests) == 0 {
 		return j, err
 	}
-	newestNumber, _ := parseName(names[len(names)-1])
-	previous, err := readManifest(ctx, files, names[len(names)-1])
-	if j.manifest.Number, j.manifest.ClusterId = newestNumber+1, previous.GetClusterId(); mode == Full {
+	j.previousNumber = slices.Max(c.listNumbers())
+	previous, err := c.findManifest(ctx, files, j.previousNumber)
+	if j.manifest.ClusterId = previous.GetClusterId(); mode == Full {
 		return j, nil
 	}
 	if err != nil {
@@ -71,7 +73,31 @@ func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1
 	}
 	sizes, err := files.List(ctx, dataDirectory)
 	j.previous = slices.DeleteFunc(previous.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
+	if err == nil && mode == Partial {
+		err = j.removeDamagedParts(ctx)
+	}
 	return j, err
+}
+
+// removeDamagedParts verifies the previous parts, which a partial job may keep without an export.
+func (j *Job) removeDamagedParts(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxConcurrentReads)
+	for index, part := range j.previous {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			err := VerifyPart(ctx, j.files, part)
+			if errors.Is(err, errChecksumMismatch) {
+				j.previous[index], err = nil, nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	j.previous = slices.DeleteFunc(j.previous, func(part *zephyrv1.BackupPart) bool { return part == nil })
+	return err
 }
 
 // Plan returns requests that tile the key space, in key order. None crosses one of boundaries, which
@@ -156,36 +182,4 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest, endBound []byte) *zephyr
 		j.manifest.Parts = append(j.manifest.Parts, part)
 	}
 	return j.newRequest(storage.Span{Start: endBound, End: request.EndBound})
-}
-
-// Commit checks that the parts tile the key space and that their files exist, and writes the manifest.
-func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
-	slices.SortFunc(j.manifest.Parts, func(a, b *zephyrv1.BackupPart) int { return bytes.Compare(a.StartBound, b.StartBound) })
-	content, err := proto.Marshal(j.manifest)
-	name := formatName(manifestDirectory, j.manifest.Number, computeChecksum(content))
-	if err := errors.Join(err, checkManifest(j.manifest), j.checkIsNewest(ctx, name)); err != nil {
-		return nil, err
-	}
-	if err := CheckPresence(ctx, j.files, j.manifest); err != nil {
-		return nil, fmt.Errorf("%w; every store and this command must reach the same files at the URL", err)
-	}
-	if err := j.files.Write(ctx, name, content); err != nil {
-		return nil, fmt.Errorf("write backup file %s: %w", name, err)
-	}
-	// Of two jobs that commit at once, at least one sees the other here, and withdraws.
-	if err := j.checkIsNewest(ctx, name); err != nil {
-		return nil, errors.Join(err, j.files.Delete(context.WithoutCancel(ctx), name))
-	}
-	return j.manifest, nil
-}
-
-// checkIsNewest fails if another job has committed since this one began. It may have deleted this one's files.
-func (j *Job) checkIsNewest(ctx context.Context, ownName string) error {
-	names, err := listManifests(ctx, j.files)
-	for _, name := range names {
-		if number, _ := parseName(name); number >= j.manifest.Number && name != ownName {
-			return fmt.Errorf("another backup to the same URL has finished meanwhile, as %s", name)
-		}
-	}
-	return err
 }

@@ -2,10 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,41 +15,53 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-const formatVersion = 1
-
-// listManifests returns the names of the manifests, oldest first.
-func listManifests(ctx context.Context, files repository.Repository) ([]string, error) {
-	sizes, err := files.List(ctx, manifestDirectory)
-	if err != nil {
-		return nil, fmt.Errorf("list the backups: %w", err)
-	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(name string) bool {
-		number, isTemporary := parseName(name)
-		return number == 0 || isTemporary
-	}), nil
-}
+const minFormatVersion, formatVersion = 1, 2
 
 // FindManifest returns the manifest with the given number, or the newest one if that is 0.
 func FindManifest(ctx context.Context, files repository.Repository, number uint32) (*zephyrv1.BackupManifest, error) {
-	names, err := listManifests(ctx, files)
+	c, err := readCatalog(ctx, files)
 	if err != nil {
 		return nil, err
 	}
-	if len(names) == 0 {
-		return nil, errors.New("there is no complete backup: " + manifestDirectory + "/ has no file")
+	return c.findManifest(ctx, files, number)
+}
+
+func (c catalog) findManifest(ctx context.Context, files repository.Repository, number uint32) (*zephyrv1.BackupManifest, error) {
+	numbers := c.listNumbers()
+	if len(numbers) == 0 {
+		return nil, errors.New("there is no complete backup: " + manifestDirectory + "/ has no manifest")
 	}
-	for _, name := range slices.Backward(names) {
-		if candidate, _ := parseName(name); number == 0 || candidate == number {
-			return readManifest(ctx, files, name)
-		}
+	number = cmp.Or(number, slices.Max(numbers))
+	switch names := selectNames(c.manifests, number-1, number+1); len(names) {
+	case 0:
+		return nil, fmt.Errorf("there is no backup %d: the oldest is %d and the newest %d", number, numbers[0], slices.Max(numbers))
+	case 1:
+		return readManifest(ctx, files, names[0])
+	default:
+		return chooseManifest(ctx, files, names)
 	}
-	oldest, _ := parseName(names[0])
-	newest, _ := parseName(names[len(names)-1])
-	return nil, fmt.Errorf("there is no backup %d: the oldest is %d and the newest %d", number, oldest, newest)
+}
+
+// chooseManifest returns the latest of the named manifests whose files exist. In format version 1, a
+// failed job can leave its manifest beside that of the successful one with the same number.
+func chooseManifest(ctx context.Context, files repository.Repository, names []string) (*zephyrv1.BackupManifest, error) {
+	sizes, err := files.List(ctx, dataDirectory)
+	manifests := make([]*zephyrv1.BackupManifest, len(names))
+	for index := 0; index < len(names) && err == nil; index++ {
+		manifests[index], err = readManifest(ctx, files, names[index])
+	}
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(manifests, func(a, b *zephyrv1.BackupManifest) int { return b.StartedAt.AsTime().Compare(a.StartedAt.AsTime()) })
+	index := slices.IndexFunc(manifests, func(manifest *zephyrv1.BackupManifest) bool {
+		return !slices.ContainsFunc(manifest.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
+	})
+	return manifests[max(index, 0)], nil
 }
 
 func readManifest(ctx context.Context, files repository.Repository, name string) (*zephyrv1.BackupManifest, error) {
-	content, err := readFile(ctx, files, name)
+	content, err := readFile(ctx, files, name, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +76,8 @@ func readManifest(ctx context.Context, files repository.Repository, name string)
 }
 
 func checkManifest(manifest *zephyrv1.BackupManifest) error {
-	if manifest.FormatVersion != formatVersion {
-		return fmt.Errorf("the format version is %d, expected %d", manifest.FormatVersion, formatVersion)
+	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > formatVersion {
+		return fmt.Errorf("the format version is %d, expected %d to %d", manifest.FormatVersion, minFormatVersion, formatVersion)
 	}
 	coveredEnd := allBounds.Start
 	for _, part := range manifest.Parts {

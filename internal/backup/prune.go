@@ -12,24 +12,36 @@ import (
 
 const maxConcurrentDeletes = 16
 
-// Prune deletes what failed attempts at the backup newest have left. Unless keepCount is 0, it also
-// deletes all but that many backups, and the files that only they use.
+// Prune deletes what failed attempts have left since the backup before newest, which Commit has returned.
+// Unless keepCount is 0, it also deletes all but that many of the backups up to newest, and the files
+// that only they use. It deletes nothing that a later backup needs, however late it runs.
 //
 // A backup takes files only from its predecessor. So a file is in use if the backup that wrote it lists
 // it, or else, once that is deleted, the oldest one that is kept.
 func Prune(ctx context.Context, files repository.Repository, newest *zephyrv1.BackupManifest, keepCount int) error {
-	names, err := listManifests(ctx, files)
+	c, err := readCatalog(ctx, files)
 	if err != nil {
 		return err
 	}
+	numbers := append([]uint32{0}, c.listNumbers()...)
+	backupCount := slices.Index(numbers, newest.Number)
+	if backupCount < 0 {
+		return nil // A later backup has deleted this one.
+	}
+	previousNumber := numbers[backupCount-1]
 	var oldest *zephyrv1.BackupManifest
-	if expiredCount := len(names) - keepCount; keepCount > 0 && expiredCount >= 0 {
-		if oldest, err = readManifest(ctx, files, names[expiredCount]); err != nil {
+	if keepCount > 0 && backupCount >= keepCount {
+		if oldest, err = c.findManifest(ctx, files, numbers[backupCount-keepCount+1]); err != nil {
 			return err
 		}
-		if err := deleteFiles(ctx, files, names[:expiredCount]); err != nil {
-			return err
-		}
+	}
+	// A revocation stays, because its manifest may yet arrive.
+	obsoleteNames := append(selectNames(c.manifests, 0, oldest.GetNumber()), selectNames(c.revoked, previousNumber, newest.Number)...)
+	for _, name := range selectNames(c.claimed, 0, newest.Number) {
+		obsoleteNames = append(obsoleteNames, name+claimSuffix)
+	}
+	if err := deleteFiles(ctx, files, obsoleteNames); err != nil {
+		return err
 	}
 	sizes, err := files.List(ctx, dataDirectory)
 	if err != nil {
@@ -42,7 +54,7 @@ func Prune(ctx context.Context, files repository.Repository, newest *zephyrv1.Ba
 	}
 	var unusedNames []string
 	for name := range sizes {
-		if number, _ := parseName(name); number == newest.Number || number != 0 && number <= oldest.GetNumber() {
+		if number := getBackupNumber(name); number > previousNumber && number <= newest.Number || number != 0 && number <= oldest.GetNumber() {
 			unusedNames = append(unusedNames, name)
 		}
 	}

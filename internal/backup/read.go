@@ -11,6 +11,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
+// MaxConcurrentReads is the number of parts that a command verifies at a time.
+const MaxConcurrentReads = 8
+
 // VerifyPart returns an error that names a file of part that is missing or damaged.
 func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) error {
 	_, err := readPart(ctx, files, part)
@@ -53,14 +56,14 @@ type partContent struct {
 func readPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) (*partContent, error) {
 	c := &partContent{part: part}
 	if part.Base != nil {
-		content, err := readFile(ctx, files, getFileName(part.Base))
+		content, err := readFile(ctx, files, getFileName(part.Base), nil)
 		if err != nil {
 			return nil, err
 		}
-		c.basePages = content[:len(content)-int(min(part.Base.FingerprintCount*fingerprintBytes, uint64(len(content))))]
+		c.basePages, _ = decodeBase(content, part.Base)
 	}
 	if part.Delta != nil {
-		content, err := readFile(ctx, files, getFileName(part.Delta))
+		content, err := readFile(ctx, files, getFileName(part.Delta), nil)
 		if err != nil {
 			return nil, err
 		}

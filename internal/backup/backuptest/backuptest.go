@@ -26,12 +26,12 @@ func (r *Repository) Write(_ context.Context, name string, content []byte) error
 }
 
 // Read implements repository.Repository.
-func (r *Repository) Read(_ context.Context, name string, offset int64) ([]byte, error) {
+func (r *Repository) Read(_ context.Context, name string, buffer []byte) ([]byte, error) {
 	content, exists := r.files.Load(name)
 	if !exists {
 		return nil, fs.ErrNotExist
 	}
-	return bytes.Clone(content.([]byte)[offset:]), nil
+	return append(buffer[:0], content.([]byte)...), nil
 }
 
 // List implements repository.Repository.

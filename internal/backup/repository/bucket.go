@@ -3,8 +3,6 @@ package repository
 import (
 	"bytes"
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 	"path"
 	"strings"
@@ -53,17 +51,15 @@ func (b *bucket) Write(ctx context.Context, name string, content []byte) error {
 	return err
 }
 
-func (b *bucket) Read(ctx context.Context, name string, offset int64) ([]byte, error) {
-	input := &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)}
-	if offset > 0 {
-		input.Range = new(fmt.Sprintf("bytes=%d-", offset))
-	}
-	output, err := b.client.GetObject(ctx, input)
+func (b *bucket) Read(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+	output, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.getKey(name)})
 	if err != nil {
 		return nil, err
 	}
 	defer output.Body.Close()
-	return io.ReadAll(output.Body)
+	content := bytes.NewBuffer(buffer[:0])
+	_, err = content.ReadFrom(output.Body)
+	return content.Bytes(), err
 }
 
 func (b *bucket) List(ctx context.Context, directory string) (map[string]int64, error) {

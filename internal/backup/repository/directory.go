@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 )
 
 // Stores and operators may be different users of one group.
@@ -69,7 +70,7 @@ func (d Directory) syncDirectory(name string) error {
 }
 
 // Read implements Repository.
-func (d Directory) Read(_ context.Context, name string, offset int64) ([]byte, error) {
+func (d Directory) Read(_ context.Context, name string, buffer []byte) ([]byte, error) {
 	file, err := os.Open(d.getPath(name))
 	if err != nil {
 		return nil, err
@@ -79,8 +80,8 @@ func (d Directory) Read(_ context.Context, name string, offset int64) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	content := make([]byte, max(info.Size()-offset, 0))
-	_, err = file.ReadAt(content, offset)
+	content := slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
+	_, err = file.ReadAt(content, 0)
 	return content, err
 }
 

@@ -17,8 +17,8 @@ import (
 type Repository interface {
 	// Write creates or replaces a file, atomically and durably.
 	Write(ctx context.Context, name string, content []byte) error
-	// Read returns the content of a file from offset to its end.
-	Read(ctx context.Context, name string, offset int64) ([]byte, error)
+	// Read returns the content of a file, in the memory of buffer if it fits. buffer may be nil.
+	Read(ctx context.Context, name string, buffer []byte) ([]byte, error)
 	// List returns the size of each file below directory, by its full name.
 	List(ctx context.Context, directory string) (map[string]int64, error)
 	// Delete succeeds if the file does not exist.

@@ -20,9 +20,9 @@ func TestOnlyCreateMakesTheDirectory(t *testing.T) {
 	require.ErrorIs(t, directory.Write(ctx, "a/b/c", []byte("content")), fs.ErrNotExist)
 	require.NoError(t, directory.Create())
 	require.NoError(t, directory.Write(ctx, "a/b/c", []byte("content")))
-	suffix, err := directory.Read(ctx, "a/b/c", 3)
+	content, err := directory.Read(ctx, "a/b/c", []byte("former content"))
 	require.NoError(t, err)
-	require.Equal(t, "tent", string(suffix))
+	require.Equal(t, "content", string(content))
 	for _, expected := range []map[string]int64{{"a/b/c": 7}, {}} {
 		sizes, err := directory.List(ctx, "a")
 		require.NoError(t, err)

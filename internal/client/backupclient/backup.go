@@ -53,16 +53,21 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 	}
 	r := &runner{source: source, options: options, job: job}
 	if err := bulkjob.ReportProgress(options.Progress, r.formatProgress, func() error { return r.run(ctx, ranges) }); err != nil {
-		return nil, err
+		return nil, job.ExplainFailure(ctx, err)
 	}
 	manifest, err := job.Commit(ctx)
 	if err != nil {
 		return nil, err
 	}
+	summary := summarize(manifest)
+	if len(summary.MissingSpans) > 0 && options.KeepCount > 0 {
+		fmt.Fprintf(options.Progress, "keeping all earlier backups, because backup %d lacks some spans\n", manifest.Number)
+		options.KeepCount = 0
+	}
 	if err := backup.Prune(ctx, files, manifest, options.KeepCount); err != nil {
 		return nil, fmt.Errorf("backup %d is valid, but deleting unused files failed: %w", manifest.Number, err)
 	}
-	return summarize(manifest), nil
+	return summary, nil
 }
 
 // runner executes the requests of a job, as many at a time as each store takes.

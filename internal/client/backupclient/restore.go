@@ -27,7 +27,6 @@ const (
 	// so none that a client still holds can match a new object.
 	versionGap = 1 << 40
 
-	maxConcurrentReads = 8
 	// A range takes one stream, so a cell needs several to be busy. A stream is small enough not to
 	// split, and large enough to be worth a range.
 	streamsPerCell                 = 8
@@ -146,7 +145,7 @@ func (r *restorer) verifyFiles(ctx context.Context) error {
 		return fmt.Sprintf("verified %d of %d MiB", byteCount.Load()>>20, r.summary.TotalBytes>>20)
 	}
 	return bulkjob.ReportProgress(r.Progress, formatProgress, func() error {
-		return bulkjob.ForEach(ctx, r.manifest.Parts, maxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
+		return bulkjob.ForEach(ctx, r.manifest.Parts, backup.MaxConcurrentReads, func(ctx context.Context, part *zephyrv1.BackupPart) error {
 			defer byteCount.Add(countBytes(part, 0))
 			return backup.VerifyPart(ctx, r.files, part)
 		})

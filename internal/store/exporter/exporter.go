@@ -57,6 +57,10 @@ func (e *Exporter) Close() { e.endLifetime() }
 
 // Export answers request from source.
 func (e *Exporter) Export(call rpc.IncomingCall, request *zephyrv1.ExportPartRequest, source Source) {
+	if err := backup.ValidateRequest(request); err != nil {
+		call.Fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return
+	}
 	files, err := e.openRepository(request.Location)
 	if err = errors.Join(err, backup.CheckClusterID(request.ClusterId, source.ClusterID)); err != nil {
 		call.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
@@ -91,7 +95,7 @@ func (e *Exporter) takeBuffer() (buffer []byte) {
 
 func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source, done func(reply *wire.Message)) {
 	e.workers.Run(func() error {
-		export.Prepare(ctx, source.State)
+		export.Prepare(ctx)
 		return e.readReplica(export, source.State.Range.RangeId)
 	}, func(err error) {
 		if source.IsStopped() {

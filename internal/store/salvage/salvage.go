@@ -124,7 +124,7 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
 	export := &backup.Export{Request: request, Repository: files, PartBytes: int(d.config.MemoryBytes / 8)}
-	export.Prepare(ctx, snapshot.GetState())
+	export.Prepare(ctx)
 	err = export.Read(snapshot.GetView(), snapshot.GetState())
 	if damage, isDamage := errors.AsType[*storage.SpanError](err); isDamage {
 		return d.exportBeforeDamage(ctx, request, listed, damage)
