@@ -96,6 +96,7 @@ func (s *Store) executeRareAction(r *localReplica, action replica.Action) {
 		s.scheduler.add(r)
 	case replica.StopServing:
 		s.recovery.Stop(r.GetRangeID())
+		s.reporter.markChanged(r.GetRangeID())
 		s.reader.retryWaitingReads(r)
 		s.replicas.changed.Signal()
 	case replica.ReportDivergence:

@@ -5,27 +5,41 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // This file connects the store to its member.Link, which exchanges heartbeats with the controller.
 
 func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
+	// The store may miss a drain order while it has no controller.
+	s.acceptsMigrations = s.acceptsMigrations && !isFirst
 	report := s.reporter.takeReport(isFirst)
-	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered, s.uploads.IsActive()
+	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered || s.reporter.wasReplaying, s.uploads.IsActive()
 	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
 	report.RefusesMigrations = !s.acceptsMigrations && !s.receiver.IsReceiving(s.isMigration)
+	report.RefusesLearners = s.reporter.isDraining && !s.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
+	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
 	heartbeat.Store = report
+}
+
+// isRefusedLearner reports whether a snapshot with descriptor d would give a draining store a replica.
+// A move that was planned before the drain can be carried out at any later time.
+func (s *Store) isRefusedLearner(d *wire.Descriptor) bool {
+	return s.reporter.isDraining && !routing.IsVoter(routing.FindReplicaOnStore(d, s.self.Id))
 }
 
 func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {
 	if response.IsRetired {
+		if s.reporter.wasReplaying || response.NodeId != s.self.Id { // "zephyr init" may have set the ID meanwhile.
+			return
+		}
 		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
 		if s.reporter.changedRanges.Len() == 0 {
 			s.retire("the cell's controller has replaced it")
 		}
 		return
 	}
-	if response.IsFullyReplicated && s.repairer.needsRebuild() {
+	if response.MayRebuild {
 		s.retire("a data file is corrupt") // only now, when no range depends on the rest of the data
 		return
 	}
@@ -33,10 +47,13 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		s.adoptIdentity()
 	}
 	s.peers.LearnRoster(response.Roster)
-	s.acceptsMigrations = !response.RefusesMigrations
+	if version := response.Roster.GetVersion(); version >= s.reporter.membershipVersion { // A deposed controller may not know of a drain.
+		s.reporter.membershipVersion, s.reporter.isDraining = version, response.RefusesLearners
+		s.acceptsMigrations = response.Roster != nil && !response.RefusesMigrations
+	}
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
-	if s.hasReachedController && response.IsFullyReplicated && !s.hasRemovedQuarantine {
+	if s.hasReachedController && response.IsFullyReplicated && !s.reporter.wasReplaying && !s.hasRemovedQuarantine {
 		s.hasRemovedQuarantine = true
 		s.removeQuarantinedData()
 	}

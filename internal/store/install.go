@@ -47,6 +47,8 @@ func (s *Store) checkOffer(offered *wire.RangeState) error {
 	switch err := s.checkInstall(offered); {
 	case !s.acceptsMigrations && s.isMigration(offered.Range):
 		return fmt.Errorf("store %d accepts no range from another cell", s.self.Id)
+	case s.isRefusedLearner(offered.Range):
+		return fmt.Errorf("store %d is draining", s.self.Id)
 	case s.disk.isFull:
 		return snapshot.ErrNoCapacity
 	case errors.Is(err, errReplicaBusy):

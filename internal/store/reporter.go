@@ -20,11 +20,17 @@ type reporter struct {
 	changedRanges, changedLoads queue.Unique[uint64]
 	blockingWitnessIDs          []uint32
 
+	// wasReplaying means that the last report may lack replicas that the replay of the log creates.
+	wasReplaying bool
+	// isDraining is from the response with the highest membershipVersion.
+	isDraining        bool
+	membershipVersion uint64
+
 	lastReportAt  time.Duration
 	lastShedCount int
 }
 
-// markChanged reports a replica that is new, gone, or has another descriptor or leader.
+// markChanged reports a replica that is new, gone, stopped, or has another descriptor or leader.
 func (r *reporter) markChanged(rangeID uint64) {
 	r.changedRanges.Push(rangeID)
 	r.link.ScheduleHeartbeat()
@@ -49,11 +55,15 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 			r.changedLoads.Push(replica.GetRangeID())
 		}
 	}
+	r.wasReplaying = r.replicas.isReplaying()
 	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate()}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := r.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.GetRoute())
+			if replica.IsStopped() || replica.NeedsSnapshot() {
+				report.StoppedRangeIds = append(report.StoppedRangeIds, rangeID)
+			}
 		} else {
 			report.RemovedRangeIds = append(report.RemovedRangeIds, rangeID)
 		}

@@ -44,6 +44,7 @@ func (s *Store) awaitSnapshot(r *localReplica) {
 	}
 	if !r.NeedsSnapshot() || !s.receiver.IsReceivingRange(r.GetRangeID()) {
 		r.execute(r.RequestSnapshot())
+		s.reporter.markChanged(r.GetRangeID())
 		s.replicas.changed.Signal() // It now counts as idle.
 	}
 	if r.leader != nil {

@@ -51,7 +51,7 @@ var mutants = []mutant{
 	{"delayed-drain-undoes-cancellation", "internal/control/controller", replace("control/controller/drain.go", "if drain.IfOrderCount != nil &&", "if false &&")},
 	{"removed-cell-accepts-granted-migration", "internal/control/controller", replace("store/install.go", "case !s.acceptsMigrations &&", "case false &&")},
 	{"leader-alone-applies-final-configuration", "internal/control/controller", replace("control/controller/replication.go",
-		" || !haveSameVoters(store.replicas[d.RangeId], d)", "")},
+		" || !haveSameVoters(store.replicas[d.RangeId].descriptor, d)", "")},
 	{"revocation-without-wait", simulationPackage, replace("control/controller/leases.go", "After(lease+lease/driftMarginDivisor,", "After(0*lease,")},
 	{"witness-answers-for-any-id", "internal/witness", replace("witness/server.go", "witnessID == s.id && s.id != 0", "true")},
 	{"barrier-is-lower-bound", simulationPackage, replace("cache/check.go", "return max(a, b, d)", "return median")},

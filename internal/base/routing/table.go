@@ -61,11 +61,14 @@ func (t *Table) FindBefore(key []byte) *wire.Route {
 	return found.value
 }
 
-// Covers reports whether every key of span has a route of at least the span's generation.
+// Covers reports whether every key of span has a route of at least the span's generation, which no
+// newer route overlaps. What remains of an outdated descriptor does not tell where its keys are.
 func (t *Table) Covers(span *wire.Span) bool {
 	cursor := span.StartKey
 	t.byKey.ascend(cursor, func(part interval[*wire.Route]) bool {
-		if bytes.Compare(part.start, cursor) > 0 || part.value.Range.Generation < span.Generation {
+		d := part.value.Range
+		isWhole := bytes.Equal(part.start, d.StartKey) && bytes.Equal(part.end, d.EndKey)
+		if bytes.Compare(part.start, cursor) > 0 || d.Generation < span.Generation || !isWhole {
 			return false
 		}
 		cursor = part.end

@@ -62,7 +62,10 @@ func TestTableHoldsNewestDescriptorOfEachKeyInAnyOrder(t *testing.T) {
 				}
 			}
 			require.Equal(t, rangeCount, table.Len())
-			require.Equal(t, !slices.Contains(expected[:], nil), table.Covers(&wire.Span{StartKey: []byte{0}, EndKey: []byte{testKeyCount}}))
+			isOutdated := func(d *wire.Descriptor) bool {
+				return d == nil || slices.ContainsFunc(expected[d.StartKey[0]:d.EndKey[0]], func(other *wire.Descriptor) bool { return other != d })
+			}
+			require.Equal(t, !slices.ContainsFunc(expected[:], isOutdated), table.Covers(&wire.Span{StartKey: []byte{0}, EndKey: []byte{testKeyCount}}))
 		}
 	})
 }

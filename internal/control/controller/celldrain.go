@@ -59,7 +59,7 @@ func (c *cellController) findDrainBlocker() string {
 			return fmt.Sprintf(`%s is down; start it or run "zephyr remove %[1]s"`, n.getName())
 		case !n.refusesMigrations:
 			return fmt.Sprintf("%s has not confirmed that it refuses ranges", n.getName())
-		case len(n.replicas) > 1 || len(n.replicas) == 1 && n.replicas[c.term.Range.GetDescriptor().RangeId] == nil:
+		case len(n.replicas) > 1 || len(n.replicas) == 1 && n.replicas[c.term.Range.GetDescriptor().RangeId].descriptor == nil:
 			return fmt.Sprintf("%s still has replicas of other cells' ranges", n.getName())
 		}
 	}

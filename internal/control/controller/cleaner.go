@@ -62,7 +62,7 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 	var foreign *wire.Descriptor
 	for _, store := range c.members.nodes {
 		// A store that reconnects reports all its replicas, which queues them again.
-		held := store.replicas[rangeID]
+		held := store.replicas[rangeID].descriptor
 		if held == nil || store.conn == nil {
 			continue
 		}

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"bytes"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // coverage tells whether the controller knows every range of its cell. Reports alone cannot: a
@@ -49,8 +51,18 @@ func (v *coverage) expect(spans []*wire.Span) {
 	}
 }
 
-// check drops the missing spans up to the first that still lacks a route.
+// expectKeys adds the keys from start to end, if there are any.
+func (v *coverage) expectKeys(start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		v.expect([]*wire.Span{{StartKey: start, EndKey: end, Cell: v.cell.term.Cell}})
+	}
+}
+
+// check drops the missing spans, from both ends, up to one that still lacks a route.
 func (v *coverage) check() {
+	for len(v.missing) > 1 && v.isCovered(v.missing[len(v.missing)-1]) {
+		v.missing = v.missing[:len(v.missing)-1]
+	}
 	for len(v.missing) > 0 && v.isCovered(v.missing[0]) {
 		if v.missing = v.missing[1:]; len(v.missing) == 0 {
 			v.cell.scheduler.requestPlan()
@@ -65,10 +77,36 @@ func (v *coverage) isCovered(span *wire.Span) bool {
 		return c.ranges.routes.Covers(span) || keys.GetSystemCell(span.StartKey) == rootCell && !c.mayHostRoot()
 	}
 	return !slices.ContainsFunc(c.directory.FindOverlaps(span.StartKey, span.EndKey), func(current *wire.Span) bool {
+		current.StartKey = slices.MaxFunc([][]byte{current.StartKey, span.StartKey}, bytes.Compare)
+		current.EndKey = slices.MinFunc([][]byte{current.EndKey, span.EndKey}, bytes.Compare)
 		return current.Cell == c.term.Cell && !c.ranges.routes.Covers(current)
 	})
 }
 
+// isComplete reports whether every key of the cell has a route that is not known to be outdated.
 func (v *coverage) isComplete() bool {
 	return v.cell.directory.header.Version > 0 && v.nextKey == nil && len(v.missing) == 0
+}
+
+// isConfirmed reports whether the table proves which stores hold each key of the cell. A complete
+// table does not: its only report of a range may be from a store that has missed splits and moves.
+// It examines every route.
+func (v *coverage) isConfirmed() bool {
+	c := v.cell
+	isConfirmed := v.isComplete() && c.uplink.isDirectoryCurrent
+	c.ranges.routes.Ascend(nil, func(route *wire.Route) bool {
+		isConfirmed = isConfirmed && (c.members.isHeldByQuorum(route.Range) || !v.isExpected(route))
+		return isConfirmed
+	})
+	return isConfirmed
+}
+
+// isExpected reports whether route answers for keys of the cell. It requires isComplete.
+func (v *coverage) isExpected(route *wire.Route) bool {
+	c, d := v.cell, route.Range
+	if routing.IsSystem(d) {
+		return d.Cell == c.term.Cell
+	}
+	return c.ranges.routes.Covers(newSpan(d)) && (c.ranges.find(d.RangeId) != nil ||
+		slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool { return span.Cell == c.term.Cell }))
 }

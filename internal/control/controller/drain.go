@@ -105,7 +105,16 @@ func (m *membership) recordDrainOrder(address string, isDraining bool) {
 		order = &wire.DrainOrder{Address: address}
 		m.record.DrainOrders = append(m.record.DrainOrders, order)
 	}
-	order.Count, order.IsDraining = order.Count+1, isDraining
+	order.Count, order.IsDraining, order.RemovedNodeId = order.Count+1, isDraining, 0
+}
+
+// resumeDrain takes an address out of service again if heartbeat is from the node that was drained
+// and removed there.
+func (m *membership) resumeDrain(heartbeat *wire.Heartbeat) {
+	if m.findDrainOrder(heartbeat.Node.Address).GetRemovedNodeId() == heartbeat.NodeId {
+		m.recordDrainOrder(heartbeat.Node.Address, true)
+		m.save()
+	}
 }
 
 type memberTarget struct {
@@ -136,13 +145,48 @@ func (t memberTarget) checkChange(isDraining bool) error {
 }
 
 func (t memberTarget) setDraining(isDraining bool) {
-	t.node.IsDraining = isDraining
+	if t.node.IsDraining != isDraining {
+		t.node.IsDraining, t.node.isDrained, t.node.refusesLearners = isDraining, false, false
+	}
 	t.cell.members.updateState(t.node)
 }
 
 func (t memberTarget) getProgress() *zephyrv1.DrainResponse {
-	count := t.cell.scheduler.assessment.Nodes[t.node.Id].RangeCount
-	return &zephyrv1.DrainResponse{RemainingRangeCount: uint32(count), IsFinished: count == 0}
+	n := t.node
+	response := &zephyrv1.DrainResponse{RemainingRangeCount: uint32(t.cell.scheduler.assessment.Nodes[n.Id].RangeCount)}
+	if n.IsDraining && response.RemainingRangeCount == 0 {
+		response.Obstacle = t.findObstacle()
+		response.IsFinished = response.Obstacle == ""
+	}
+	n.isDrained = response.IsFinished
+	return response
+}
+
+// findObstacle returns why a node that no known placement includes may still be needed, or "". The
+// operator deletes the data of a drained store, so the absence of reports is not enough.
+func (t memberTarget) findObstacle() string {
+	c, n := t.cell, t.node
+	switch {
+	case n.isDrained:
+		return ""
+	case !n.isStore():
+		if !c.coverage.isComplete() {
+			return "some ranges have no reachable replica"
+		}
+		return ""
+	case !n.isWorking():
+		if n.state != placement.Dead || c.members.isNeeded(n.Id) {
+			return fmt.Sprintf("%s is down or starting, and may hold replicas that their ranges need", n.getName())
+		}
+	case !n.refusesLearners || !n.hasCurrentReport():
+		return fmt.Sprintf("%s has not confirmed that it refuses ranges", n.getName())
+	case len(n.replicas) > 0:
+		return fmt.Sprintf("%s still has %d replicas", n.getName(), len(n.replicas))
+	}
+	if c.ranges.isStoreNamed(n.Id) || c.members.isStoreInAppliedConfiguration(n.Id) {
+		return fmt.Sprintf("a range has yet to finish its move off %s", n.getName())
+	}
+	return ""
 }
 
 type cacheTarget struct {
@@ -177,6 +221,7 @@ func handleRetireNode(c *cellController, r request, id uint32) {
 		}
 		if n.IsDraining {
 			c.members.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
+			c.members.findDrainOrder(n.Node.Address).RemovedNodeId = n.Id
 		}
 		c.members.retire(n, "an operator has removed it")
 		if !n.isStore() {

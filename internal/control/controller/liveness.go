@@ -29,6 +29,13 @@ type node struct {
 	lastSeenAt time.Duration
 	// hasConnected tells a reconnection from the first connection of the term.
 	hasConnected bool
+	// A heartbeat shows only that the node can dial. dialFault lasts while it answers no ping at its
+	// address, and diskFault while it reports a stalled disk.
+	dialFault, diskFault fault
+	isPinging            bool
+	nextPingAt           time.Duration
+	// isUnverified means that the node has joined in this term, and has not answered a ping yet.
+	isUnverified bool
 
 	// For witnesses. Every roster from intentVersion on tells caches not to ask one that is revoking.
 	intentVersion uint64
@@ -41,7 +48,7 @@ type node struct {
 	confirmedListVersion uint64
 
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
-	replicas                                 map[uint64]*wire.Descriptor
+	replicas                                 map[uint64]reportedReplica
 	hasReportedAll, isStopping, isRecovering bool
 	capacityBytes, availableBytes            uint64
 	isBulkLoading                            bool
@@ -49,6 +56,12 @@ type node struct {
 	catchUpEndsAt                            time.Duration
 	// refusesMigrations means that no range of another cell can be added to replicas any more.
 	refusesMigrations bool
+	// refusesLearners means the same for any range.
+	refusesLearners bool
+	// isDrained means that the drain has ended, and that the store has reported no replica since.
+	isDrained bool
+	// isLastReportComplete is false while further changes are waiting to be reported.
+	isLastReportComplete bool
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }
@@ -60,6 +73,9 @@ func newNode(record *wire.MemberRecord, now time.Duration) *node {
 func (n *node) isStore() bool { return n.Node.Role == wire.NodeRole_NODE_ROLE_STORE }
 
 func (n *node) isWorking() bool { return n.state >= placement.Draining }
+
+// hasCurrentReport reports whether replicas is what the store holds. One that replays its log does not work.
+func (n *node) hasCurrentReport() bool { return n.isWorking() && n.isLastReportComplete }
 
 func (n *node) getName() string { return getNodeName(n.Node) }
 
@@ -74,22 +90,25 @@ func (n *node) recordHeartbeat(conn event.Conn, now time.Duration) {
 	n.conn, n.lastSeenAt, n.hasConnected = conn, now, true
 }
 
-func (n *node) recordReport(report *wire.StoreReport) {
+func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	if report.IsFirst {
-		n.replicas, n.hasReportedAll = map[uint64]*wire.Descriptor{}, false
+		n.replicas, n.hasReportedAll = map[uint64]reportedReplica{}, false
 	}
-	n.hasReportedAll = n.hasReportedAll || report.IsComplete
+	n.hasReportedAll, n.isLastReportComplete = n.hasReportedAll || report.IsComplete, report.IsComplete
+	n.refusesLearners = report.RefusesLearners && n.IsDraining
+	n.isDrained = n.isDrained && n.refusesLearners && len(report.Replicas) == 0
+	n.diskFault.update(report.IsStalled, now)
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
 }
 
 func (m *membership) computeState(n *node) placement.State {
 	now, config := m.cell.uptime, &m.cell.config
-	silence := now - n.lastSeenAt
+	downtime := max(now-n.lastSeenAt, n.dialFault.getDuration(now), n.diskFault.getDuration(now))
 	switch {
-	case n.IsRevoking || silence >= config.DeadTimeout:
+	case n.IsRevoking || downtime >= config.DeadTimeout:
 		return placement.Dead
-	case n.conn == nil || silence >= config.SuspectTimeout:
+	case n.conn == nil || n.isUnverified || downtime >= config.SuspectTimeout:
 		return placement.Suspect
 	case n.isStore() && (!n.hasReportedAll || n.isStopping || n.isRecovering || now < n.catchUpEndsAt):
 		return placement.Suspect
@@ -107,9 +126,9 @@ func (m *membership) updateState(n *node) {
 	role := member.FormatRole(n.Node.Role)
 	switch {
 	case state == placement.Dead && !n.IsRevoking:
-		m.cell.events.add("dead", 0, "%s %s has been silent for %s", role, n.getName(), m.cell.config.DeadTimeout)
+		m.cell.events.add("dead", 0, "%s %s has been %s for %s", role, n.getName(), cmp.Or(n.describeFault(), "silent"), m.cell.config.DeadTimeout)
 	case state == placement.Suspect && n.isWorking():
-		m.cell.events.add("suspect", 0, "%s %s is stopping or unreachable", role, n.getName())
+		m.cell.events.add("suspect", 0, "%s %s is %s", role, n.getName(), cmp.Or(n.describeFault(), "stopping or unreachable"))
 	}
 	n.state = state
 	m.cell.scheduler.requestPlan()
@@ -124,8 +143,8 @@ func (m *membership) tick() {
 		switch silence := c.uptime - n.lastSeenAt; {
 		case !n.isStore() && silence >= c.config.DeadTimeout/2:
 			m.retire(n, "it is silent")
-		case n.state == placement.Dead && (n.IsDraining || m.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
-			c.uptime%retireCheckInterval == 0 && !m.isNeeded(n):
+		case silence >= c.config.DeadTimeout && (n.IsDraining || m.isReplaced(n) || silence >= retireTimeoutFactor*c.config.DeadTimeout) &&
+			c.uptime%retireCheckInterval == 0 && !m.isNeeded(n.Id):
 			m.retire(n, "it is silent and has no ranges")
 			continue
 		}
@@ -138,12 +157,12 @@ func (m *membership) isReplaced(store *node) bool {
 	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isStore() && n.isWorking() && n.getName() == store.getName() })
 }
 
-// isNeeded reports whether a range may have a replica on store. A retired store gives up its data,
-// so a range of which no replica has been reported counts as needing every store.
-func (m *membership) isNeeded(store *node) bool {
+// isNeeded reports whether a range may have a replica on a store. A retired store gives up its data,
+// so a range whose descriptor no quorum confirms counts as needing every store.
+func (m *membership) isNeeded(storeID uint32) bool {
 	c := m.cell
 	assessment := c.scheduler.assessment
-	return assessment == nil || assessment.Nodes[store.Id].RangeCount > 0 || !c.coverage.isComplete() || c.ranges.isStoreNamed(store.Id)
+	return assessment == nil || assessment.Nodes[storeID].RangeCount > 0 || !c.coverage.isConfirmed() || c.ranges.isStoreNamed(storeID)
 }
 
 func (m *membership) haveAllStoresReported() bool {
@@ -154,7 +173,7 @@ func (m *membership) haveAllStoresReported() bool {
 
 // isReported reports whether a working store has a replica of the range.
 func (m *membership) isReported(rangeID uint64) bool {
-	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isWorking() && n.replicas[rangeID] != nil })
+	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isWorking() && n.replicas[rangeID].descriptor != nil })
 }
 
 // summarize returns the members as placement sees them.

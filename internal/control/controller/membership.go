@@ -52,11 +52,15 @@ func newFoundingRecord(bootstrap *wire.Bootstrap) *wire.MembershipRecord {
 	for index, store := range bootstrap.Stores {
 		record.LastIssuedId = store.Id
 		record.Members = append(record.Members, &wire.MemberRecord{
-			Id: store.Id, Incarnation: bootstrap.Incarnations[index],
-			Node: &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: bootstrap.Cell, Address: store.Address},
+			Id: store.Id, Incarnation: bootstrap.Incarnations[index], Node: newFounderNode(bootstrap.Cell, store.Address),
 		})
 	}
 	return record
+}
+
+// newFounderNode returns what is known of a founder before its first heartbeat with an ID.
+func newFounderNode(cell uint32, address string) *wire.Node {
+	return &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: cell, Address: address}
 }
 
 // save commits the current membership.
@@ -86,6 +90,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	}
 	c, id := m.cell, heartbeat.NodeId
 	n := m.find(id)
+	m.resumeDrain(heartbeat)
 	switch {
 	case routing.GetIssuingCell(id) != c.term.Cell:
 		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "node ID %d was not issued by cell %d", id, c.term.Cell)
@@ -93,7 +98,10 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		// Calling it retired would make a store give up its data on the word of a deposed leader.
 		r.fail(wire.Code_CODE_UNAVAILABLE, "node ID %d was issued by a later controller", id)
 	case n == nil && m.mustReadmit(heartbeat):
-		m.handleStoreHeartbeat(r, m.readmit(heartbeat), heartbeat.Store)
+		if !m.claimAddress(r, heartbeat) {
+			m.readmit(heartbeat)
+			m.handleHeartbeat(r, heartbeat)
+		}
 	case n != nil && n.isRevocationCancellable && n.Incarnation == heartbeat.Incarnation && n.Node.Address == heartbeat.Node.Address:
 		m.probeReturningWitness(r, n)
 	case n == nil || n.IsRevoking:
@@ -106,6 +114,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			n.Node = heartbeat.Node
 			m.save()
 		}
+		m.checkReachability(n)
 		if n.isStore() {
 			m.handleStoreHeartbeat(r, n, heartbeat.Store)
 		} else {
@@ -119,7 +128,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
 	c := m.cell
 	if slices.Contains(c.term.Bootstrap.Incarnations, heartbeat.Incarnation) {
-		r.fail(wire.Code_CODE_UNAVAILABLE, "store %s is a founder of the cell and waits for \"zephyr init\"", heartbeat.Node.Address)
+		m.refuseFounder(r, heartbeat)
 		return
 	}
 	if index := slices.IndexFunc(m.nodes, func(n *node) bool { return n.Incarnation == heartbeat.Incarnation && !n.IsRevoking }); index >= 0 {
@@ -130,10 +139,8 @@ func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
 		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "cell %d has issued all of its %d node IDs", c.term.Cell, routing.MaxSerial)
 		return
 	}
-	for _, old := range slices.Clone(m.nodes) {
-		if old.Node.Address == heartbeat.Node.Address {
-			m.retire(old, "a new data directory has its address")
-		}
+	if m.claimAddress(r, heartbeat) {
+		return
 	}
 	m.record.LastIssuedId++
 	n := m.add(m.record.LastIssuedId, heartbeat)
@@ -141,15 +148,27 @@ func (m *membership) register(r request, heartbeat *wire.Heartbeat) {
 	c.replyToHeartbeat(r, &wire.HeartbeatResponse{NodeId: n.Id})
 }
 
-// mustReadmit reports whether heartbeat is from a retired store whose data a range may need. A move
-// that was planned before the retirement can have added the store since.
+// refuseFounder answers a founder that has no ID. If it has used its ID before, its disk is a copy
+// from before "zephyr init", and it needs a new incarnation.
+func (m *membership) refuseFounder(r request, heartbeat *wire.Heartbeat) {
+	if slices.ContainsFunc(m.nodes, func(n *node) bool {
+		return n.Incarnation == heartbeat.Incarnation && proto.Equal(n.Node, newFounderNode(m.cell.term.Cell, n.Node.Address))
+	}) {
+		r.fail(wire.Code_CODE_UNAVAILABLE, "store %s is a founder of the cell and waits for \"zephyr init\"", heartbeat.Node.Address)
+	} else {
+		m.cell.replyToHeartbeat(r, &wire.HeartbeatResponse{IsRetired: true})
+	}
+}
+
+// mustReadmit reports whether heartbeat is from a retired store whose data a range may need. An empty
+// directory can have taken its address for a while, and a move that was planned before the
+// retirement can have added the store since.
 func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
-	if heartbeat.Node.Role != wire.NodeRole_NODE_ROLE_STORE ||
-		slices.ContainsFunc(m.nodes, func(n *node) bool { return n.Node.Address == heartbeat.Node.Address }) {
+	if heartbeat.Node.Role != wire.NodeRole_NODE_ROLE_STORE {
 		return false
 	}
 	id, ranges := heartbeat.NodeId, m.cell.ranges
-	return ranges.isStoreNamed(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
+	return m.isNeeded(id) || slices.ContainsFunc(heartbeat.Store.GetReplicas(), func(route *wire.Route) bool {
 		held := route.GetRange()
 		if held == nil {
 			return false
@@ -160,16 +179,16 @@ func (m *membership) mustReadmit(heartbeat *wire.Heartbeat) bool {
 }
 
 // readmit lists a retired store under its ID again.
-func (m *membership) readmit(heartbeat *wire.Heartbeat) *node {
+func (m *membership) readmit(heartbeat *wire.Heartbeat) {
 	n := m.add(heartbeat.NodeId, heartbeat)
-	m.cell.events.add("join", 0, "store %s keeps its retired ID %d, because a range names it", n.getName(), n.Id)
-	return n
+	m.cell.events.add("join", 0, "store %s keeps its retired ID %d, because a range may need it", n.getName(), n.Id)
 }
 
 // add lists the sender of heartbeat under id.
 func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
 	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, m.cell.uptime)
 	n.IsDraining = m.findDrainOrder(n.Node.Address).GetIsDraining()
+	n.isUnverified = true
 	m.nodes = append(m.nodes, n)
 	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 	m.save()
@@ -201,7 +220,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 		return
 	}
 	n.recordHeartbeat(r.conn, c.uptime)
-	n.recordReport(report)
+	n.recordReport(report, c.uptime)
 	n.refusesMigrations = report.RefusesMigrations && report.IsComplete && !c.isInService()
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
@@ -211,8 +230,13 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	}
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
-		RefusesMigrations: !c.isInService(),
-		WitnessAddresses:  m.listWitnessAddresses(),
+		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
+		WitnessAddresses: m.listWitnessAddresses(),
+	}
+	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
+		// The retirement ends the full replication, so a second damaged store has to wait for the repair.
+		m.retire(n, "its data is damaged")
+		response.MayRebuild = true
 	}
 	if len(report.Loads)+len(report.Replicas) > 0 {
 		n.lastActiveAt = c.uptime

@@ -19,7 +19,9 @@ func TestConfigurationIsPendingUntilEveryVoterHasReportedIt(t *testing.T) {
 	}
 	previous, final := buildDescriptor(1, 2, 3), buildDescriptor(1, 2, 4)
 	reported := map[uint32]*wire.Descriptor{1: final, 2: previous, 4: final}
-	findNode := func(id uint32) *node { return &node{replicas: map[uint64]*wire.Descriptor{rangeID: reported[id]}} }
+	findNode := func(id uint32) *node {
+		return &node{replicas: map[uint64]reportedReplica{rangeID: {descriptor: reported[id]}}}
+	}
 	require.True(t, isConfigurationPending(final, findNode), "store 2 still counts the vote of store 3")
 
 	reported[2] = buildDescriptor(1, 2, 4)

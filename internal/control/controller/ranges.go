@@ -65,17 +65,17 @@ func (t *rangeTable) applyReport(store *node, report *wire.StoreReport) {
 		if newest := t.routes.FindByID(d.RangeId).GetRange(); newest.GetGeneration() == d.Generation {
 			d = newest // one copy serves all stores
 		}
-		store.replicas[d.RangeId] = d
+		store.replicas[d.RangeId] = reportedReplica{descriptor: d, isLeader: route.LeaderStoreId == store.Id, isStopped: slices.Contains(report.StoppedRangeIds, d.RangeId)}
 		t.cell.cleaner.enqueue(d.RangeId)
-		t.reviewConfiguration(d.RangeId)
+		t.reviewReports(d.RangeId)
 	}
 	for _, rangeID := range report.RemovedRangeIds {
 		delete(store.replicas, rangeID)
-		t.reviewConfiguration(rangeID)
+		t.reviewReports(rangeID)
 	}
 	if report.IsFirst { // The store's earlier reports no longer count.
 		for _, summary := range t.summaries {
-			t.reviewConfiguration(summary.ID)
+			t.reviewReports(summary.ID)
 		}
 	}
 	for _, load := range report.Loads {
@@ -92,10 +92,16 @@ func (t *rangeTable) updateRoute(route *wire.Route) {
 	if d == nil {
 		return
 	}
-	previous := t.routes.Find(d.StartKey).GetRange()
+	previous, previousAtEnd := t.routes.Find(d.StartKey).GetRange(), t.routes.FindBefore(d.EndKey).GetRange()
 	isChanged, removedRangeIDs := t.routes.Replace(route)
 	if !isChanged {
 		return
+	}
+	for _, old := range []*wire.Descriptor{previous, previousAtEnd} {
+		if old != nil && old.Generation < d.Generation { // Its other keys have lost their current route.
+			c.coverage.expectKeys(old.StartKey, d.StartKey)
+			c.coverage.expectKeys(d.EndKey, old.EndKey)
+		}
 	}
 	if c.hasAllReports && previous.GetCell() == c.term.Cell &&
 		previous.Generation < d.Generation && !bytes.Equal(previous.StartKey, d.StartKey) {
@@ -192,7 +198,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)
 		summary.IsSystem, summary.IsBusy, summary.IsPinned = routing.IsSystem(d), !routing.IsSettled(d), t.cell.pins.contains(d.StartKey)
 		summary.IsRoot = isRootRange(d)
-		summary.IsConfigurationPending = isConfigurationPending(d, t.cell.members.find)
+		summarizeReports(summary, record.route, t.cell.members.find)
 	}
 	if operation := record.operation; operation != nil {
 		summary.IsBusy, summary.Target, summary.IsCopying = true, operation.target, operation.isCopying

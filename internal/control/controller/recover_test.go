@@ -9,7 +9,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -71,25 +70,14 @@ func TestRecoverWaitsWhileTwoWitnessesAreUnreachable(t *testing.T) {
 func TestRecoverRefusesAReplicaFromBeforeASplit(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 6})
 	stores := f.GetNodes(1, simulation.RoleStore)
-	moveRange := func(key string, targets ...*simulation.Node) {
-		change := &wire.Reconfigure{}
-		for _, store := range targets {
-			change.Stores = append(change.Stores, store.GetMember())
-		}
-		f.waitUntil("the move", func() bool {
-			route := f.Ranges.Find(keys.Encode(simulation.Bucket, key))
-			return f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(route, change, done) }).GetError() == nil
-		})
-		f.RunFor(time.Second)
-	}
-	moveRange("left", stores[3:]...)
+	f.moveRange("left", stores[3:]...)
 	require.NoError(t, f.WaitUntilConsistent())
 	parent, survivor := f.listUserRanges()[0], stores[5]
 	survivor.Kill()
 	f.waitUntil("the split", func() bool {
 		return f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "m"}}}).GetError() == nil
 	})
-	moveRange("right", stores[:3]...)
+	f.moveRange("right", stores[:3]...)
 	f.requireService("right")
 
 	// The next controller knows the parent only from the survivor, with its bounds before the split.

@@ -4,7 +4,40 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 )
+
+// reportedReplica is a store's last report of one replica. The zero value means that it has none.
+type reportedReplica struct {
+	descriptor          *wire.Descriptor
+	isLeader, isStopped bool
+}
+
+// summarizeReports sets the fields of summary that follow from the reports of the range's stores.
+func summarizeReports(summary *placement.Range, route *wire.Route, findNode func(id uint32) *node) {
+	d := route.Range
+	summary.IsConfigurationPending, summary.IsLeaderUnconfirmed = isConfigurationPending(d, findNode), true
+	for _, replica := range d.Replicas {
+		switch store := findNode(replica.Store.GetId()); {
+		case store == nil:
+		case store.replicas[d.RangeId].isStopped:
+			summary.StoppedStores = append(summary.StoppedStores, store.Id)
+		case store.Id == route.LeaderStoreId:
+			summary.IsLeaderUnconfirmed = !store.replicas[d.RangeId].isLeader
+		}
+	}
+}
+
+// isHeldByQuorum reports whether a quorum of d's voters work, and have applied d and nothing later.
+// Every later change of the range needs one of them.
+func (m *membership) isHeldByQuorum(d *wire.Descriptor) bool {
+	return routing.HasQuorum(d, func(replica *wire.Replica) bool {
+		store := m.find(replica.Store.GetId())
+		return store != nil && store.hasCurrentReport() && store.replicas[d.RangeId].descriptor.GetGeneration() == d.Generation &&
+			!store.replicas[d.RangeId].isStopped
+	})
+}
 
 // isConfigurationPending reports whether d is a joint configuration, or one of its voters has not
 // reported a descriptor with the same voters.
@@ -18,7 +51,7 @@ func isConfigurationPending(d *wire.Descriptor, findNode func(id uint32) *node) 
 			return false
 		}
 		store := findNode(replica.Store.GetId())
-		return replica.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER || store == nil || !haveSameVoters(store.replicas[d.RangeId], d)
+		return replica.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER || store == nil || !haveSameVoters(store.replicas[d.RangeId].descriptor, d)
 	})
 }
 
@@ -32,10 +65,41 @@ func haveSameVoters(held, d *wire.Descriptor) bool {
 	return held == d || slices.EqualFunc(listVoters(held), listVoters(d), (*wire.Replica).EqualVT)
 }
 
-// reviewConfiguration updates the summary of a range after a store has reported its replica.
-func (t *rangeTable) reviewConfiguration(rangeID uint64) {
+// reviewReports updates the summary of a range after a store has reported its replica.
+func (t *rangeTable) reviewReports(rangeID uint64) {
 	record := t.find(rangeID)
-	if record != nil && t.getSummary(record).IsConfigurationPending != isConfigurationPending(record.route.Range, t.cell.members.find) {
+	if record == nil {
+		return
+	}
+	previous, current := t.getSummary(record), &placement.Range{}
+	summarizeReports(current, record.route, t.cell.members.find)
+	if previous.IsConfigurationPending != current.IsConfigurationPending || previous.IsLeaderUnconfirmed != current.IsLeaderUnconfirmed ||
+		!slices.Equal(previous.StoppedStores, current.StoppedStores) {
 		t.refresh(record)
 	}
+}
+
+// isStoreInAppliedConfiguration reports whether a running replica still counts the votes of a store.
+func (m *membership) isStoreInAppliedConfiguration(storeID uint32) bool {
+	return slices.ContainsFunc(m.nodes, func(n *node) bool {
+		if n.conn == nil || n.state == placement.Dead {
+			return false
+		}
+		for _, held := range n.replicas {
+			if !held.isStopped && routing.IsVoter(routing.FindReplicaOnStore(held.descriptor, storeID)) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// areAllReplicated examines every range, because the last assessment may predate a failure.
+func (t *rangeTable) areAllReplicated() bool {
+	return !slices.ContainsFunc(t.summaries, func(summary *placement.Range) bool {
+		return len(summary.Stores) > 0 && placement.AssessRange(summary, len(t.cell.term.Bootstrap.Stores), func(id uint32) bool {
+			n := t.cell.members.find(id)
+			return n != nil && n.hasCurrentReport()
+		}).IsUnderReplicated
+	})
 }

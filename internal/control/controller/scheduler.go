@@ -77,7 +77,18 @@ func (s *scheduler) runAfterAssessment(callback func()) {
 // isFullyReplicated reports whether every range is known to have all its voters on working stores,
 // each with the final configuration applied.
 func (s *scheduler) isFullyReplicated() bool {
-	return s.assessedMembershipVersion == s.cell.members.record.Version && s.assessment.UnderReplicatedCount == 0
+	return s.isAssessmentComplete() && s.assessment.UnderReplicatedCount == 0
+}
+
+// isFullyAvailable reports whether every range is known to have a leader and a majority of working replicas.
+func (s *scheduler) isFullyAvailable() bool {
+	return s.isAssessmentComplete() && s.assessment.UnavailableCount+s.assessment.LeaderlessCount == 0
+}
+
+// isAssessmentComplete reports whether the assessment has the current members and every key of the cell.
+func (s *scheduler) isAssessmentComplete() bool {
+	c := s.cell
+	return s.assessedMembershipVersion == c.members.record.Version && c.coverage.isComplete() && c.uplink.isDirectoryCurrent
 }
 
 // getTotalUsage returns the usage of the cluster, or else that of the cell, or else nil.

@@ -37,7 +37,7 @@ func newCellStatus(cell uint32, assessment *placement.Assessment) *zephyrv1.Cell
 
 func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	for _, n := range c.members.nodes {
-		statuses = append(statuses, newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id]))
+		statuses = append(statuses, newMemberStatus(n, c.scheduler.assessment.Nodes[n.Id], memberTarget{c, n}.getProgress().IsFinished))
 	}
 	// Stores come before witnesses.
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
@@ -48,7 +48,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
 		}
-		status, report := newNodeStatus(cache.node, state, c.caches.isDraining(cache), 0), cache.report
+		status, report := newNodeStatus(cache.node, state, c.caches.isDraining(cache)), cache.report
 		status.ReadsPerSecond, status.WritesPerSecond = report.GetReadsPerSecond(), report.GetWritesPerSecond()
 		status.CacheHitRate, status.ShedPerSecond = report.GetHitRate(), report.GetShedPerSecond()
 		status.ErrorsPerSecond, status.LookupsPerSecond = report.GetErrorsPerSecond(), report.GetLookupsPerSecond()
@@ -58,19 +58,19 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	return statuses
 }
 
-func newMemberStatus(n *node, usage placement.NodeUsage) *zephyrv1.NodeStatus {
-	status := newNodeStatus(n.Node, n.state, n.IsDraining, usage.RangeCount)
-	status.Id, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.LeaderCount), usage.SizeBytes
+func newMemberStatus(n *node, usage placement.NodeUsage, isDrained bool) *zephyrv1.NodeStatus {
+	status := newNodeStatus(n.Node, n.state, isDrained)
+	status.Id, status.RangeCount, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.RangeCount), uint32(usage.LeaderCount), usage.SizeBytes
 	status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
 	return status
 }
 
-func newNodeStatus(n *wire.Node, state placement.State, isDraining bool, rangeCount int) *zephyrv1.NodeStatus {
+func newNodeStatus(n *wire.Node, state placement.State, isDrained bool) *zephyrv1.NodeStatus {
 	status := &zephyrv1.NodeStatus{
 		Name: getNodeName(n), Role: member.FormatRole(n.Role), Address: n.Address, HttpAddress: n.HttpAddress,
-		Zone: n.Zone, Machine: n.Machine, State: state.String(), RangeCount: uint32(rangeCount), IsUp: state >= placement.Draining,
+		Zone: n.Zone, Machine: n.Machine, State: state.String(), IsUp: state >= placement.Draining,
 	}
-	if isDraining && rangeCount == 0 {
+	if isDrained {
 		status.State = "drained"
 	}
 	return status
@@ -121,7 +121,7 @@ func newRangeStatus(route *wire.Route, summary *placement.Range, replicationFact
 		switch id := listed.GetId(); {
 		case routing.GetIssuingCell(id) == d.Cell && !isWorking(id):
 			status.DownNodes = append(status.DownNodes, name)
-		case id == summary.Leader && !health.IsUnavailable:
+		case id == summary.Leader && !health.IsUnavailable && !health.IsLeaderless:
 			status.Leader = name
 		}
 	}
@@ -143,7 +143,11 @@ func publishMetrics(c *cellController) {
 	m, assessment := c.metrics, c.scheduler.assessment
 	m.ranges.Set(float64(assessment.RangeCount))
 	m.underReplicated.Set(float64(assessment.UnderReplicatedCount))
-	m.unavailable.Set(float64(assessment.UnavailableCount))
+	unavailableCount := assessment.UnavailableCount
+	if len(c.coverage.missing) > 0 {
+		unavailableCount++ // The keys that no store reports are at least one range.
+	}
+	m.unavailable.Set(float64(unavailableCount))
 	m.leaderless.Set(float64(assessment.LeaderlessCount))
 	m.underWitnessed.Set(float64(assessment.UnderWitnessedCount))
 	m.moves.Set(float64(assessment.MoveCount))

@@ -30,8 +30,6 @@ type Survey struct {
 	membership *wire.MembershipRecord
 	directory  *routing.SpanMap
 	routes     *routing.Table
-	// claimedLeaders holds, by range ID, the stores that name themselves as its leader.
-	claimedLeaders map[uint64][]uint32
 	// answeringAddresses holds the witnesses and caches that have answered.
 	answeringAddresses map[string]bool
 }
@@ -40,7 +38,7 @@ type Survey struct {
 func NewSurvey(cell uint32) *Survey {
 	return &Survey{
 		cell: cell, members: map[uint32]*node{}, hints: map[string]*node{}, directory: routing.NewSpanMap(), routes: routing.NewTable(),
-		claimedLeaders: map[uint64][]uint32{}, answeringAddresses: map[string]bool{},
+		answeringAddresses: map[string]bool{},
 	}
 }
 
@@ -114,7 +112,7 @@ func (s *Survey) addMember(role wire.NodeRole, member *wire.Member) *node {
 			description.Name = hint.Node.Name
 		}
 		n = newNode(&wire.MemberRecord{Id: member.GetId(), Node: description}, 0)
-		n.replicas = map[uint64]*wire.Descriptor{}
+		n.replicas = map[uint64]reportedReplica{}
 		if n.Id == 0 {
 			s.hints[description.Address] = n // The store has not joined yet.
 		} else {
@@ -129,11 +127,8 @@ func (s *Survey) addReplica(store *node, route *wire.Route) {
 	if d == nil {
 		return
 	}
-	store.replicas[d.RangeId] = d
+	store.replicas[d.RangeId] = reportedReplica{descriptor: d, isLeader: route.LeaderStoreId == store.Id}
 	s.routes.Update(route)
-	if route.LeaderStoreId == store.Id {
-		s.claimedLeaders[d.RangeId] = append(s.claimedLeaders[d.RangeId], store.Id)
-	}
 	if s.routes.FindByID(d.RangeId).GetRange().GetGeneration() != d.Generation {
 		return
 	}
@@ -198,10 +193,8 @@ func (s *Survey) resolveState(n node) *node {
 
 func (s *Survey) summarizeRange(route *wire.Route) *placement.Range {
 	d := route.Range
-	summary := &placement.Range{
-		ID: d.RangeId, Placement: getPlacement(route), IsSystem: routing.IsSystem(d), IsConfigurationPending: isConfigurationPending(d, s.findNode),
-	}
-	if !slices.Contains(s.claimedLeaders[d.RangeId], summary.Leader) {
+	summary := &placement.Range{ID: d.RangeId, Placement: getPlacement(route), IsSystem: routing.IsSystem(d)}
+	if summarizeReports(summary, route, s.findNode); summary.IsLeaderUnconfirmed {
 		summary.Leader = 0
 	}
 	return summary
@@ -244,7 +237,8 @@ func (s *Survey) GetStatus() *zephyrv1.CellStatus {
 		if n.Id != 0 {
 			usage = assessment.Nodes[n.Id]
 		}
-		nodeStatus := newMemberStatus(n, usage)
+		// Only a controller can tell that no range needs a store.
+		nodeStatus := newMemberStatus(n, usage, !n.isStore() && n.IsDraining && usage.RangeCount == 0)
 		if !n.isWorking() && nodeStatus.State != "drained" {
 			nodeStatus.State = "unreachable"
 		}

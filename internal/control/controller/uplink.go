@@ -40,6 +40,9 @@ type uplink struct {
 	total            *wire.CellUsage
 	migrationTargets []*wire.CellUsage
 
+	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
+	isDirectoryCurrent bool
+
 	lastChangeAt time.Duration
 	lastFailure  string
 	// timerID identifies the only timer that may still send a report.
@@ -64,9 +67,10 @@ func (u *uplink) getSeeds(cell uint32) []string {
 	if route := c.ranges.routes.Find(start); route != nil {
 		addresses := getStoreAddresses(route.Range, route.LeaderStoreId)
 		if route.Range.Cell == c.term.Cell {
-			return addresses
+			seeds = append(addresses, seeds...) // The route may be from a store that missed the root's migration.
+		} else {
+			seeds = append(seeds, addresses...)
 		}
-		seeds = append(seeds, addresses...) // The root range has left this cell.
 	} else if c.mayHostRoot() {
 		seeds = append(seeds, c.getAddresses()...)
 	}
@@ -110,11 +114,18 @@ func (u *uplink) sendReport() {
 	if len(u.listingKey) > 0 {
 		report.DirectoryVersion, report.ListingKey = u.listingVersion, u.listingKey
 	}
+	// The root never takes back the removal of a cell, so it must not learn of one that fails to commit.
+	c.storage.runAfterCommits(func() { u.callRoot(report) })
+}
+
+func (u *uplink) callRoot(report *wire.CellReport) {
+	c := u.cell
 	u.caller.Call(&wire.Control{
 		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
 		u.total, u.migrationTargets = response.GetTotal(), response.GetMigrationTargets()
+		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete()
 		if response != nil {
 			u.handleResponse(response)
 		} else if failure := reply.GetError(); failure.GetMessage() != u.lastFailure {

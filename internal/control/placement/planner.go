@@ -196,6 +196,15 @@ func (p *planner) countNodes(ids []uint32, state State) (count int) {
 
 func (p *planner) hasQuorum(r *Range) bool { return p.countNodes(r.Stores, Draining) > len(r.Stores)/2 }
 
+// needsRetiredStore reports whether the summary lists no majority of the stores of r.
+func (p *planner) needsRetiredStore(r *Range) bool {
+	if len(r.Stores) == 0 || p.hasQuorum(r) {
+		return false
+	}
+	listed := slices.DeleteFunc(slices.Clone(p.Stores), func(store Node) bool { return !slices.Contains(r.Stores, store.ID) })
+	return len(listed) <= len(r.Stores)/2
+}
+
 func (l Load) getCopyCost() int { return int(min(maxCopyCost, 1+l.SizeBytes/copyCostBytes)) }
 
 // chargeCopy charges the leader of r, and those of stores that have no replica yet.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -75,6 +76,10 @@ type Range struct {
 	// it. After a restart, such a range can still need the stores that it has replaced.
 	IsConfigurationPending bool
 
+	// IsLeaderUnconfirmed means that the store Leader does not itself report that it leads.
+	IsLeaderUnconfirmed bool
+	// StoppedStores holds the stores whose replica takes no part in the range.
+	StoppedStores []uint32
 	// IsBusy ranges are left alone.
 	IsBusy bool
 	// Target is set while an operation is in progress or has just succeeded. It is where that
@@ -215,6 +220,11 @@ func Plan(summary *Summary) []Action {
 		return p.actions
 	}
 	p.diversifyWitnesses()
+	if slices.ContainsFunc(summary.Ranges, p.needsRetiredStore) {
+		// The retired disks may yet return, and displace the empty directories that have taken their addresses.
+		// Balancing would have given those the majority of other ranges.
+		return p.actions
+	}
 	p.planInboundMigrations()
 	p.planOutboundMigrations()
 	p.planMerges()

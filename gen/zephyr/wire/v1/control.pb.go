@@ -1057,6 +1057,12 @@ type HeartbeatResponse struct {
 	IntervalMilliseconds uint32 `protobuf:"varint,8,opt,name=interval_milliseconds,json=intervalMilliseconds,proto3" json:"interval_milliseconds,omitempty"`
 	// For a store: the usage of the cluster, or of the cell while the root is down. Unset if unknown.
 	Total *CellUsage `protobuf:"bytes,9,opt,name=total,proto3" json:"total,omitempty"`
+	// For a store: every key of the cell is in a range with a leader and a majority of working replicas.
+	IsFullyAvailable bool `protobuf:"varint,42,opt,name=is_fully_available,json=isFullyAvailable,proto3" json:"is_fully_available,omitempty"`
+	// For a store: it is draining, and must take no learner.
+	RefusesLearners bool `protobuf:"varint,40,opt,name=refuses_learners,json=refusesLearners,proto3" json:"refuses_learners,omitempty"`
+	// For a store that needs_rebuild: its retirement is committed, and no range depends on its data.
+	MayRebuild bool `protobuf:"varint,41,opt,name=may_rebuild,json=mayRebuild,proto3" json:"may_rebuild,omitempty"`
 	// For a store: the cell is draining or removed.
 	RefusesMigrations bool `protobuf:"varint,30,opt,name=refuses_migrations,json=refusesMigrations,proto3" json:"refuses_migrations,omitempty"`
 	// For a cache: the ID that its checks carry.
@@ -1160,6 +1166,27 @@ func (x *HeartbeatResponse) GetTotal() *CellUsage {
 		return x.Total
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetIsFullyAvailable() bool {
+	if x != nil {
+		return x.IsFullyAvailable
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetRefusesLearners() bool {
+	if x != nil {
+		return x.RefusesLearners
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetMayRebuild() bool {
+	if x != nil {
+		return x.MayRebuild
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetRefusesMigrations() bool {
@@ -1270,10 +1297,18 @@ type StoreReport struct {
 	ShedPerSecond      float64      `protobuf:"fixed64,8,opt,name=shed_per_second,json=shedPerSecond,proto3" json:"shed_per_second,omitempty"`
 	// The store is about to stop and must not be given leaders or replicas.
 	IsStopping bool `protobuf:"varint,9,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// The store has booted and does not count in the quorums of all its ranges yet.
+	// The store has booted, and is replaying its log or does not count in the quorums of all its ranges yet.
 	IsRecovering bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The store takes no replica from another cell, and is not receiving one.
 	RefusesMigrations bool `protobuf:"varint,30,opt,name=refuses_migrations,json=refusesMigrations,proto3" json:"refuses_migrations,omitempty"`
+	// The store takes no learner, and is not receiving a snapshot.
+	RefusesLearners bool `protobuf:"varint,40,opt,name=refuses_learners,json=refusesLearners,proto3" json:"refuses_learners,omitempty"`
+	// The store has damage that only a new ID and new replicas remove.
+	NeedsRebuild bool `protobuf:"varint,41,opt,name=needs_rebuild,json=needsRebuild,proto3" json:"needs_rebuild,omitempty"`
+	// The store's disk makes no progress, so it takes no part in Raft.
+	IsStalled bool `protobuf:"varint,42,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// Those of replicas that are stopped, or cannot apply their log without a snapshot.
+	StoppedRangeIds []uint64 `protobuf:"fixed64,43,rep,packed,name=stopped_range_ids,json=stoppedRangeIds,proto3" json:"stopped_range_ids,omitempty"`
 	// The store has recently received files from an importer.
 	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
@@ -1387,6 +1422,34 @@ func (x *StoreReport) GetRefusesMigrations() bool {
 		return x.RefusesMigrations
 	}
 	return false
+}
+
+func (x *StoreReport) GetRefusesLearners() bool {
+	if x != nil {
+		return x.RefusesLearners
+	}
+	return false
+}
+
+func (x *StoreReport) GetNeedsRebuild() bool {
+	if x != nil {
+		return x.NeedsRebuild
+	}
+	return false
+}
+
+func (x *StoreReport) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *StoreReport) GetStoppedRangeIds() []uint64 {
+	if x != nil {
+		return x.StoppedRangeIds
+	}
+	return nil
 }
 
 func (x *StoreReport) GetIsBulkLoading() bool {
@@ -2439,8 +2502,10 @@ type DrainOrder struct {
 	// Empty for the cell itself.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// Counts the orders so far.
-	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	IsDraining    bool   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	Count      uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	IsDraining bool   `protobuf:"varint,3,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The draining node whose removal has freed the address. The drain resumes if that ID returns.
+	RemovedNodeId uint32 `protobuf:"varint,4,opt,name=removed_node_id,json=removedNodeId,proto3" json:"removed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,6 +2559,13 @@ func (x *DrainOrder) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *DrainOrder) GetRemovedNodeId() uint32 {
+	if x != nil {
+		return x.RemovedNodeId
+	}
+	return 0
 }
 
 // RegistrationRecord is a cache process that may be asking the cell's witnesses.
@@ -2800,7 +2872,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\"\x0e\n" +
-	"\fRosterChange\"\xdf\x04\n" +
+	"\fRosterChange\"\xd9\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2812,7 +2884,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x06roster\x18\x06 \x01(\v2\x16.zephyr.wire.v1.RosterR\x06roster\x12.\n" +
 	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\x123\n" +
 	"\x15interval_milliseconds\x18\b \x01(\rR\x14intervalMilliseconds\x12/\n" +
-	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12-\n" +
+	"\x05total\x18\t \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12,\n" +
+	"\x12is_fully_available\x18* \x01(\bR\x10isFullyAvailable\x12)\n" +
+	"\x10refuses_learners\x18( \x01(\bR\x0frefusesLearners\x12\x1f\n" +
+	"\vmay_rebuild\x18) \x01(\bR\n" +
+	"mayRebuild\x12-\n" +
 	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
@@ -2821,7 +2897,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb2\x04\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xcd\x05\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -2836,7 +2912,12 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"isStopping\x12#\n" +
 	"\ris_recovering\x18\n" +
 	" \x01(\bR\fisRecovering\x12-\n" +
-	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12&\n" +
+	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12)\n" +
+	"\x10refuses_learners\x18( \x01(\bR\x0frefusesLearners\x12#\n" +
+	"\rneeds_rebuild\x18) \x01(\bR\fneedsRebuild\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18* \x01(\bR\tisStalled\x12*\n" +
+	"\x11stopped_range_ids\x18+ \x03(\x06R\x0fstoppedRangeIds\x12&\n" +
 	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\x120\n" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
@@ -2929,13 +3010,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fdrain_orders\x18\x14 \x03(\v2\x1a.zephyr.wire.v1.DrainOrderR\vdrainOrders\x128\n" +
 	"\n" +
 	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\x124\n" +
-	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"]\n" +
+	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"\x85\x01\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1f\n" +
 	"\vis_draining\x18\x03 \x01(\bR\n" +
-	"isDraining\"\xc4\x01\n" +
+	"isDraining\x12&\n" +
+	"\x0fremoved_node_id\x18\x04 \x01(\rR\rremovedNodeId\"\xc4\x01\n" +
 	"\x12RegistrationRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
