@@ -45,23 +45,34 @@ type Store struct {
 	lockFile *os.File
 }
 
-// Open creates or opens directory. The first call binds the directory to owner, and later calls
-// with another owner fail.
+// Create initializes directory for owner, unless it is initialized, and returns the owner that it then has.
+func Create(directory, owner string) (actualOwner string, err error) {
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return "", err
+	}
+	actualOwner, err = initializeLink(filepath.Join(directory, ownerFileName), owner)
+	return actualOwner, errors.Join(err, syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
+}
+
+// Open opens a directory that Create has initialized for owner.
 func Open(directory, owner string) (*Store, error) {
+	ownerPath := filepath.Join(directory, ownerFileName)
+	switch actualOwner, err := os.Readlink(ownerPath); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s is not the cluster's object directory: check the path and its mount, "+
+			"or if all objects are lost for good, run ln -s %s %s", directory, owner, ownerPath)
+	case err != nil:
+		return nil, err
+	case actualOwner != owner:
+		return nil, fmt.Errorf("directory %s holds the objects of another cluster: its owner is %s, expected %s",
+			directory, actualOwner, owner)
+	}
 	for index := range subdirectoryCount {
 		if err := os.MkdirAll(filepath.Join(directory, fmt.Sprintf("%02x", index)), 0o750); err != nil {
 			return nil, err
 		}
 	}
-	actualOwner, err := initializeLink(filepath.Join(directory, ownerFileName), owner)
-	if err != nil {
-		return nil, err
-	}
-	if actualOwner != owner {
-		return nil, fmt.Errorf("directory %s holds the objects of another cluster: its owner is %s, expected %s",
-			directory, actualOwner, owner)
-	}
-	if err := errors.Join(syncDirectory(directory), syncDirectory(filepath.Join(directory, ".."))); err != nil {
+	if err := syncDirectory(directory); err != nil {
 		return nil, err
 	}
 	lockFile, err := os.Open(directory)

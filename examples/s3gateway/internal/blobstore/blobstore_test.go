@@ -13,7 +13,9 @@ import (
 func TestOpenRefusesAnotherOwner(t *testing.T) {
 	directory := t.TempDir()
 	for range 2 {
-		_, err := Open(directory, "first")
+		_, err := Create(directory, "first")
+		require.NoError(t, err)
+		_, err = Open(directory, "first")
 		require.NoError(t, err)
 	}
 	_, err := Open(directory, "second")
@@ -21,7 +23,10 @@ func TestOpenRefusesAnotherOwner(t *testing.T) {
 }
 
 func TestRemoveDeletesFailedWriteAndIgnoresMissingBlob(t *testing.T) {
-	store, err := Open(t.TempDir(), "owner")
+	directory := t.TempDir()
+	owner, err := Create(directory, "owner")
+	require.NoError(t, err)
+	store, err := Open(directory, owner)
 	require.NoError(t, err)
 	id := NewID()
 	_, err = store.Write(id, io.MultiReader(strings.NewReader("start"), iotest.ErrReader(io.ErrUnexpectedEOF)))

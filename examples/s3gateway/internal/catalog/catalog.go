@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"github.com/zephyrline/zephyr/client"
@@ -29,6 +30,9 @@ const (
 	bucketsNamespace  = "_s3gateway_buckets"
 	intentsNamespace  = "_s3gateway_intents"
 )
+
+// ownerKey is the record of settingsNamespace whose location is the owner of the blob directory.
+const ownerKey = "owner"
 
 // collectorAccount keeps the collector out of the fair queues of the S3 buckets.
 const collectorAccount = "_s3gateway_collector"
@@ -80,22 +84,35 @@ func (c *Catalog) Close() error { return c.blobs.Close() }
 
 // openUnbound accepts the cluster that first used directory, and every restored copy of it.
 func openUnbound(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
-	const ownerKey = "owner"
-	_, err := metadata.Put(ctx, client.PutRequest{
-		Bucket: settingsNamespace, Key: ownerKey, Location: []byte(rand.Text()), IfAbsent: true,
-	})
-	if err != nil && !errors.Is(err, client.ErrFailedPrecondition) {
-		return nil, fmt.Errorf("create the owner ID: %w", err)
-	}
 	owner, err := metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: ownerKey})
+	if errors.Is(err, client.ErrNotFound) {
+		owner, err = initializeOwner(ctx, metadata, directory)
+	}
 	if err != nil {
-		return nil, fmt.Errorf("read the owner ID: %w", err)
+		return nil, fmt.Errorf("read or create the owner ID: %w", err)
 	}
 	blobs, err := blobstore.Open(directory, string(owner.Location))
 	if err != nil {
 		return nil, err
 	}
 	return &Catalog{metadata: metadata, blobs: blobs}, nil
+}
+
+// initializeOwner creates the directory before the record, so that the record proves that one exists.
+func initializeOwner(ctx context.Context, metadata Metadata, directory string) (*client.Object, error) {
+	prefix := metadata.GetClusterID() + "-"
+	owner, err := blobstore.Create(directory, prefix+rand.Text())
+	if err != nil {
+		return nil, err
+	}
+	if !strings.HasPrefix(owner, prefix) {
+		return nil, fmt.Errorf("directory %s holds the objects of another cluster: its owner is %s", directory, owner)
+	}
+	_, err = metadata.Put(ctx, client.PutRequest{Bucket: settingsNamespace, Key: ownerKey, Location: []byte(owner), IfAbsent: true})
+	if ignoreConflict(err) != nil {
+		return nil, err
+	}
+	return metadata.Get(ctx, client.GetRequest{Bucket: settingsNamespace, Key: ownerKey})
 }
 
 // withTimeout also detaches ctx from its request: a write that is abandoned halfway would leave

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/gateway"
 )
@@ -160,8 +161,13 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
 	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
+	// All directories of the shared cluster need the same owner.
+	owner, err := blobstore.Create(f.directory, "shared")
+	require.NoError(t, err)
+	_, err = f.dialZephyr().Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", Location: []byte(owner)})
+	require.NoError(t, err)
 	f.startGateways()
-	_, err := f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
+	_, err = f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})
 	require.NoError(t, err)
 	return f
 }

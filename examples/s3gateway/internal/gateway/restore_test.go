@@ -31,6 +31,9 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	require.NoError(t, os.Remove(freedPath)) // The collector does so once the object has been deleted for the retention.
 
 	restored := &fixture{t: t, endpoint: startPrivateCluster(t), directory: original.directory, bucket: original.bucket}
+	// A gateway that starts too early must leave the cluster empty for the restore.
+	_, err := catalog.Open(ctx, restored.dialZephyr(), restored.directory)
+	require.ErrorContains(t, err, "another cluster")
 	runCommand(t, zephyrBinary, "restore", "--endpoint", restored.endpoint, "--from", backupURL)
 	adoption := []string{"--endpoint", restored.endpoint, "--dir", restored.directory, "--adopt"}
 	requireRefusal := func(expectedPattern string) {
@@ -46,7 +49,7 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	requireRefusal("key=freed\n.* 1 objects or parts have no bytes")
 
 	runCommand(t, binary, append(adoption, "--delete-missing")...)
-	_, err := catalog.Open(ctx, original.dialZephyr(), original.directory)
+	_, err = catalog.Open(ctx, original.dialZephyr(), original.directory)
 	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
 	restored.startGateways()
 	require.Equal(t, []string{"kept"}, restored.listV2("", "", 1000))
@@ -62,4 +65,14 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	restored.putObject("running", "body")
 	restored.requireExactBlobs()
 	require.Equal(t, "part", restored.readObject(*completion.Key))
+}
+
+// An empty directory is an unmounted volume or a wrong path, once the cluster has a directory.
+func TestSecondDirectoryIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	_, err := catalog.Open(t.Context(), newFixture(t).dialZephyr(), directory)
+	require.ErrorContains(t, err, "check the path and its mount")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 }
