@@ -90,6 +90,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage or invalid argument, 3 not found,
 		newRemoveCommand(), newVerifyCommand(), newRecoverCommand(), newDumpCommand(), newBenchCommand())
 	addGroup("Back up and restore:", newBackupCommand(), newRestoreCommand(), newSalvageCommand())
 	root.AddCommand(newVersionCommand())
+	disableOctal(root)
 	return root
 }
 

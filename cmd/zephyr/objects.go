@@ -60,6 +60,7 @@ func newPutCommand() *cobra.Command {
 	metadata := flags.StringArray("metadata", nil, "user metadata as `NAME=VALUE`; may be repeated")
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
 	flags.BoolVar(&request.IfAbsent, "if-absent", false, "write only if the object does not exist")
+	rejectRepetition(command, "if-version", "if-absent")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
@@ -75,12 +76,17 @@ func newPutCommand() *cobra.Command {
 			if !hasValue {
 				return newUsageError("--metadata is %q, expected NAME=VALUE", pair)
 			}
+			if _, isRepeated := request.UserMetadata[name]; isRepeated {
+				return newUsageError("--metadata has the name %q more than once", name)
+			}
 			request.UserMetadata[name] = value
 		}
 		if flags.Changed("if-version") {
 			request.IfVersion = ifVersion
 		}
-		request.RequestId, request.FirstSentAt = identity.getIdentity(time.Now())
+		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
+			return err
+		}
 		if err := keys.ValidatePut(request); err != nil {
 			return usageError{err}
 		}
@@ -99,6 +105,7 @@ func newDeleteCommand() *cobra.Command {
 	request := &zephyrv1.DeleteRequest{}
 	flags := command.Flags()
 	ifVersion := flags.Uint64("if-version", 0, ifVersionHelp)
+	rejectRepetition(command, "if-version")
 	flags.BoolVar(&request.ReturnPrevious, "return-previous", false, returnPreviousHelp)
 	flags.BoolVar(&request.EnqueuePrevious, "enqueue-previous", false, enqueuePreviousHelp)
 	identity := addIdentityFlags(command)
@@ -111,7 +118,9 @@ func newDeleteCommand() *cobra.Command {
 		if flags.Changed("if-version") {
 			request.IfVersion = ifVersion
 		}
-		request.RequestId, request.FirstSentAt = identity.getIdentity(time.Now())
+		if request.RequestId, request.FirstSentAt, err = identity.getIdentity(time.Now()); err != nil {
+			return err
+		}
 		if err := keys.ValidateDelete(request); err != nil {
 			return usageError{err}
 		}

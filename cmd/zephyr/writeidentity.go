@@ -9,28 +9,34 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
-// repetitionAge is the assumed age of a write that has --request-id and no --first-sent-at. It may
-// repeat one from 30 s ago, whose record is kept for 35 s, so it must not apply after 5 more seconds.
-const repetitionAge = 25 * time.Second
-
 // identityFlags are the flags that identify a write across its attempts.
 type identityFlags struct {
+	command     *cobra.Command
 	requestID   string
 	firstSentAt time.Time
 }
 
 func addIdentityFlags(command *cobra.Command) *identityFlags {
-	f := &identityFlags{}
-	command.Flags().StringVar(&f.requestID, "request-id", "", "`ID` under which a repetition within 30 s returns the first result")
+	f := &identityFlags{command: command}
+	command.Flags().StringVar(&f.requestID, "request-id", "",
+		"`ID` under which a repetition with the same --first-sent-at applies at most once")
 	command.Flags().TimeVar(&f.firstSentAt, "first-sent-at", time.Time{}, []string{time.RFC3339Nano},
-		"RFC 3339 `TIME` of the first attempt; the write never applies more than 30 s later")
+		"RFC 3339 `TIME` of the first attempt; an attempt more than 30 s later never applies")
+	rejectRepetition(command, "request-id", "first-sent-at")
 	return f
 }
 
 // getIdentity returns request_id and first_sent_at, with defaults for the flags that are not set.
-func (f *identityFlags) getIdentity(now time.Time) (string, *timestamppb.Timestamp) {
-	if f.requestID != "" {
-		now = now.Add(-repetitionAge)
+func (f *identityFlags) getIdentity(now time.Time) (string, *timestamppb.Timestamp, error) {
+	hasID, hasTime := f.command.Flags().Changed("request-id"), f.command.Flags().Changed("first-sent-at")
+	switch {
+	case hasID && f.requestID == "":
+		return "", nil, newUsageError("--request-id is empty; give it a value, or omit the flag")
+	case hasID && !hasTime:
+		return "", nil, newUsageError("--request-id needs --first-sent-at, or a late repetition could apply twice; "+
+			"pass the same time to each attempt, such as --first-sent-at %s", now.UTC().Format(time.RFC3339))
+	case hasTime:
+		now = f.firstSentAt
 	}
-	return cmp.Or(f.requestID, rand.Text()), timestamppb.New(cmp.Or(f.firstSentAt, now))
+	return cmp.Or(f.requestID, rand.Text()), timestamppb.New(now), nil
 }

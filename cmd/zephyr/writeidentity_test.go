@@ -1,13 +1,12 @@
 package main
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
-
-	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
 func TestWriteCommandsSetBothIdentityFields(t *testing.T) {
@@ -16,7 +15,8 @@ func TestWriteCommandsSetBothIdentityFields(t *testing.T) {
 		command := &cobra.Command{}
 		identity := addIdentityFlags(command)
 		require.NoError(t, command.ParseFlags(arguments))
-		requestID, firstSentAt := identity.getIdentity(now)
+		requestID, firstSentAt, err := identity.getIdentity(now)
+		require.NoError(t, err)
 		return requestID, firstSentAt.AsTime()
 	}
 	requestID, firstSentAt := parseIdentity()
@@ -26,8 +26,34 @@ func TestWriteCommandsSetBothIdentityFields(t *testing.T) {
 	requestID, firstSentAt = parseIdentity("--request-id", "r", "--first-sent-at", "2030-01-02T03:04:00Z")
 	require.Equal(t, "r", requestID)
 	require.Equal(t, now.Add(-5*time.Second), firstSentAt)
+}
 
-	// A repetition at the end of the window expires no later than the record of the first attempt.
-	_, firstSentAt = parseIdentity("--request-id", "r")
-	require.Equal(t, now.Add(dedup.MinRetention-dedup.Window), firstSentAt.Add(dedup.Window))
+func TestWriteCommandsRefuseFlagsThatWeakenTheWrite(t *testing.T) {
+	const date = " --first-sent-at 2030-01-02T03:04:00Z"
+	for commandLine, expected := range map[string]string{
+		"put b/k --request-id r":                       "needs --first-sent-at",
+		"delete b/k --request-id r":                    "needs --first-sent-at",
+		"put b/k --request-id=" + date:                 "--request-id is empty",
+		"put b/k --request-id r --request-id s" + date: "must not be repeated",
+		"put b/k" + date + date:                        "must not be repeated",
+		"put b/k --if-version 9 --if-version 2":        "must not be repeated",
+		"delete b/k --if-version 9 --if-version 2":     "must not be repeated",
+		"put b/k --if-absent --if-absent=false":        "must not be repeated",
+		"put b/k --metadata a=1 --metadata a=2":        "more than once",
+	} {
+		exitCode, _, stderr := captureCommand(t, strings.Fields(commandLine+" --endpoint 127.0.0.1:0")...)
+		require.Equal(t, exitUsage, exitCode, commandLine)
+		require.Contains(t, stderr, expected, commandLine)
+	}
+}
+
+func TestLeadingZerosDoNotMakeAFlagOctal(t *testing.T) {
+	for commandName, flagName := range map[string]string{"put": "size", "delete": "if-version", "restore": "number"} {
+		for text, expected := range map[string]string{"0100": "100", "0009": "9", "00": "0", "100": "100", "0x10": "16"} {
+			command, _, err := newRootCommand().Find([]string{commandName})
+			require.NoError(t, err)
+			require.NoError(t, command.ParseFlags([]string{"--" + flagName, text}))
+			require.Equal(t, expected, command.Flag(flagName).Value.String())
+		}
+	}
 }
