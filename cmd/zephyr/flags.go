@@ -17,9 +17,11 @@ import (
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/base/cpuset"
+	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
+	"github.com/zephyrline/zephyr/internal/server/httpapi"
 )
 
 // byteSize is a flag value such as 4096, 512MiB or 1.5GB.
@@ -100,6 +102,7 @@ func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role
 	flags := command.Flags()
 	flags.StringVar(&f.endpoint, "endpoint", "127.0.0.1:7400", "`HOST:PORT` of any cache's HTTP port")
 	flags.StringVar(&f.certificateDirectory, "certs-dir", "", "use TLS with the "+role+" certificate in `DIR`")
+	clusterID := flags.String("cluster-id", "", "fail unless the endpoint belongs to the cluster with this `ID`")
 	flags.DurationVar(&f.timeout, "timeout", defaultTimeout, "time limit of each request")
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -113,12 +116,28 @@ func addEndpointFlags(command *cobra.Command, defaultTimeout time.Duration, role
 		if err != nil {
 			return err
 		}
+		var options []connect.ClientOption
+		if flags.Changed("cluster-id") {
+			if parsed, _ := event.ParseClusterID(*clusterID); parsed == 0 {
+				return newUsageError("--cluster-id is %q, expected the 16 hexadecimal digits that \"zephyr init\" prints", *clusterID)
+			}
+			options = append(options, withHeader(httpapi.ClusterIDHeader, *clusterID))
+		}
 		baseURL := adminclient.GetBaseURL(f.endpoint, f.certificateDirectory)
-		f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL)
-		f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL)
+		f.metadata = zephyrv1connect.NewMetadataServiceClient(httpClient, baseURL, options...)
+		f.admin = zephyrv1connect.NewAdminServiceClient(httpClient, baseURL, options...)
 		return nil
 	}
 	return f
+}
+
+func withHeader(name, value string) connect.ClientOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set(name, value)
+			return next(ctx, request)
+		}
+	}))
 }
 
 // callEndpoint makes one call within the --timeout.

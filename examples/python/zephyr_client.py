@@ -19,6 +19,7 @@ Message = dict[str, Any]
 
 _SERVICE_PATH = "/zephyr.v1.MetadataService/"
 _RETRYABLE_CODES = frozenset({"unavailable", "deadline_exceeded", "resource_exhausted"})
+_RETRYABLE_STATUSES = frozenset({http.HTTPStatus.TOO_MANY_REQUESTS, http.HTTPStatus.SERVICE_UNAVAILABLE})
 _ATTEMPT_TIMEOUT_SECONDS = 3.0
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
@@ -51,6 +52,8 @@ class Client:
     `certificate_directory` holds ca.crt, client.crt and client.key; None means plaintext.
     A call is retried for about `timeout_seconds`. Keep that below 30, the time for which the
     service recognizes a repeated write.
+
+    Only the cluster with `cluster_id` serves the calls. None means the cluster that answers first.
     """
 
     def __init__(
@@ -58,7 +61,9 @@ class Client:
         endpoint: str = "127.0.0.1:7400",
         certificate_directory: Path | None = None,
         timeout_seconds: float = 10.0,
+        cluster_id: str | None = None,
     ) -> None:
+        self._cluster_id = cluster_id
         self._timeout_seconds = timeout_seconds
         self._connection = _create_connection(endpoint, certificate_directory)
 
@@ -128,20 +133,34 @@ class Client:
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     def _send_request(self, method: str, request: Message) -> Message:
-        headers = {"Content-Type": "application/json"}
-        try:
-            self._connection.request("POST", _SERVICE_PATH + method, json.dumps(request), headers)
-            response = self._connection.getresponse()
-            body = response.read()
-        except (OSError, http.client.HTTPException) as error:
-            self._connection.close()  # The next request reconnects.
-            raise ZephyrError("unavailable", str(error)) from error
+        headers = {"Content-Type": "application/json", "Zephyr-Cluster-Id": self._get_cluster_id()}
+        response, body = self._exchange_messages("POST", _SERVICE_PATH + method, json.dumps(request), headers)
         if not response.getheader("Content-Type", "").startswith("application/json"):
             raise ZephyrError("unknown", f"HTTP {response.status}: {body[:200]!r}")
         message: Message = json.loads(body)
         if response.status != http.HTTPStatus.OK:
             raise ZephyrError(message.get("code", "unknown"), message.get("message", ""))
         return message
+
+    def _get_cluster_id(self) -> str:
+        if self._cluster_id is None:
+            response, body = self._exchange_messages("GET", "/discovery", None, {})
+            if response.status != http.HTTPStatus.OK:
+                code = "unavailable" if response.status in _RETRYABLE_STATUSES else "unknown"
+                raise ZephyrError(code, f"HTTP {response.status}: {body[:200]!r}")
+            self._cluster_id = str(json.loads(body)["cluster_id"])
+        return self._cluster_id
+
+    def _exchange_messages(
+        self, http_method: str, path: str, body: str | None, headers: Mapping[str, str]
+    ) -> tuple[http.client.HTTPResponse, bytes]:
+        try:
+            self._connection.request(http_method, path, body, headers)
+            response = self._connection.getresponse()
+            return response, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            self._connection.close()  # The next request reconnects.
+            raise ZephyrError("unavailable", str(error)) from error
 
 
 def _create_connection(endpoint: str, directory: Path | None) -> http.client.HTTPConnection:

@@ -18,7 +18,7 @@ import (
 // which would be half of their cost. It implements unary.Handler, for a server from NewServer.
 //
 // No middleware sees these calls. So it declines all that a middleware could refuse: those without a
-// client certificate, from a browser, or for another host. It also leaves compression, gRPC-Web and
+// client certificate, from a browser, or for another host or cluster. It also leaves compression, gRPC-Web and
 // invalid headers to Connect.
 type DirectHandler struct {
 	// Backend is nil on a node that does not serve the API.
@@ -76,7 +76,7 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 		return false
 	}
 	format, timeout := parseCallHeaders(request.Headers)
-	if format == nil || format.isGRPC && !writer.SupportsTrailers() {
+	if format == nil || format.isGRPC && !writer.SupportsTrailers() || namesOtherCluster(h.Backend, request.Headers) {
 		return false
 	}
 

@@ -42,7 +42,7 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	mux.HandleFunc("GET /discovery", func(writer http.ResponseWriter, _ *http.Request) {
 		clusterID := backend.GetClusterID()
 		if clusterID == 0 {
-			http.Error(writer, "the cache has not found its cluster yet", http.StatusServiceUnavailable)
+			http.Error(writer, errNoCluster.Error(), http.StatusServiceUnavailable)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")

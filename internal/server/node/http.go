@@ -40,7 +40,11 @@ const (
 func (n *Node) startHTTPServer() {
 	n.registerRoutes()
 	// httpapi.DirectHandler must decline every call that this chain could refuse.
-	handler := http.NewCrossOriginProtection().Handler(n.requireAllowedHost(restrictToAdmin(n.adminRoutes, n.routes)))
+	handler := restrictToAdmin(n.adminRoutes, n.routes)
+	if n.apiBackend != nil {
+		handler = httpapi.RequireCluster(n.apiBackend, handler)
+	}
+	handler = http.NewCrossOriginProtection().Handler(n.requireAllowedHost(handler))
 
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
