@@ -80,14 +80,17 @@ func TestRangesSplitBySizeAndAbsentStoreCatchesUp(t *testing.T) {
 	})
 	require.NoError(t, cluster.Kill("store-3"))
 	c := cluster.dialClient()
-	writers, ctx := errgroup.WithContext(newContext(t))
+	writers, ctx := errgroup.WithContext(t.Context())
 	for writerID := range writerCount {
 		writers.Go(func() error {
 			random := rand.NewChaCha8([32]byte{byte(writerID)})
 			location := make([]byte, 1024)
 			for index := writerID; index < keyCount; index += writerCount {
 				_, _ = random.Read(location) // It never fails.
-				if _, err := c.Put(ctx, client.PutRequest{Bucket: "large", Key: fmt.Sprintf("%x", location[:8]), Location: location}); err != nil {
+				putContext, cancel := context.WithTimeout(ctx, waitTimeout)
+				_, err := c.Put(putContext, client.PutRequest{Bucket: "large", Key: fmt.Sprintf("%x", location[:8]), Location: location})
+				cancel()
+				if err != nil {
 					return err
 				}
 			}

@@ -126,7 +126,6 @@ func TestCertificateRoles(t *testing.T) {
 	})
 
 	t.Run("SIGHUP reloads the certificate", func(t *testing.T) {
-		runZephyr(t, "certs", "--dir", directory, "--roles", "node", "--hosts", "renewed.test").requireSuccess(t)
 		config := adminCredentials.ClientConfig()
 		config.ServerName = "renewed.test"
 		connectToBothPorts := func() error {
@@ -140,6 +139,12 @@ func TestCertificateRoles(t *testing.T) {
 			return nil
 		}
 		require.ErrorContains(t, connectToBothPorts(), "renewed.test")
+
+		// The node's poll ignores unchanged files, so only the signal can cause this reload.
+		require.NoError(t, syscall.Kill(cache.PID, syscall.SIGHUP))
+		waitUntilLogged(t, cluster.GetLogPath(cache.Name), "reloaded the certificates")
+
+		runZephyr(t, "certs", "--dir", directory, "--roles", "node", "--hosts", "renewed.test").requireSuccess(t)
 		require.NoError(t, syscall.Kill(cache.PID, syscall.SIGHUP))
 		waitUntil(t, "the new certificate is served", connectToBothPorts)
 

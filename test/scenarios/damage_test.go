@@ -113,13 +113,18 @@ func TestDamageAtEveryOffsetOfManifest(t *testing.T) {
 
 // findFile returns the last path of store whose name matches pattern.
 func (s *scenario) findFile(store *node, pattern string) string {
+	paths := s.findFiles(store, pattern)
+	return paths[len(paths)-1]
+}
+
+func (s *scenario) findFiles(store *node, pattern string) []string {
 	paths := slices.DeleteFunc(store.ListFiles(), func(filePath string) bool {
 		isMatch, err := path.Match(pattern, path.Base(filePath))
 		require.NoError(s.t, err)
 		return !isMatch
 	})
 	require.NotEmpty(s.t, paths)
-	return paths[len(paths)-1]
+	return paths
 }
 
 func TestLossOfFileIsFoundAtBoot(t *testing.T) {
@@ -128,7 +133,10 @@ func TestLossOfFileIsFoundAtBoot(t *testing.T) {
 			s := newDamageScenario(t)
 			d := s.getRoute(leftKey).Range
 			s.damaged.CutPower()
-			s.damaged.DamageFile(s.findFile(s.damaged, pattern), simulation.LoseFile)
+			// A power loss may leave an older manifest beside the current one.
+			for _, filePath := range s.findFiles(s.damaged, pattern) {
+				s.damaged.DamageFile(filePath, simulation.LoseFile)
+			}
 			s.StartAll()
 			require.Zero(t, s.damaged.GetID())
 			s.requireRebuilt(s.damaged, d, s.latest)

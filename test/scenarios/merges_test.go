@@ -47,13 +47,16 @@ func TestMergeAbortsAndOnlyThenUnfreezes(t *testing.T) {
 
 	appends := s.holdAppends(rightKey, lagging)
 	frozen := s.freezeRightRange()
-	require.NotNil(t, s.attemptWrite(s.writer, s.newWrite(rightKey)))
+	// The write's timeout overlaps with the merge's, because the range unfreezes by itself after their sum.
+	var writeFailure *wire.Error
+	s.writer.AttemptWrite(s.newWrite(rightKey), func(failure *wire.Error) { writeFailure = failure })
 	s.requireError(startUnfreeze(left), wire.Code_CODE_FAILED_PRECONDITION)
 
 	// One store has not applied the freeze, so the left range leaves the named generation unmerged.
 	aborted := s.finishChange(s.startMergeCommit(frozen))
 	require.Equal(t, left.EndKey, aborted.EndKey)
 	require.Greater(t, aborted.Generation, left.Generation)
+	s.waitUntil("the write fails", func() bool { return writeFailure != nil })
 
 	// A repeated request is refused, although now every store has the freeze.
 	appends.release()

@@ -51,9 +51,10 @@ func newRepairScenario(t *testing.T) *repairScenario {
 	s.leader, s.damaged, s.other = s.getReplicas(leftKey)
 	s.id, s.latest = s.damaged.GetID(), s.putValue(leftKey)
 	s.RunFor(settleDelay)
-	s.putValue(rightKey) // The next checkpoint flushes the first write.
+	s.putValue(leftKey + "2") // The next checkpoint flushes the first write.
 	s.RunFor(settleDelay)
 	s.damaged.CutPower()
+	s.putValue(rightKey) // Any earlier, it could share the file of leftKey.
 	s.damageKey(s.damaged, encodeKey(leftKey), simulation.LoseFile)
 	return s
 }

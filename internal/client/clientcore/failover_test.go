@@ -152,10 +152,10 @@ func TestSilentCachesReceiveEachOperationOnce(t *testing.T) {
 	for _, cache := range f.caches {
 		cache.Pause()
 	}
-	f.runLoad(30, 50*time.Millisecond, func(index int) { f.startGet([]string{"clips", "videos"}[index%2], index) })
 	for _, cache := range f.caches {
-		f.world.After(3*time.Second, cache.Resume)
+		f.world.After(4500*time.Millisecond, cache.Resume) // before the first call's deadline of 5 s
 	}
+	f.runLoad(30, 50*time.Millisecond, func(index int) { f.startGet([]string{"clips", "videos"}[index%2], index) })
 	f.runLoad(getCount, time.Millisecond, func(index int) { f.startGet("clips", index) })
 	f.waitForResults(30 + getCount)
 	require.Empty(t, f.failures)

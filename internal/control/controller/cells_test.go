@@ -2,6 +2,8 @@ package controller_test
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +26,7 @@ func newFixtureWithCells(t *testing.T, options simulation.Options) *fixture {
 		for _, route := range f.listUserRanges() {
 			counts[route.Range.Cell]++
 		}
-		return len(counts) == options.CellCount && counts[1] <= 12/options.CellCount+1 && f.CheckReplication() == nil
+		return len(counts) == options.CellCount && slices.Max(slices.Collect(maps.Values(counts))) <= 12/options.CellCount && f.CheckReplication() == nil
 	})
 	f.RunFor(5 * time.Second)
 	return f

@@ -162,6 +162,9 @@ func TestLastCellIsNotDrainedAndADrainCanBeCancelled(t *testing.T) {
 // The target cell grants a placement, and the source carries the move out only after the removal.
 func TestRemovedCellRefusesAMoveThatItGrantedEarlier(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.waitUntil("cell 2 knows of cell 1", func() bool {
+		return len(f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}).GetListCells().Cells) == 2
+	})
 	route := f.listUserRanges()[0]
 	offer := &wire.OfferRange{Load: &wire.RangeLoad{RangeId: route.Range.RangeId}, IsManual: true}
 	grant := f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_OfferRange{OfferRange: offer}}).GetOfferRange()
