@@ -14,7 +14,9 @@ var leaseMutants = []mutant{
 		replace("witness/node.go", "\tn.setID(0)\n\tif err := n.identity.Reset(); err != nil {", "\tif err := error(nil); err != nil {")},
 	{"roster-before-intent-confirms", simulationPackage, replace(leasesFile, "n.intentVersion = m.record.Version", "n.intentVersion = m.record.Version - 1")},
 	{"cancelled-revocation-ends-the-next", simulationPackage, replace(leasesFile, "n.intentVersion == awaitedVersion", "awaitedVersion > 0")},
-	{"cancelled-revocation-finishes", simulationPackage, replace(leasesFile, "m.find(n.Id) == n && n.IsRevoking", "m.find(n.Id) == n")},
+	{"cancelled-revocation-finishes", simulationPackage, slices.Concat(
+		replace(leasesFile, "m.find(n.Id) == n && n.IsRevoking", "m.find(n.Id) == n"),
+		replace(fencingFile, "n.IsRevoking && n.haveLeasesRunOut", "n.haveLeasesRunOut"))},
 	{"cache-roster-lists-revoking-witness", simulationPackage, replace(leasesFile, "return !witness.IsRevoking", "return true")},
 	{"store-roster-omits-revoking-witness", simulationPackage, replace("control/controller/membership.go", "m.getStoreRoster()", "m.getCacheRoster()")},
 	{"cache-lease-without-read-index", simulationPackage, replace(leasesFile, "c.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })",
@@ -25,7 +27,9 @@ var leaseMutants = []mutant{
 	{"expiry-without-wait", simulationPackage, replace(registryFile, "g.members.runAfterLeases(func() {", "g.members.cell.loop.Post(func() {")},
 	{"expiring-registration-counts-as-confirmed", simulationPackage, replace(fencingFile, "return cache.confirmedRosterVersion <", "return !cache.IsExpiring && cache.confirmedRosterVersion <")},
 	{"expiring-registration-is-listed", simulationPackage, replace(registryFile, "\t\tif !cache.IsExpiring {\n", "{\n")},
-	{"returned-cache-expires", simulationPackage, replace(registryFile, " && cache.Id == expiringID", " && expiringID > 0")},
+	{"returned-cache-expires", simulationPackage, slices.Concat(
+		replace(registryFile, " && cache.Id == expiringID", " && expiringID > 0"),
+		replace(fencingFile, "!cache.IsExpiring || ", ""))},
 	{"witness-answers-ended-registration", simulationPackage, replace("witness/server.go", "if id == 0 || ", "if true || ")},
 	{"second-witness-is-revoked-on-time", simulationPackage, replace(fencingFile, "m.registry.findBlocker(n); blocker != nil", "m.registry.findBlocker(n); false")},
 	{"registration-is-removed-on-time", simulationPackage, replace(registryFile, "!g.members.mayQuorumAnswer(cache)", "true")},

@@ -141,10 +141,12 @@ func TestRemovedCacheIsDisconnected(t *testing.T) {
 	f.runLoad(50, time.Millisecond, func(index int) { f.startGet("clips", index) })
 	f.waitForResults(50)
 	watched, others := f.findWatchedCache()
-	require.Contains(t, f.client.router.cachesByAddress, others[0])
+	removed := others[1] // The seed "a" would stay connected.
+	remaining := slices.DeleteFunc([]string{"a", "b", "c"}, func(address string) bool { return address == removed })
+	require.Contains(t, f.client.router.cachesByAddress, removed)
 	f.watches[watched].Send(&wire.Message{Body: &wire.Message_RoutingUpdate{RoutingUpdate: &wire.RoutingUpdate{
-		Cells: []*wire.Cell{{Id: 1, Version: 2, CacheAddresses: slices.Sorted(slices.Values([]string{watched, others[1]}))}},
+		Cells: []*wire.Cell{{Id: 1, Version: 2, CacheAddresses: remaining}},
 	}}})
 	f.world.RunFor(time.Second)
-	require.NotContains(t, f.client.router.cachesByAddress, others[0])
+	require.NotContains(t, f.client.router.cachesByAddress, removed)
 }
