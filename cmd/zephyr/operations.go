@@ -87,7 +87,8 @@ Acknowledged writes that had not reached that replica are lost, and objects that
 were deleted may return. If the missing stores can come back with their disks,
 restart them instead.
 
-The command prints its plan, and then asks for the range ID as confirmation.`,
+The command prints its plan, and then asks for the range ID as confirmation.
+Once confirmed, the recovery finishes even if the command is interrupted.`,
 		Args: cobra.ExactArgs(1),
 	}
 	endpoint := addEndpointFlags(command, time.Minute, certs.RoleAdmin)
@@ -112,7 +113,7 @@ The command prints its plan, and then asks for the range ID as confirmation.`,
 		if !*isConfirmed && !readConfirmation(command, arguments[0]) {
 			return errors.New("not confirmed; nothing changed")
 		}
-		request.Confirm = true
+		request.Confirm, request.PlanId = true, plan.PlanId
 		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Recover, request)
 		if err != nil {
 			return err

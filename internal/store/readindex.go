@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
@@ -34,10 +35,12 @@ func (q *readIndexQueue) failWaiters() {
 type confirmer struct {
 	scheduled []*leadership
 	trigger   *event.Trigger
+	// isFenced reports whether a recovery may have replaced a range with these witnesses.
+	isFenced func(witnesses []*wire.Member) bool
 }
 
-func newConfirmer(loop event.Loop) *confirmer {
-	c := &confirmer{}
+func newConfirmer(loop event.Loop, isFenced func([]*wire.Member) bool) *confirmer {
+	c := &confirmer{isFenced: isFenced}
 	c.trigger = event.NewTrigger(loop, c.startRounds)
 	return c
 }
@@ -69,6 +72,9 @@ func (c *confirmer) startRounds() {
 func (c *confirmer) finishRound(l *leadership, result replica.ReadRound) {
 	waiters := l.readIndex.inRound
 	l.readIndex.inRound = nil
+	if c.isFenced(l.replica.GetSummary().Witnesses) {
+		result = replica.ReadRound{}
+	}
 	for _, done := range waiters {
 		done(confirmation(result))
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -9,21 +10,30 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// A recovered range skips this many generations and versions, so that it outranks whatever the
-// lost replicas went on to do, and no version that a client holds can match again.
-const (
-	recoveryGenerationGap = 1 << 20
-	recoveryVersionGap    = 1 << 40
-)
+// Each attempt to recover a range skips this many versions, so that no version that a client holds
+// can match again.
+const recoveryVersionGap = 1 << 40
 
 // handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
 // raft.QuorumTicks for that, which can be longer than the controller's dead timeout.
 func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
-	s.replicas.changed.Wait(c.Deadline, func() bool { return r.leader == nil || r.HasLiveQuorum() }, func(isSatisfied bool) {
-		if isSatisfied {
-			s.recoverRange(c, r, request)
-		} else {
-			c.Fail(wire.Code_CODE_UNAVAILABLE, "the leader of range %d has yet to step down", r.GetRangeID())
+	isReady := func() bool {
+		return !s.replicas.isReplaying() && (request.IgnoresMajority || r.leader == nil || r.HasLiveQuorum())
+	}
+	s.replicas.changed.Wait(c.Deadline, isReady, func(isReady bool) {
+		switch {
+		case !isReady || r.IsStopped():
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is replaying, is stopped or has yet to step down", r.GetRangeID())
+		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
+			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
+		case request.IsDryRun:
+			response := &wire.EvidenceResponse{Replicas: []*wire.ReplicaEvidence{r.GetEvidence()}}
+			c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
+		case !replica.IsPlacementValid(r.GetDescriptor(), request.Stores, request.Witnesses) || !routing.ContainsMember(request.Stores, s.self.Id):
+			c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)
+		default:
+			r.execute(r.ForceCommit())
+			s.replicas.changed.Wait(c.Deadline, func() bool { return r.IsIdle() || r.IsStopped() }, func(bool) { s.recoverRange(c, r, request) })
 		}
 	})
 }
@@ -32,15 +42,7 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 // replica of it yet, so they answer its first campaign with a request for a snapshot.
 func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	old := r.GetDescriptor()
-	stores := request.GetStores()
-	switch {
-	case !replica.IsPlacementValid(old, stores, request.GetWitnesses()) || !routing.ContainsMember(stores, s.self.Id):
-		c.Fail(wire.Code_CODE_INVALID_ARGUMENT, "recovery needs %d distinct stores that include the survivor", replica.MinVoterCount)
-		return
-	case r.GetLeaderID() != 0 || r.HasLiveQuorum():
-		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", old.RangeId)
-		return
-	case !r.IsIdle():
+	if !r.IsIdle() {
 		c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is busy", old.RangeId)
 		return
 	}
@@ -50,11 +52,13 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 		return
 	}
 	d := old.CloneVT()
-	d.RangeId, d.Generation, d.FrozenFor = rangeID, old.Generation+recoveryGenerationGap, nil
+	d.RangeId, d.OriginalRangeId, d.FrozenFor = rangeID, routing.GetBoundaryID(old), nil
+	d.Generation, d.Cell = max(old.Generation, request.BaseGeneration)+routing.RecoveryGenerationGap, cmp.Or(request.Cell, old.Cell)
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
-	assignVoters(d, stores)
+	assignVoters(d, request.Stores)
 	recovered := &wire.RangeState{
-		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition), LastVersion: r.GetState().LastVersion + recoveryVersionGap,
+		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
+		LastVersion: r.GetState().LastVersion + uint64(request.EarlierAttemptCount+1)*recoveryVersionGap,
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

@@ -65,6 +65,7 @@ func New(loop event.Loop, config Config) *Node {
 	}
 	n.durablePositions = newDurablePositionRegistry(loop, n.identity, n.logger)
 	n.setID(n.identity.Get().NodeId)
+	n.adoptFence(n.identity.Get().RecoveryFence)
 	n.link = member.NewLink(loop, member.LinkConfig{
 		Node:          config.Node,
 		Identity:      config.Identity,
@@ -73,6 +74,7 @@ func New(loop event.Loop, config Config) *Node {
 		Logger:        n.logger,
 		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) {
 			heartbeat.ReleasedWitnessId, heartbeat.ConfirmedRosterVersion = n.releasedID, n.registrations.GetVersion()
+			heartbeat.RecoveryFenceVersion = n.fence.GetVersion()
 		},
 		OnResponse: n.handleHeartbeatResponse,
 	})
@@ -95,6 +97,7 @@ func (n *Node) handleHeartbeatResponse(response *wire.HeartbeatResponse, sentSin
 		return
 	}
 	n.setID(n.identity.Get().NodeId)
+	n.adoptFence(n.identity.Get().RecoveryFence)
 	if response.LeaseMilliseconds > 0 && response.NodeId == n.id {
 		n.lease, n.registrations = member.NewLease(response, sentSinceBoot, sentWallTime), response.Registrations
 	}

@@ -35,6 +35,7 @@ type server struct {
 	lease member.Lease
 	// registrations came with lease.
 	registrations *wire.RegistrationList
+	fence         *wire.RecoveryFence
 
 	checks         []*queuedCheck
 	queuedKeyCount int
@@ -133,7 +134,7 @@ func (s *server) checkRegistration(id uint64) *wire.Message {
 // recordAnnouncements needs neither state nor a lease: a tag without state will be initialized to
 // a position that the leader notes later.
 func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequest) *wire.Message {
-	if refusal := s.checkAddressee(request.WitnessId); refusal != nil {
+	if refusal := cmp.Or(s.checkAddressee(request.WitnessId), s.checkFence(request)); refusal != nil {
 		return refusal
 	}
 	s.initializer.addStore(conn)

@@ -27,6 +27,7 @@ const (
 // An entry is retransmitted only while it lacks a quorum: any two witnesses include one that has
 // it. So the queue of a dead witness is bounded by the uncommitted entries of the store.
 type stream struct {
+	loop      event.Loop
 	config    *AnnouncerConfig
 	witnessID uint32
 	peer      *rpc.Peer
@@ -44,8 +45,10 @@ type stream struct {
 
 	// isAcknowledging is whether the last call that finished was acknowledged.
 	isAcknowledging bool
-	isRevoked       bool
-	isClosed        bool
+	// isFenced is whether that call was refused because of a recovery.
+	isFenced  bool
+	isRevoked bool
+	isClosed  bool
 }
 
 // delivery is one entry on its way to one witness.
@@ -57,7 +60,7 @@ type delivery struct {
 
 func newStream(loop event.Loop, config *AnnouncerConfig, histories *historyTable, witness *wire.Member) *stream {
 	s := &stream{
-		config: config, histories: histories,
+		loop: loop, config: config, histories: histories,
 		witnessID: witness.Id,
 		peer:      rpc.NewPeer(loop, strings.Clone(witness.Address)),
 		isRevoked: config.IsRevoked(witness.Id),
@@ -137,7 +140,7 @@ func (s *stream) sendBatch(queue []delivery) []delivery {
 		size += announcementOverheadBytes + 8*len(announcement.KeyHashes)
 	}
 	batch := queue[:len(announcements)]
-	request := &wire.AnnounceRequest{WitnessId: s.witnessID, Announcements: announcements}
+	request := &wire.AnnounceRequest{WitnessId: s.witnessID, Announcements: announcements, StoreId: s.loop.GetIdentity().NodeID}
 	s.needsKeepalive = false
 	s.callCount++
 	s.peer.Call(&wire.Message{Body: &wire.Message_AnnounceRequest{AnnounceRequest: request}}, announceTimeout,
@@ -148,6 +151,7 @@ func (s *stream) sendBatch(queue []delivery) []delivery {
 func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
 	s.callCount--
 	s.isAcknowledging = reply.Body == nil
+	s.isFenced = reply.GetError().GetCode() == wire.Code_CODE_FAILED_PRECONDITION
 	if s.isAcknowledging {
 		prefetchEntries(batch)
 		s.acknowledge(batch)

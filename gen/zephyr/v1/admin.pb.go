@@ -131,7 +131,8 @@ type CellStatus struct {
 	AwaitedStores []*AwaitedStore `protobuf:"bytes,15,rep,name=awaited_stores,json=awaitedStores,proto3" json:"awaited_stores,omitempty"`
 	// The cell is being emptied, and then leaves the cluster.
 	IsDraining bool `protobuf:"varint,16,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	// For each witness whose revocation lacks evidence, the reason and the operator's choice, in sentences.
+	// For each witness whose revocation lacks evidence, and each recovery whose revocation of the old
+	// replicas is unfinished, the reason and the operator's choice, in sentences.
 	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1650,7 +1651,9 @@ type RecoverRequest struct {
 	Cell    uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	RangeId uint64                 `protobuf:"varint,2,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	// Without confirm, nothing changes and the response describes the plan.
-	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// That of an earlier response. If it is set, the request fails unless it would use the same replica and position.
+	PlanId        string `protobuf:"bytes,4,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,11 +1709,19 @@ func (x *RecoverRequest) GetConfirm() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetPlanId() string {
+	if x != nil {
+		return x.PlanId
+	}
+	return ""
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The surviving replica and what may be lost.
 	Description   string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
 	NewRangeId    uint64 `protobuf:"varint,2,opt,name=new_range_id,json=newRangeId,proto3" json:"new_range_id,omitempty"`
+	PlanId        string `protobuf:"bytes,3,opt,name=plan_id,json=planId,proto3" json:"plan_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1768,13 @@ func (x *RecoverResponse) GetNewRangeId() uint64 {
 		return x.NewRangeId
 	}
 	return 0
+}
+
+func (x *RecoverResponse) GetPlanId() string {
+	if x != nil {
+		return x.PlanId
+	}
+	return ""
 }
 
 type LocateKeyRequest struct {
@@ -2021,15 +2039,17 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
 	"\tkey_count\x18\x03 \x01(\x04R\bkeyCount\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"Y\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"r\n" +
 	"\x0eRecoverRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x19\n" +
 	"\brange_id\x18\x02 \x01(\x04R\arangeId\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"U\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x17\n" +
+	"\aplan_id\x18\x04 \x01(\tR\x06planId\"n\n" +
 	"\x0fRecoverResponse\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12 \n" +
 	"\fnew_range_id\x18\x02 \x01(\x04R\n" +
-	"newRangeId\"$\n" +
+	"newRangeId\x12\x17\n" +
+	"\aplan_id\x18\x03 \x01(\tR\x06planId\"$\n" +
 	"\x10LocateKeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x91\x01\n" +
 	"\x11LocateKeyResponse\x12\x1d\n" +

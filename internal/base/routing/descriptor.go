@@ -2,6 +2,7 @@ package routing
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -113,9 +114,16 @@ func IsSettled(d *wire.Descriptor) bool {
 	})
 }
 
+// RecoveryGenerationGap is how many generations a recovered range skips, so that it outranks whatever
+// its lost replicas went on to do.
+const RecoveryGenerationGap = 1 << 20
+
+// GetBoundaryID returns the ID by which the left neighbour of d knows their boundary.
+func GetBoundaryID(d *wire.Descriptor) uint64 { return cmp.Or(d.OriginalRangeId, d.RangeId) }
+
 // CanMerge reports whether right can be frozen for a merge into left.
 func CanMerge(left, right *wire.Descriptor) bool {
-	return left.NextRangeId == right.RangeId && left.Cell == right.Cell &&
+	return left.NextRangeId == GetBoundaryID(right) && left.Cell == right.Cell &&
 		IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
 		!slices.ContainsFunc(left.Replicas, func(replica *wire.Replica) bool {
 			return FindReplicaOnStore(right, replica.Store.GetId()) == nil
@@ -125,7 +133,7 @@ func CanMerge(left, right *wire.Descriptor) bool {
 // IsMergeAborted reports whether evidence proves that the merge of frozen can never apply: the
 // boundary still exists in a generation later than the only one that could have removed it.
 func IsMergeAborted(frozen, evidence *wire.Descriptor) bool {
-	return frozen.FrozenFor != nil && evidence.NextRangeId == frozen.RangeId &&
+	return frozen.FrozenFor != nil && evidence.NextRangeId == GetBoundaryID(frozen) &&
 		evidence.Generation > frozen.FrozenFor.LeftGeneration
 }
 

@@ -20,20 +20,21 @@ type cellController struct {
 	// has been silent for the suspect timeout. Nothing is planned or removed before that.
 	hasAllReports bool
 
-	events    *eventLog
-	directory *directory
-	members   *membership
-	caches    *cacheSet
-	feed      *feed
-	ranges    *rangeTable
-	coverage  *coverage
-	pins      *pinSet
-	uplink    *uplink
-	stores    *storeCaller
-	scheduler *scheduler
-	operator  *operator
-	cleaner   *cleaner
-	verifier  *verifier
+	events     *eventLog
+	directory  *directory
+	members    *membership
+	caches     *cacheSet
+	feed       *feed
+	ranges     *rangeTable
+	coverage   *coverage
+	pins       *pinSet
+	uplink     *uplink
+	stores     *storeCaller
+	scheduler  *scheduler
+	operator   *operator
+	cleaner    *cleaner
+	verifier   *verifier
+	recoveries *recoverySet
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {
@@ -50,6 +51,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c, state.inconsistentRangeIDs)
+	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.metrics.isLeader.Set(1)
 	c.caches.publishCell()
 	event.Every(c.loop, tickInterval, func() bool {
@@ -67,6 +69,7 @@ func (c *cellController) tick() {
 	if c.hasAllReports {
 		c.pins.tick()
 		c.cleaner.tick()
+		c.recoveries.tick()
 		c.scheduler.tick()
 		c.finishDrain()
 	}

@@ -57,7 +57,7 @@ func (m *membership) recordLeaseDuration() bool {
 func (m *membership) renewLease(r request, n *node) {
 	n.recordHeartbeat(r.conn, m.cell.uptime)
 	m.updateState(n)
-	m.cell.grantLease(r, &wire.HeartbeatResponse{NodeId: n.Id, Registrations: m.registry.getList()})
+	m.cell.grantLease(r, &wire.HeartbeatResponse{NodeId: n.Id, Registrations: m.registry.getList(), RecoveryFence: m.getMissingFence(n)})
 }
 
 func (m *membership) startRevocation(n *node, reason string) {

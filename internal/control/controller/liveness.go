@@ -46,6 +46,8 @@ type node struct {
 	haveLeasesRunOut bool
 	// confirmedListVersion is that of the newest list of registrations that the witness has reported.
 	confirmedListVersion uint64
+	// recoveryFenceVersion is from the witness's last heartbeat.
+	recoveryFenceVersion uint64
 
 	// The rest is for stores. replicas holds, by range ID, what the store has reported on conn.
 	replicas                                 map[uint64]reportedReplica

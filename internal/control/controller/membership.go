@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
 // membership is the persistent list of the cell's stores and witnesses. An ID is issued once. One
@@ -63,14 +64,14 @@ func newFounderNode(cell uint32, address string) *wire.Node {
 	return &wire.Node{Role: wire.NodeRole_NODE_ROLE_STORE, Cell: cell, Address: address}
 }
 
-// save commits the current membership.
-func (m *membership) save() {
+// save commits the current membership together with extraRecords.
+func (m *membership) save(extraRecords ...systemrange.Record) {
 	m.record.Version++
 	m.record.Members, m.record.Registrations = nil, m.registry.getRecords()
 	for _, n := range m.nodes {
 		m.record.Members = append(m.record.Members, n.MemberRecord)
 	}
-	m.cell.storage.commit(newRecord(membershipKey, m.record))
+	m.cell.storage.commit(append(extraRecords, newRecord(membershipKey, m.record))...)
 	m.cell.scheduler.requestPlan()
 }
 
@@ -119,6 +120,7 @@ func (m *membership) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 			m.handleStoreHeartbeat(r, n, heartbeat.Store)
 		} else {
 			n.confirmedListVersion = max(n.confirmedListVersion, heartbeat.ConfirmedRosterVersion)
+			n.recoveryFenceVersion = heartbeat.RecoveryFenceVersion
 			m.renewLease(r, n)
 		}
 	}

@@ -13,7 +13,7 @@ const mergeRetryDelay = 50 * time.Millisecond
 // startMerge freezes the right neighbour of left, and holds both until it is absorbed or unfrozen.
 func (o *operator) startMerge(left *rangeRecord) {
 	c := o.cell
-	right := c.ranges.find(left.route.Range.NextRangeId)
+	right := c.ranges.find(c.ranges.routes.Find(left.route.Range.EndKey).GetRange().GetRangeId())
 	if right == nil || right.operation != nil || c.pins.contains(right.route.Range.StartKey) ||
 		!routing.CanMerge(left.route.Range, right.route.Range) {
 		return

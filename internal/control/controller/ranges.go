@@ -197,7 +197,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)
 		summary.IsSystem, summary.IsBusy, summary.IsPinned = routing.IsSystem(d), !routing.IsSettled(d), t.cell.pins.contains(d.StartKey)
-		summary.IsRoot = isRootRange(d)
+		summary.IsRoot, summary.OriginalID = isRootRange(d), d.OriginalRangeId
 		summarizeReports(summary, record.route, t.cell.members.find)
 	}
 	if operation := record.operation; operation != nil {

@@ -4,87 +4,146 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // handleRecover rebuilds a range without a majority from its most advanced surviving replica.
 func handleRecover(c *cellController, r request, query *zephyrv1.RecoverRequest) {
-	record := c.ranges.find(query.GetRangeId())
-	if record == nil {
-		r.fail(wire.Code_CODE_NOT_FOUND, "cell %d has no range %d", c.term.Cell, query.GetRangeId())
-		return
-	}
-	d, voters := record.route.Range, getPlacement(record.route).Stores
-	var survivors []*node
-	votingCount := 0
-	for _, replica := range d.Replicas {
-		if n := c.members.find(replica.Store.GetId()); n != nil && n.state != placement.Dead {
-			survivors = append(survivors, n)
-			if slices.Contains(voters, n.Id) {
-				votingCount++
-			}
-		}
-	}
+	record, earlier := c.ranges.find(query.GetRangeId()), c.recoveries.find(query.GetRangeId())
 	switch {
-	case routing.IsSystem(d):
-		r.fail(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot be recovered", d.RangeId)
-	case routing.IsSettled(d) && votingCount > len(voters)/2:
-		r.fail(wire.Code_CODE_FAILED_PRECONDITION,
-			"range %d has a majority on stores that are not dead; a store is dead after %s of silence",
-			d.RangeId, c.config.DeadTimeout)
-	case isFromBeforeSplit(c, d):
-		r.fail(wire.Code_CODE_FAILED_PRECONDITION,
-			"no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
+	case record == nil && (earlier == nil || !query.Confirm):
+		r.fail(wire.Code_CODE_NOT_FOUND, "cell %d has no range %d", c.term.Cell, query.GetRangeId())
+	case earlier != nil && (record == nil || earlier.canSurvivorFinish()):
+		answerRecover(c, r, query, earlier.RecoveryRecord)
 	default:
-		findBestSurvivor(c, d, survivors, func(survivor *node, state *wire.RangeState) {
-			if survivor == nil {
-				r.fail(wire.Code_CODE_FAILED_PRECONDITION,
-					"no reachable store has a replica of range %d with its current bounds", d.RangeId)
+		planRecovery(c, r, record, func(plan *wire.RecoveryRecord) {
+			if c.recoveries.find(record.id) != earlier || record.index < 0 || record.route.Range.Generation != plan.Range.Generation {
+				r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has changed during the planning", record.id)
 			} else {
-				recoverRange(c, r, survivor, state, query.Confirm)
+				answerRecover(c, r, query, plan)
 			}
 		})
 	}
 }
 
-// isFromBeforeSplit reports whether d is from before a split. The table has such a descriptor if only an
-// outdated replica has reported the range. Its recovery would outrank, and so destroy, the ranges
-// that were split off.
-func isFromBeforeSplit(c *cellController, d *wire.Descriptor) (isOutdated bool) {
-	c.ranges.routes.Ascend(d.StartKey, func(route *wire.Route) bool {
-		isOverlapping := routing.IsOverlapping(route.Range, d)
-		isOutdated = isOverlapping && route.Range.RangeId != d.RangeId
-		return isOverlapping && !isOutdated
-	})
-	return isOutdated || slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool {
-		return span.Cell != c.term.Cell && span.Generation > d.Generation
+// answerRecover describes plan or, if query confirms it, carries it out.
+func answerRecover(c *cellController, r request, query *zephyrv1.RecoverRequest, plan *wire.RecoveryRecord) {
+	switch {
+	case query.PlanId != "" && query.PlanId != plan.Response.PlanId:
+		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the confirmed plan is out of date; by the current one, %s", plan.Response.Description)
+	case query.Confirm:
+		c.recoveries.start(plan).addWaiter(r)
+	default:
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Recover{Recover: plan.Response}})
+	}
+}
+
+// planRecovery calls done with a plan, or fails r. It changes nothing.
+func planRecovery(c *cellController, r request, record *rangeRecord, done func(plan *wire.RecoveryRecord)) {
+	d, earlier := record.route.Range, c.recoveries.find(record.id)
+	if failure := checkRecoverable(c, d, earlier != nil); failure != nil {
+		r.send(failure)
+		return
+	}
+	// A stopped or fenced replica is of no use, although its store is reachable.
+	ignoresMajority := earlier != nil || len(c.ranges.getSummary(record).StoppedStores) > 0
+	findBestSurvivor(c, r, d, ignoresMajority, func(survivor *wire.Member, position routing.Position) {
+		replicationFactor := len(c.term.Bootstrap.Stores)
+		request := &wire.Recover{
+			Stores:    append([]*wire.Member{survivor}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor.Id)...),
+			Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, 0),
+			Cell:      c.term.Cell, BaseGeneration: d.Generation, IgnoresMajority: true,
+		}
+		if len(request.Stores) < replicationFactor {
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "recovery needs %d live stores in cell %d", replicationFactor, c.term.Cell)
+			return
+		}
+		if earlier != nil {
+			request.BaseGeneration, request.EarlierAttemptCount = earlier.getGeneration(), earlier.Request.EarlierAttemptCount+1
+		}
+		response := &zephyrv1.RecoverResponse{PlanId: fmt.Sprintf("%d@%s", survivor.Id, position), Description: fmt.Sprintf(
+			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
+			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
+		checkWitnesses(c, r, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
 	})
 }
 
-// findBestSurvivor calls done with the replica that has applied the most, or with nil. One with
-// other bounds than d does not count, because its recovery would take keys from a live range.
-func findBestSurvivor(c *cellController, d *wire.Descriptor, survivors []*node, done func(*node, *wire.RangeState)) {
-	var best *node
-	var bestState *wire.RangeState
+// checkRecoverable returns why the range of d must not be recovered now, or nil.
+func checkRecoverable(c *cellController, d *wire.Descriptor, isFenced bool) (failure *wire.Message) {
+	mayVote := func(replica *wire.Replica) bool {
+		n := c.members.find(replica.Store.GetId())
+		return n != nil && n.state != placement.Dead && !n.replicas[d.RangeId].isStopped
+	}
+	switch {
+	case routing.IsSystem(d):
+		return rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "range %d is a system range and cannot be recovered", d.RangeId)
+	case !isFenced && routing.HasQuorum(d, mayVote):
+		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+			"range %d has a majority on stores that are not dead; a store is dead after %s of silence", d.RangeId, c.config.DeadTimeout)
+	case isFromBeforeSplit(c, d):
+		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+			"no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
+	}
+	for _, n := range c.members.nodes {
+		if n.isStore() && n.state == placement.Suspect {
+			return rpc.NewError(wire.Code_CODE_UNAVAILABLE,
+				"%s is neither live nor dead, and may have a newer replica of the keys of range %d", n.getName(), d.RangeId)
+		}
+	}
+	return nil
+}
+
+// isFromBeforeSplit reports whether d is from before a split. The table has such a descriptor if only an
+// outdated replica has reported the range. Its recovery would outrank, and so destroy, the ranges
+// that were split off.
+func isFromBeforeSplit(c *cellController, d *wire.Descriptor) bool {
+	return !c.ranges.routes.Covers(newSpan(d)) ||
+		slices.ContainsFunc(c.directory.FindOverlaps(d.StartKey, d.EndKey), func(span *wire.Span) bool {
+			return span.Cell != c.term.Cell && span.Generation > d.Generation
+		}) ||
+		slices.ContainsFunc(c.recoveries.attempts, func(a *recoveryAttempt) bool { return a.Range.RangeId != d.RangeId && a.supersedes(d) })
+}
+
+// findBestSurvivor calls done with the replica that has the newest log, or fails r. One with other
+// bounds than d does not count, because its recovery would take keys from a live range.
+func findBestSurvivor(c *cellController, r request, d *wire.Descriptor, ignoresMajority bool, done func(*wire.Member, routing.Position)) {
+	// A migrating range also has replicas in another cell, whose stores do not report here.
+	isForeign := func(store *wire.Member) bool { return routing.GetIssuingCell(store.Id) != c.term.Cell }
+	candidates := slices.DeleteFunc(slices.Clone(d.Replicas), func(replica *wire.Replica) bool {
+		if n := c.members.find(replica.Store.Id); n != nil && n.isWorking() {
+			return n.replicas[d.RangeId].descriptor == nil || n.replicas[d.RangeId].isStopped
+		}
+		return !isForeign(replica.Store)
+	})
+	var best *wire.Member
+	var bestPosition uint64
 	var inspect func(index int)
 	inspect = func(index int) {
-		if index == len(survivors) {
-			done(best, bestState)
+		switch {
+		case index < len(candidates):
+		case best == nil:
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "no reachable store has a replica of range %d with its current bounds", d.RangeId)
+			return
+		default:
+			done(best, routing.Position(bestPosition))
 			return
 		}
-		request := &wire.StoreRequest{
-			RangeId: d.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}},
-		}
-		c.stores.call(survivors[index].getMember(), request, offerTimeout, func(reply *wire.Message) {
-			if state := reply.GetRangeState(); bytes.Equal(state.GetRange().GetEndKey(), d.EndKey) &&
-				state.AppliedPosition > bestState.GetAppliedPosition() {
-				best, bestState = survivors[index], state
+		store, request := candidates[index].Store, newRecoverRequest(d.RangeId, &wire.Recover{IsDryRun: true, IgnoresMajority: ignoresMajority})
+		c.stores.call(store, request, operationTimeout, func(reply *wire.Message) {
+			if failure := reply.GetError(); failure.GetCode() == wire.Code_CODE_FAILED_PRECONDITION || failure != nil && !isForeign(store) {
+				r.fail(failure.Code, "inspect range %d on %s: %s", d.RangeId, c.members.getName(store), failure.Message)
+				return
+			}
+			for _, evidence := range reply.GetEvidenceResponse().GetReplicas() {
+				if bytes.Equal(evidence.Committed.GetEndKey(), d.EndKey) && evidence.LastPosition > bestPosition {
+					best, bestPosition = store, evidence.LastPosition
+				}
 			}
 			inspect(index + 1)
 		})
@@ -92,72 +151,29 @@ func findBestSurvivor(c *cellController, d *wire.Descriptor, survivors []*node, 
 	inspect(0)
 }
 
-func recoverRange(c *cellController, r request, survivor *node, state *wire.RangeState, isConfirmed bool) {
-	rangeID := state.Range.RangeId
-	replicationFactor := len(c.term.Bootstrap.Stores)
-	recovery := &wire.Recover{
-		Stores: append([]*wire.Member{survivor.getMember()},
-			pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor)...),
-		Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, nil),
-	}
-	if len(recovery.Stores) < replicationFactor {
-		r.fail(wire.Code_CODE_FAILED_PRECONDITION, "recovery needs %d live stores in cell %d", replicationFactor, c.term.Cell)
-		return
-	}
-	response := &zephyrv1.RecoverResponse{Description: fmt.Sprintf(
-		"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
-		rangeID, c.operator.formatDifference(recovery.Stores, nil), survivor.getName(), routing.Position(state.AppliedPosition))}
-	reply := func() { r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Recover{Recover: response}}) }
-	if !isConfirmed {
-		reply()
-		return
-	}
-	request := &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Recover{Recover: recovery}}
-	supersedeTags(c, r, rangeID, func() {
-		c.stores.call(survivor.getMember(), request, r.deadline-c.loop.Now(), func(result *wire.Message) {
-			if failure := result.GetError(); failure != nil {
-				r.fail(failure.Code, "recover range %d on %s: %s", rangeID, survivor.getName(), failure.Message)
-				return
-			}
-			response.NewRangeId = result.GetRoute().GetRange().GetRangeId()
-			c.events.add("recover", response.NewRangeId, "%s", response.Description)
-			reply()
-		})
-	})
+func newRecoverRequest(rangeID uint64, request *wire.Recover) *wire.StoreRequest {
+	return &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Recover{Recover: request}}
 }
 
-// supersedeTags calls done once no witness quorum answers for any tag of the range, or fails r.
-//
-// No log entry ends the tags of a recovered range, so a cache that misses the new route would
-// keep passing its checks with old entries. A witness forgets a tag once a later epoch is checked,
-// and cannot initialize it again without a leader. All of the cell's witnesses are asked, because
-// the lost replicas may have had a later set than any known descriptor.
-func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
+// checkWitnesses calls done if enough witnesses answer for a fence to take effect, or fails r.
+func checkWitnesses(c *cellController, r request, done func()) {
 	witnesses := slices.DeleteFunc(slices.Clone(c.members.nodes), (*node).isStore)
 	pendingCount, failureCount := len(witnesses), 0
-	finish := func() {
-		if failureCount >= routing.WitnessQuorum {
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION,
-				"%d witnesses of cell %d do not answer; retry when they are back or revoked", failureCount, c.term.Cell)
-		} else {
-			done()
-		}
-	}
 	if pendingCount == 0 {
-		finish()
+		done()
 	}
 	for _, witness := range witnesses {
-		check := &wire.CheckRequest{
-			WitnessId: witness.Id, RangeIds: []uint64{rangeID}, WitnessEpochs: []uint32{math.MaxUint32}, KeyHashes: []uint64{0},
-		}
-		c.stores.peers.Get(witness.Node.Address).Call(&wire.Message{
-			Body: &wire.Message_CheckRequest{CheckRequest: check},
-		}, offerTimeout, func(reply *wire.Message) {
-			if reply.GetCheckResponse() == nil {
+		c.stores.peers.GetMember(witness.getMember()).Call(newPing(), offerTimeout, func(reply *wire.Message) {
+			if reply.GetError() != nil {
 				failureCount++
 			}
-			if pendingCount--; pendingCount == 0 {
-				finish()
+			switch pendingCount--; {
+			case pendingCount > 0:
+			case failureCount >= routing.WitnessQuorum:
+				r.fail(wire.Code_CODE_FAILED_PRECONDITION,
+					"%d witnesses of cell %d do not answer; retry when they are back or revoked", failureCount, c.term.Cell)
+			default:
+				done()
 			}
 		})
 	}
@@ -165,9 +181,9 @@ func supersedeTags(c *cellController, r request, rangeID uint64, done func()) {
 
 // pickLeastLoaded returns the count live nodes of a role with the fewest ranges, or none if there are
 // fewer. Placement corrects their machines and zones once the range has a majority again.
-func pickLeastLoaded(c *cellController, role wire.NodeRole, count int, except *node) (members []*wire.Member) {
+func pickLeastLoaded(c *cellController, role wire.NodeRole, count int, exceptID uint32) (members []*wire.Member) {
 	nodes := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
-		return n.Node.Role != role || n.state != placement.Live || n == except
+		return n.Node.Role != role || n.state != placement.Live || n.Id == exceptID
 	})
 	if len(nodes) < count {
 		return nil

@@ -1,7 +1,9 @@
 package controller_test
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +99,236 @@ func TestRecoverRefusesAReplicaFromBeforeASplit(t *testing.T) {
 	f.waitUntil("a read of the right range", func() bool { return f.client.GetAndWait("right") == nil })
 	require.NoError(t, f.History.Check())
 	require.Contains(t, failure.GetMessage(), "current bounds")
+}
+
+func (f *fixture) sendRecover(request *zephyrv1.RecoverRequest) *wire.Message {
+	return f.call(&wire.Control{Cell: cmp.Or(request.Cell, 1), Body: &wire.Control_Recover{Recover: request}})
+}
+
+func (f *fixture) waitUntilDead(stores ...*simulation.Node) {
+	for _, store := range stores {
+		f.waitUntil("the dead timeout", func() bool { return f.getNodeState(store) == "dead" })
+	}
+}
+
+func (f *fixture) partitionNodes(left, right []*simulation.Node) {
+	for _, a := range left {
+		for _, b := range right {
+			f.SetPartition(a.Address, b.Address, true)
+			f.SetPartition(b.Address, a.Address, true)
+		}
+	}
+}
+
+func TestRecoverKeepsTheWritesInTheLogOfTheSurvivor(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.moveRange("key", stores[2:]...)
+	stores[4].Wipe()
+	f.requireService("key")
+	require.NoError(t, f.client.PutAndWait("key"))
+	stores[3].Wipe()
+	stores[2].CutPower() // before its commit index is durable
+	stores[2].Start()
+	f.waitUntilDead(stores[3:]...)
+
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
+	require.NoError(t, f.History.Check())
+}
+
+func TestRecoverFencesAMajorityThatIsOnlyCutOff(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	caches := f.GetNodes(1, simulation.RoleCache)
+	near, far := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
+	f.moveRange("key", stores[2:]...)
+	f.partitionNodes(stores[:3], []*simulation.Node{stores[3], stores[4], caches[1]})
+	f.waitUntilDead(stores[3:]...)
+	f.waitUntil("a write by the old majority", func() bool { return far.PutAndWait("key") == nil })
+
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
+	f.waitUntil("a write to the new range", func() bool { return near.PutAndWait("key") == nil })
+	require.Error(t, far.GetAndWait("key"))
+	require.Error(t, far.PutAndWait("key"))
+
+	// The fence outlasts a restart of the witnesses, even if they reach no controller.
+	witnesses := f.GetNodes(1, simulation.RoleWitness)
+	f.partitionNodes(stores[:3], witnesses)
+	for _, witness := range witnesses {
+		witness.CutPower()
+		witness.Start()
+	}
+	f.RunFor(5 * time.Second)
+	require.Error(t, far.PutAndWait("key"))
+
+	f.Heal()
+	f.RunFor(10 * time.Second)
+	f.moveRange("key", stores[2:]...)
+	stores[2].Kill()
+	f.requireService("key")
+}
+
+// newFixtureWithTwoSurvivors returns a cell whose user range has lost three of five replicas. Only
+// current has the last write.
+func newFixtureWithTwoSurvivors(t *testing.T) (f *fixture, current *simulation.Node, request *zephyrv1.RecoverRequest) {
+	options := simulation.Options{StoreCount: 10, ReplicationFactor: 5}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f = newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)[5:]
+	f.moveRange("key", stores...)
+	stores[1].Kill()
+	f.requireService("key")
+	f.RunFor(time.Second)
+	for _, store := range stores[2:] {
+		store.Wipe()
+	}
+	f.waitUntilDead(stores[2:]...)
+	stores[1].Start()
+	f.waitUntil("the second survivor", func() bool { return f.getNodeState(stores[1]) == "live" })
+
+	request = &zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId}
+	plan := f.sendRecover(request).GetControlResponse().GetRecover()
+	require.Contains(t, plan.GetDescription(), "from the replica on "+stores[0].Name)
+	request.Confirm, request.PlanId = true, plan.PlanId
+	return f, stores[0], request
+}
+
+func TestRecoverUsesOnlyTheConfirmedReplica(t *testing.T) {
+	f, current, request := newFixtureWithTwoSurvivors(t)
+	current.Kill()
+	require.Contains(t, f.sendRecover(request).GetError().GetMessage(), "out of date")
+	current.Start()
+	f.waitUntil("the recovery", func() bool { return f.sendRecover(request).GetError() == nil })
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
+	require.NoError(t, f.History.Check())
+}
+
+func TestRepeatedRecoveryOutranksAnInterruptedOne(t *testing.T) {
+	f, first, request := newFixtureWithTwoSurvivors(t)
+	// The first survivor creates its range, and nobody learns of it.
+	isCutOff := false
+	f.Filter = func(packet *simloop.Packet) bool {
+		isCutOff = isCutOff || len(packet.Message.GetStoreRequest().GetRecover().GetStores()) > 0
+		return !isCutOff || packet.From != first.Address
+	}
+	f.sendRecover(request)
+	f.waitUntilDead(first)
+	request.PlanId = ""
+	rangeID := f.sendRecover(request).GetControlResponse().GetRecover().GetNewRangeId()
+	f.requireService("key")
+
+	f.Filter = nil
+	f.RunFor(10 * time.Second)
+	require.Equal(t, rangeID, f.findRoute("key").Range.RangeId)
+	require.NoError(t, f.client.GetAndWait("key"))
+	require.NoError(t, f.History.Check())
+}
+
+func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	caches := f.GetNodes(1, simulation.RoleCache)
+	writer, outdated := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	parentID := f.findRoute("key").Range.RangeId
+	f.requireService("key")
+	f.RunFor(time.Second)
+	stores[3].Kill()
+	f.split(1, 1)
+	f.RunFor(time.Second)
+	require.NoError(t, outdated.PutAndWait("key"))
+	for range 100 { // until all three witnesses have initialized the tag
+		require.NoError(t, outdated.GetAndWait("key"))
+	}
+	stores[4].Wipe()
+	stores[5].Wipe()
+	f.transferController(1)
+	stores[3].Start()
+	f.waitUntilDead(stores[4:]...)
+	f.Filter = func(packet *simloop.Packet) bool {
+		return packet.To != caches[1].Address || !strings.HasPrefix(packet.From, "store") || packet.Message.GetControlResponse() != nil
+	}
+	require.NoError(t, outdated.GetAndWait("key"), "the entry is current, and needs only the witnesses")
+
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: parentID, Confirm: true}).GetError())
+	f.waitUntil("a write to the recovered range", func() bool { return writer.PutAndWait("key") == nil })
+	require.Error(t, outdated.GetAndWait("key"))
+}
+
+func TestRefusedRecoveryLeavesTheWitnessesUnchanged(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	reader := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0])
+	f.moveRange("key", stores[3:]...)
+	f.requireService("key")
+	f.partitionNodes(stores[:3], stores[4:])
+	f.waitUntilDead(stores[4:]...)
+	failure := f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError()
+	require.Contains(t, failure.GetMessage(), "still has a majority")
+
+	for range 100 {
+		require.NoError(t, reader.GetAndWait("key"))
+	}
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetReadRequest() == nil }
+	require.NoError(t, reader.GetAndWait("key"), "the entry is cached")
+}
+
+func TestRecoveredRangeMergesWithItsLeftNeighbour(t *testing.T) {
+	options := simulation.Options{StoreCount: 5}
+	options.Controller.DeadTimeout, options.Controller.SplitPinDuration, options.Controller.Policy.MergeDelay = shortDeadTimeout, 20*time.Second, time.Second
+	f := newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.split(1, 1)
+	f.moveRange("key", stores[2:]...)
+	stores[3].Wipe()
+	stores[4].Wipe()
+	f.waitUntilDead(stores[3:]...)
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
+	f.requireService("key")
+	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+	f.requireService("key")
+}
+
+func TestRecoverAcceptsARangeWhoseNeighbourHasLeftTheCell(t *testing.T) {
+	options := simulation.Options{CellCount: 2, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.moveRange("", stores[1], stores[2], stores[5])
+	stores[5].Kill()
+	f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "m", Cell: 2}}})
+	f.moveRange("", stores[2:5]...)
+	f.requireService("key")
+	f.RunFor(5 * time.Second)
+	// For the keys from "m" on, the next controller has only the descriptor from before the split.
+	f.split(1, 1)
+	stores[3].Wipe()
+	stores[4].Wipe()
+	f.transferController(1)
+	stores[5].Start()
+	f.waitUntilDead(stores[3:5]...)
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
+	f.requireService("key")
+}
+
+func TestRecoverUsesAReplicaInTheCellThatTheRangeWasLeaving(t *testing.T) {
+	options := simulation.Options{CellCount: 2, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	f.requireService("key")
+	targets, change := f.GetNodes(2, simulation.RoleStore)[3:], &wire.Reconfigure{Cell: 2}
+	for index, store := range targets {
+		change.Stores = append(change.Stores, store.GetMember())
+		change.Witnesses = append(change.Witnesses, f.GetNodes(2, simulation.RoleWitness)[index].GetMember())
+	}
+	f.Operator.Reconfigure(f.findRoute("key"), change, func(*wire.Message) {})
+	require.True(t, f.RunUntil(func() bool { return f.findRoute("key").Range.Cell == 2 }, time.Minute))
+	for _, store := range targets {
+		store.Wipe()
+	}
+	f.waitUntilDead(targets...)
+
+	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{Cell: 2, RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
+	f.StartAll()
+	require.NoError(t, f.WaitUntilConsistent())
+	f.requireService("key")
 }

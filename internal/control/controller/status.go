@@ -17,7 +17,7 @@ func handleGetStatus(c *cellController, r request) {
 	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining = !c.isInService()
-	status.BlockedRevocations = c.members.describeBlockedRevocations()
+	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
 	status.InconsistentRangeIds, status.MayLackRanges = c.verifier.getInconsistentRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},

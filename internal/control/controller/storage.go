@@ -24,6 +24,7 @@ const (
 	membershipKey      = "membership"    // wire.MembershipRecord
 	pinPrefix          = "pin/"          // + key of a manual split: a Unix time in seconds, which is never read
 	inconsistentPrefix = "inconsistent/" // + range ID: when it was found, in Unix seconds
+	recoveryPrefix     = "recovery/"     // + range ID: wire.RecoveryRecord
 
 	// The root.
 	founderPrefix = "founder/" // + cell: the incarnation of its first store
@@ -85,6 +86,7 @@ type persistentState struct {
 	membership           *wire.MembershipRecord
 	pins                 map[string]time.Duration
 	inconsistentRangeIDs []uint64 // ascending
+	recoveries           []*wire.RecoveryRecord
 
 	founders map[uint32]uint64
 	changes  []*wire.RoutingUpdate // oldest first
@@ -130,6 +132,10 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		s.pins[suffix] = 0
 	case inconsistentPrefix:
 		s.inconsistentRangeIDs = append(s.inconsistentRangeIDs, decodeNumber([]byte(suffix)))
+	case recoveryPrefix:
+		recovery := &wire.RecoveryRecord{}
+		err = proto.Unmarshal(record.Value, recovery)
+		s.recoveries = append(s.recoveries, recovery)
 	case founderPrefix:
 		s.founders[uint32(decodeNumber([]byte(suffix)))] = decodeNumber(record.Value)
 	case changePrefix:

@@ -64,7 +64,9 @@ func (s *storeCaller) pickStore(rangeID uint64, attempt int) *wire.Member {
 		n := s.cell.members.find(replica.GetStore().GetId())
 		return n != nil && n.conn != nil && s.cell.uptime-n.lastSeenAt < s.cell.config.SuspectTimeout
 	}
-	if leader := routing.FindReplicaOnStore(route.Range, route.LeaderStoreId); isConnected(leader) {
+	// A store of another cell leads a range that was recovered from its replica, until the repair.
+	leader := routing.FindReplicaOnStore(route.Range, route.LeaderStoreId)
+	if isConnected(leader) || leader != nil && routing.GetIssuingCell(leader.Store.Id) != s.cell.term.Cell {
 		return leader.Store
 	}
 	replicas := route.Range.Replicas

@@ -257,6 +257,9 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
 			identity.WitnessAddresses = witnessAddresses
+			if response.RecoveryFence.GetVersion() > identity.RecoveryFence.GetVersion() {
+				identity.RecoveryFence = response.RecoveryFence
+			}
 		}
 		return identity
 	}
@@ -265,7 +268,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	}
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
-		slices.Equal(identity.WitnessAddresses, witnessAddresses) {
+		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil {
 		done()
 		return
 	}

@@ -27,7 +27,7 @@ func (p *planner) planMerges() {
 	maxBytes := p.getMaxMergedBytes()
 	for _, r := range p.Ranges {
 		if r.IsCold && !r.IsPinned && r.SizeBytes <= maxBytes && p.Now-r.ColdSince >= p.policy.MergeDelay {
-			coldRanges[r.ID] = r
+			coldRanges[cmp.Or(r.OriginalID, r.ID)] = r
 		}
 	}
 	if len(coldRanges) == 0 {

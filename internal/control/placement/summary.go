@@ -64,8 +64,8 @@ type Placement struct {
 // in a summary.
 type Range struct {
 	ID, Generation uint64
-	// NextID is the range that starts where this one ends, or 0.
-	NextID uint64
+	// NextID is the range that starts where this one ends, or 0. If that range has an OriginalID, it is that.
+	NextID, OriginalID uint64
 	Placement
 	Load
 	// IsSystem ranges have no witnesses, and are repaired and drained but never balanced.

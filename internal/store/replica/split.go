@@ -54,6 +54,7 @@ func (l *Leader) newSplit(splitKeys [][]byte, firstRangeID uint64) *wire.Change 
 	for index, key := range splitKeys {
 		right := left.CloneVT()
 		right.RangeId, right.StartKey, right.WitnessEpoch = firstRangeID+uint64(index), slices.Clone(key), 1
+		right.OriginalRangeId = 0
 		left.EndKey, left.NextRangeId = right.StartKey, right.RangeId
 		change.Children = append(change.Children, right)
 		left = right

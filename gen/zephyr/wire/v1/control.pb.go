@@ -719,8 +719,10 @@ type Identity struct {
 	LostStoreIds []uint32 `protobuf:"varint,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// On a witness: the newest durable position of each store, by ascending ID.
 	StoreDurablePositions []*StoreDurablePosition `protobuf:"bytes,12,rep,name=store_durable_positions,json=storeDurablePositions,proto3" json:"store_durable_positions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// On a witness: the newest that it has received.
+	RecoveryFence *RecoveryFence `protobuf:"bytes,40,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -837,6 +839,13 @@ func (x *Identity) GetStoreDurablePositions() []*StoreDurablePosition {
 	return nil
 }
 
+func (x *Identity) GetRecoveryFence() *RecoveryFence {
+	if x != nil {
+		return x.RecoveryFence
+	}
+	return nil
+}
+
 type StoreDurablePosition struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreId         uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -906,8 +915,10 @@ type Heartbeat struct {
 	ReleasesRegistration bool `protobuf:"varint,8,opt,name=releases_registration,json=releasesRegistration,proto3" json:"releases_registration,omitempty"`
 	// For a witness: the previous ID of its data directory, under which it will answer no further check.
 	ReleasedWitnessId uint32 `protobuf:"varint,20,opt,name=released_witness_id,json=releasedWitnessId,proto3" json:"released_witness_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a witness: the version of the RecoveryFence that it has saved and enforces.
+	RecoveryFenceVersion uint64 `protobuf:"varint,40,opt,name=recovery_fence_version,json=recoveryFenceVersion,proto3" json:"recovery_fence_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1003,6 +1014,13 @@ func (x *Heartbeat) GetReleasedWitnessId() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetRecoveryFenceVersion() uint64 {
+	if x != nil {
+		return x.RecoveryFenceVersion
+	}
+	return 0
+}
+
 // RosterChange is sent without a call. It asks a store or cache for its next heartbeat at once.
 type RosterChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1069,6 +1087,8 @@ type HeartbeatResponse struct {
 	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// For a witness.
 	Registrations *RegistrationList `protobuf:"bytes,11,opt,name=registrations,proto3" json:"registrations,omitempty"`
+	// For a witness that has an older version.
+	RecoveryFence *RecoveryFence `protobuf:"bytes,43,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
 	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1206,6 +1226,13 @@ func (x *HeartbeatResponse) GetRegistrationId() uint64 {
 func (x *HeartbeatResponse) GetRegistrations() *RegistrationList {
 	if x != nil {
 		return x.Registrations
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetRecoveryFence() *RecoveryFence {
+	if x != nil {
+		return x.RecoveryFence
 	}
 	return nil
 }
@@ -2397,6 +2424,9 @@ type MembershipRecord struct {
 	Registrations          []*RegistrationRecord `protobuf:"bytes,11,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	DrainOrders            []*DrainOrder         `protobuf:"bytes,20,rep,name=drain_orders,json=drainOrders,proto3" json:"drain_orders,omitempty"`
 	CellState              CellState             `protobuf:"varint,21,opt,name=cell_state,json=cellState,proto3,enum=zephyr.wire.v1.CellState" json:"cell_state,omitempty"`
+	RecoveryFence          *RecoveryFence        `protobuf:"bytes,50,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
+	// The last nodes that an operator has removed, oldest first.
+	RemovedMembers []*MemberRecord `protobuf:"bytes,51,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
 	// No lease that may still be running is longer.
 	MaxLeaseMilliseconds uint32 `protobuf:"varint,40,opt,name=max_lease_milliseconds,json=maxLeaseMilliseconds,proto3" json:"max_lease_milliseconds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2489,9 +2519,169 @@ func (x *MembershipRecord) GetCellState() CellState {
 	return CellState_CELL_STATE_UNSPECIFIED
 }
 
+func (x *MembershipRecord) GetRecoveryFence() *RecoveryFence {
+	if x != nil {
+		return x.RecoveryFence
+	}
+	return nil
+}
+
+func (x *MembershipRecord) GetRemovedMembers() []*MemberRecord {
+	if x != nil {
+		return x.RemovedMembers
+	}
+	return nil
+}
+
 func (x *MembershipRecord) GetMaxLeaseMilliseconds() uint32 {
 	if x != nil {
 		return x.MaxLeaseMilliseconds
+	}
+	return 0
+}
+
+// RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
+// has given up cannot commit.
+type RecoveryFence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// When this rises, a witness forgets all tags.
+	RecoveryCount uint64 `protobuf:"varint,2,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// The stores that were down during a recovery, and may still have a replica of its keys. Ascending.
+	StoreIds []uint32 `protobuf:"varint,3,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// The IDs that the recovered ranges had before. Ascending.
+	RangeIds      []uint64 `protobuf:"fixed64,4,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryFence) Reset() {
+	*x = RecoveryFence{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryFence) ProtoMessage() {}
+
+func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
+func (*RecoveryFence) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *RecoveryFence) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RecoveryFence) GetRecoveryCount() uint64 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *RecoveryFence) GetStoreIds() []uint32 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *RecoveryFence) GetRangeIds() []uint64 {
+	if x != nil {
+		return x.RangeIds
+	}
+	return nil
+}
+
+// RecoveryRecord is the last confirmed attempt to recover a range.
+type RecoveryRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range before the recovery.
+	Range *Descriptor `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// Its first store is the survivor.
+	Request *Recover `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// new_range_id is 0 until the recovery has finished.
+	Response *v1.RecoverResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
+	// The version of the RecoveryFence that the witnesses need before the request is sent.
+	FenceVersion  uint64 `protobuf:"varint,4,opt,name=fence_version,json=fenceVersion,proto3" json:"fence_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRecord) Reset() {
+	*x = RecoveryRecord{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRecord) ProtoMessage() {}
+
+func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
+func (*RecoveryRecord) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RecoveryRecord) GetRange() *Descriptor {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *RecoveryRecord) GetRequest() *Recover {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *RecoveryRecord) GetResponse() *v1.RecoverResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *RecoveryRecord) GetFenceVersion() uint64 {
+	if x != nil {
+		return x.FenceVersion
 	}
 	return 0
 }
@@ -2512,7 +2702,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2714,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2727,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -2584,7 +2774,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2786,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2799,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2663,7 +2853,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2865,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2878,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2744,7 +2934,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2946,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2959,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -2842,7 +3032,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\x84\x04\n" +
+	"\amachine\x18\a \x01(\tR\amachine\"\xca\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -2857,10 +3047,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11witness_addresses\x18\n" +
 	" \x03(\tR\x10witnessAddresses\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12\\\n" +
-	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\"\x80\x01\n" +
+	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
+	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\"\x80\x01\n" +
 	"\x14StoreDurablePosition\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
-	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\x94\x03\n" +
+	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\xca\x03\n" +
 	"\tHeartbeat\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.zephyr.wire.v1.NodeR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1d\n" +
@@ -2871,8 +3062,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05cache\x18\x06 \x01(\v2\x1b.zephyr.wire.v1.CacheReportR\x05cache\x128\n" +
 	"\x18confirmed_roster_version\x18\a \x01(\x04R\x16confirmedRosterVersion\x123\n" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
-	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\"\x0e\n" +
-	"\fRosterChange\"\xd9\x05\n" +
+	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
+	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
+	"\fRosterChange\"\x9f\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -2892,7 +3084,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
-	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12+\n" +
+	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12D\n" +
+	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"d\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
@@ -2998,7 +3191,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
-	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xef\x03\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xfc\x04\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3009,8 +3202,20 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rregistrations\x18\v \x03(\v2\".zephyr.wire.v1.RegistrationRecordR\rregistrations\x12=\n" +
 	"\fdrain_orders\x18\x14 \x03(\v2\x1a.zephyr.wire.v1.DrainOrderR\vdrainOrders\x128\n" +
 	"\n" +
-	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\x124\n" +
-	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"\x85\x01\n" +
+	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\x12D\n" +
+	"\x0erecovery_fence\x182 \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12E\n" +
+	"\x0fremoved_members\x183 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\x0eremovedMembers\x124\n" +
+	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"\x8a\x01\n" +
+	"\rRecoveryFence\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
+	"\tstore_ids\x18\x03 \x03(\rR\bstoreIds\x12\x1b\n" +
+	"\trange_ids\x18\x04 \x03(\x06R\brangeIds\"\xd2\x01\n" +
+	"\x0eRecoveryRecord\x120\n" +
+	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x121\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.zephyr.wire.v1.RecoverR\arequest\x126\n" +
+	"\bresponse\x18\x03 \x01(\v2\x1a.zephyr.v1.RecoverResponseR\bresponse\x12#\n" +
+	"\rfence_version\x18\x04 \x01(\x04R\ffenceVersion\"\x85\x01\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -3057,7 +3262,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -3084,99 +3289,109 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*CellUsage)(nil),            // 22: zephyr.wire.v1.CellUsage
 	(*OfferRange)(nil),           // 23: zephyr.wire.v1.OfferRange
 	(*MembershipRecord)(nil),     // 24: zephyr.wire.v1.MembershipRecord
-	(*DrainOrder)(nil),           // 25: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 26: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 27: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 28: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 29: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 30: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 31: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 32: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 33: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 34: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 35: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 36: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 37: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 38: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 39: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 40: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 41: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 42: zephyr.wire.v1.Bootstrap
-	(*DurableLogPosition)(nil),   // 43: zephyr.wire.v1.DurableLogPosition
-	(*Roster)(nil),               // 44: zephyr.wire.v1.Roster
-	(*v1.NamedLoad)(nil),         // 45: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 46: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 47: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 48: zephyr.wire.v1.Span
-	(*Descriptor)(nil),           // 49: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 50: zephyr.wire.v1.CellState
-	(*Member)(nil),               // 51: zephyr.wire.v1.Member
+	(*RecoveryFence)(nil),        // 25: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),       // 26: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),           // 27: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 28: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 29: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 30: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 31: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 32: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 33: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 34: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 35: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 36: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 37: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 38: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 39: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 40: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 41: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 42: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 43: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 44: zephyr.wire.v1.Bootstrap
+	(*DurableLogPosition)(nil),   // 45: zephyr.wire.v1.DurableLogPosition
+	(*Roster)(nil),               // 46: zephyr.wire.v1.Roster
+	(*v1.NamedLoad)(nil),         // 47: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 48: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 49: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 50: zephyr.wire.v1.Span
+	(*Descriptor)(nil),           // 51: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 52: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 53: zephyr.wire.v1.Recover
+	(*Member)(nil),               // 54: zephyr.wire.v1.Member
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	29, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	31, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	30, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	31, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	32, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	33, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	32, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	33, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	34, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	35, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
 	23, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
 	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
 	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	8,  // 13: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	34, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	36, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
 	14, // 15: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
 	16, // 16: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	35, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	36, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	37, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	38, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	37, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	38, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	39, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	40, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
 	21, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	39, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	40, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	41, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	42, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
 	7,  // 24: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	41, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	43, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
 	0,  // 26: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
 	0,  // 27: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	42, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	44, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	5,  // 29: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	43, // 30: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	3,  // 31: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	10, // 32: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	12, // 33: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	44, // 34: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	22, // 35: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	9,  // 36: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	40, // 37: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 38: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	45, // 39: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	45, // 40: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	46, // 41: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	47, // 42: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	46, // 43: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	22, // 44: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	48, // 45: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	41, // 46: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	22, // 47: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	22, // 48: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	49, // 49: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 50: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	22, // 51: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	22, // 52: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	27, // 53: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	26, // 54: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	25, // 55: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	50, // 56: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	51, // 57: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 58: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	25, // 30: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	45, // 31: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	3,  // 32: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	10, // 33: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	12, // 34: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	46, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	22, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	25, // 38: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	42, // 39: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	11, // 40: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	47, // 41: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	47, // 42: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	48, // 43: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	49, // 44: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	48, // 45: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	22, // 46: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	50, // 47: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	43, // 48: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	22, // 49: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	22, // 50: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	51, // 51: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 52: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	22, // 53: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	22, // 54: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	29, // 55: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	28, // 56: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	27, // 57: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	52, // 58: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	25, // 59: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	29, // 60: zephyr.wire.v1.MembershipRecord.removed_members:type_name -> zephyr.wire.v1.MemberRecord
+	51, // 61: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 62: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	40, // 63: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	54, // 64: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 65: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3223,7 +3438,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

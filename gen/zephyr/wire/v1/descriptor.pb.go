@@ -273,16 +273,18 @@ type Descriptor struct {
 	Witnesses []*Member `protobuf:"bytes,8,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// Starts at 1. Rises with a split, freeze, unfreeze, merge or witness-set change.
 	WitnessEpoch uint32 `protobuf:"varint,9,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
-	// The range that starts at end_key, or 0. It identifies the boundary: a merge removes the
+	// The range that was split off at end_key, or 0. It identifies the boundary: a merge removes the
 	// boundary, and a later split at the same key creates one with another ID.
 	NextRangeId uint64 `protobuf:"fixed64,10,opt,name=next_range_id,json=nextRangeId,proto3" json:"next_range_id,omitempty"`
 	// Set while the range is frozen for a merge into its left neighbour.
 	FrozenFor *MergeIntent `protobuf:"bytes,11,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
 	// The tags that the range's keys have had, oldest first, each ended by a split. The list is void
 	// unless its last element is the descriptor's own tag, so any other change of epoch voids it.
-	Lineage       []*Tag `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage []*Tag `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// For a range that a recovery has given a new ID: its first ID, which is its left neighbour's next_range_id.
+	OriginalRangeId uint64 `protobuf:"fixed64,15,opt,name=original_range_id,json=originalRangeId,proto3" json:"original_range_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -397,6 +399,13 @@ func (x *Descriptor) GetLineage() []*Tag {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Descriptor) GetOriginalRangeId() uint64 {
+	if x != nil {
+		return x.OriginalRangeId
+	}
+	return 0
 }
 
 // Tag scopes witness state and cache entries.
@@ -873,7 +882,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xd8\x03\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\x84\x04\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -891,7 +900,8 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	" \x01(\x06R\vnextRangeId\x12:\n" +
 	"\n" +
 	"frozen_for\x18\v \x01(\v2\x1b.zephyr.wire.v1.MergeIntentR\tfrozenFor\x12-\n" +
-	"\alineage\x18\f \x03(\v2\x13.zephyr.wire.v1.TagR\alineage\"E\n" +
+	"\alineage\x18\f \x03(\v2\x13.zephyr.wire.v1.TagR\alineage\x12*\n" +
+	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +

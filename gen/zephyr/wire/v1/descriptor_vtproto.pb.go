@@ -71,6 +71,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.WitnessEpoch = m.WitnessEpoch
 	r.NextRangeId = m.NextRangeId
 	r.FrozenFor = m.FrozenFor.CloneVT()
+	r.OriginalRangeId = m.OriginalRangeId
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -420,6 +421,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 				return false
 			}
 		}
+	}
+	if this.OriginalRangeId != that.OriginalRangeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -812,6 +816,12 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginalRangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OriginalRangeId))
+		i--
+		dAtA[i] = 0x79
 	}
 	if len(m.Lineage) > 0 {
 		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
@@ -1412,6 +1422,9 @@ func (m *Descriptor) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OriginalRangeId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2159,6 +2172,16 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalRangeId", wireType)
+			}
+			m.OriginalRangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginalRangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3728,6 +3751,16 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalRangeId", wireType)
+			}
+			m.OriginalRangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OriginalRangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

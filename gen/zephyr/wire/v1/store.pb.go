@@ -1278,9 +1278,19 @@ func (*Verify) Descriptor() ([]byte, []int) {
 // Recover turns the receiver's replica, without consensus, into a new range with a new ID on the
 // given stores. The receiver must be one of them. It is answered with a Route.
 type Recover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        []*Member              `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	Witnesses     []*Member              `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stores    []*Member              `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	Witnesses []*Member              `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// Only check the preconditions, and answer with an EvidenceResponse for the replica.
+	IsDryRun bool `protobuf:"varint,3,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// Proceed even if the receiver reaches a majority of the range's stores.
+	IgnoresMajority bool `protobuf:"varint,4,opt,name=ignores_majority,json=ignoresMajority,proto3" json:"ignores_majority,omitempty"`
+	// The highest generation that the controller knows for the range's keys, or has granted to an earlier attempt.
+	BaseGeneration uint64 `protobuf:"varint,5,opt,name=base_generation,json=baseGeneration,proto3" json:"base_generation,omitempty"`
+	// The number of earlier attempts, any of which may have issued versions.
+	EarlierAttemptCount uint32 `protobuf:"varint,6,opt,name=earlier_attempt_count,json=earlierAttemptCount,proto3" json:"earlier_attempt_count,omitempty"`
+	// The cell of the new range. 0 means that of the replica.
+	Cell          uint32 `protobuf:"varint,7,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1337,41 @@ func (x *Recover) GetWitnesses() []*Member {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Recover) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *Recover) GetIgnoresMajority() bool {
+	if x != nil {
+		return x.IgnoresMajority
+	}
+	return false
+}
+
+func (x *Recover) GetBaseGeneration() uint64 {
+	if x != nil {
+		return x.BaseGeneration
+	}
+	return 0
+}
+
+func (x *Recover) GetEarlierAttemptCount() uint32 {
+	if x != nil {
+		return x.EarlierAttemptCount
+	}
+	return 0
+}
+
+func (x *Recover) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
 }
 
 // InspectReplica goes to any store and is answered with a RangeState.
@@ -1787,10 +1832,16 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"G\n" +
 	"\rRemoveReplica\x126\n" +
 	"\bevidence\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bevidence\"\b\n" +
-	"\x06Verify\"o\n" +
+	"\x06Verify\"\xa9\x02\n" +
 	"\aRecover\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x124\n" +
-	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\"7\n" +
+	"\twitnesses\x18\x02 \x03(\v2\x16.zephyr.wire.v1.MemberR\twitnesses\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x03 \x01(\bR\bisDryRun\x12)\n" +
+	"\x10ignores_majority\x18\x04 \x01(\bR\x0fignoresMajority\x12'\n" +
+	"\x0fbase_generation\x18\x05 \x01(\x04R\x0ebaseGeneration\x122\n" +
+	"\x15earlier_attempt_count\x18\x06 \x01(\rR\x13earlierAttemptCount\x12\x12\n" +
+	"\x04cell\x18\a \x01(\rR\x04cell\"7\n" +
 	"\x0eInspectReplica\x12%\n" +
 	"\x0emin_generation\x18\x01 \x01(\x04R\rminGeneration\")\n" +
 	"\vGetChecksum\x12\x1a\n" +

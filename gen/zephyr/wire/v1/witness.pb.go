@@ -26,6 +26,8 @@ type AnnounceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WitnessId     uint32                 `protobuf:"varint,1,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
 	Announcements []*Announcement        `protobuf:"bytes,2,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	// The sender.
+	StoreId       uint32 `protobuf:"varint,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *AnnounceRequest) GetAnnouncements() []*Announcement {
 		return x.Announcements
 	}
 	return nil
+}
+
+func (x *AnnounceRequest) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 type Announcement struct {
@@ -472,11 +481,13 @@ var File_zephyr_wire_v1_witness_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/witness.proto\x12\x0ezephyr.wire.v1\"t\n" +
+	"\x1czephyr/wire/v1/witness.proto\x12\x0ezephyr.wire.v1\"\x8f\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12B\n" +
-	"\rannouncements\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.AnnouncementR\rannouncements\"\xc7\x01\n" +
+	"\rannouncements\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.AnnouncementR\rannouncements\x12\x19\n" +
+	"\bstore_id\x18\n" +
+	" \x01(\rR\astoreId\"\xc7\x01\n" +
 	"\fAnnouncement\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12\x1a\n" +

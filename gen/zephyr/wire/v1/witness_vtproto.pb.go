@@ -27,6 +27,7 @@ func (m *AnnounceRequest) CloneVT() *AnnounceRequest {
 	}
 	r := AnnounceRequestFromVTPool()
 	r.WitnessId = m.WitnessId
+	r.StoreId = m.StoreId
 	if rhs := m.Announcements; rhs != nil {
 		tmpContainer := make([]*Announcement, len(rhs))
 		for k, v := range rhs {
@@ -227,6 +228,9 @@ func (this *AnnounceRequest) EqualVT(that *AnnounceRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.StoreId != that.StoreId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -496,6 +500,11 @@ func (m *AnnounceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Announcements) > 0 {
 		for iNdEx := len(m.Announcements) - 1; iNdEx >= 0; iNdEx-- {
@@ -1017,6 +1026,9 @@ func (m *AnnounceRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StoreId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1247,6 +1259,25 @@ func (m *AnnounceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2348,6 +2379,25 @@ func (m *AnnounceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+			}
+			m.StoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

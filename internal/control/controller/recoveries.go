@@ -1,0 +1,208 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/control/systemrange"
+)
+
+// recoverySet carries out confirmed recoveries. The replicas that a recovery gives up may be running
+// behind a partition, or return later, and may have split into ranges that nobody here knows.
+//
+//  1. The controller commits the plan, and a fence against the range and every store that is down.
+//  2. It waits until no quorum of witnesses lacks the fence. The old replicas then commit nothing, and no
+//     cache passes a check with their entries, because a witness forgets all tags when it adopts the fence.
+//  3. It has the survivor create the new range. The fence is final, so any later controller repeats
+//     this step until it succeeds.
+//  4. It takes a store off the fence once that store reports no superseded replica.
+type recoverySet struct {
+	cell     *cellController
+	attempts []*recoveryAttempt
+}
+
+// recoveryAttempt is a record, and what this term has done for it.
+type recoveryAttempt struct {
+	*wire.RecoveryRecord
+	cell      *cellController
+	waiters   []request
+	isCalling bool
+	// lastFailure is that of the last call to the survivor, or nil.
+	lastFailure *wire.Error
+}
+
+func newRecoverySet(c *cellController, records []*wire.RecoveryRecord) *recoverySet {
+	s := &recoverySet{cell: c}
+	for _, record := range records {
+		s.attempts = append(s.attempts, &recoveryAttempt{RecoveryRecord: record, cell: c})
+	}
+	return s
+}
+
+// find returns the last attempt to recover a range, or nil.
+func (s *recoverySet) find(rangeID uint64) *recoveryAttempt {
+	if index := slices.IndexFunc(s.attempts, func(a *recoveryAttempt) bool { return a.Range.RangeId == rangeID }); index >= 0 {
+		return s.attempts[index]
+	}
+	return nil
+}
+
+// start commits plan, unless it is that of the range's last attempt.
+func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
+	earlier, m := s.find(plan.Range.RangeId), s.cell.members
+	if earlier != nil && earlier.RecoveryRecord == plan {
+		return earlier
+	}
+	attempt := &recoveryAttempt{RecoveryRecord: plan, cell: s.cell}
+	s.attempts = append(slices.DeleteFunc(s.attempts, func(a *recoveryAttempt) bool { return a == earlier }), attempt)
+	plan.FenceVersion = m.record.RecoveryFence.GetVersion() + 1
+	m.changeFence(func(fence *wire.RecoveryFence) {
+		for _, n := range m.nodes {
+			if n.isStore() && n.state == placement.Dead {
+				fence.StoreIds = append(fence.StoreIds, n.Id)
+			}
+		}
+		for _, replica := range plan.Range.Replicas {
+			if id := replica.Store.Id; m.find(id) == nil && routing.GetIssuingCell(id) == s.cell.term.Cell {
+				fence.StoreIds = append(fence.StoreIds, id)
+			}
+		}
+		fence.RecoveryCount, fence.RangeIds = fence.RecoveryCount+1, append(fence.RangeIds, plan.Range.RangeId)
+	}, attempt.encodeRecord())
+	return attempt
+}
+
+// changeFence commits the next version of the fence together with extraRecords, and tells the witnesses.
+func (m *membership) changeFence(modify func(fence *wire.RecoveryFence), extraRecords ...systemrange.Record) {
+	fence := proto.CloneOf(cmp.Or(m.record.RecoveryFence, &wire.RecoveryFence{}))
+	modify(fence)
+	slices.Sort(fence.StoreIds)
+	slices.Sort(fence.RangeIds)
+	fence.Version, fence.StoreIds, fence.RangeIds = fence.Version+1, slices.Compact(fence.StoreIds), slices.Compact(fence.RangeIds)
+	m.record.RecoveryFence = fence
+	m.save(extraRecords...)
+	for _, n := range m.nodes {
+		if !n.isStore() {
+			sendRosterChange(n.conn)
+		}
+	}
+}
+
+// getMissingFence returns the fence if witness has an older version, or nil.
+func (m *membership) getMissingFence(witness *node) *wire.RecoveryFence {
+	if fence := m.record.RecoveryFence; witness.recoveryFenceVersion < fence.GetVersion() {
+		return fence
+	}
+	return nil
+}
+
+func (s *recoverySet) tick() {
+	for _, attempt := range s.attempts {
+		if !attempt.isFinished() {
+			attempt.advance()
+		}
+	}
+	m := s.cell.members
+	for _, id := range m.record.RecoveryFence.GetStoreIds() {
+		if n := m.find(id); n != nil && n.hasCurrentReport() && !s.hasSupersededReplica(n) {
+			m.changeFence(func(fence *wire.RecoveryFence) {
+				fence.StoreIds = slices.DeleteFunc(fence.StoreIds, func(other uint32) bool { return other == id })
+			})
+		}
+	}
+}
+
+func (s *recoverySet) hasSupersededReplica(store *node) bool {
+	for _, held := range store.replicas {
+		if !held.isStopped && slices.ContainsFunc(s.attempts, func(a *recoveryAttempt) bool { return a.supersedes(held.descriptor) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *recoverySet) describeUnfinished() (descriptions []string) {
+	for _, a := range s.attempts {
+		if !a.isFinished() {
+			descriptions = append(descriptions, fmt.Sprintf(
+				`Range %[1]d takes no write until its recovery on %[2]s has finished. If %[2]s is lost, run "zephyr recover %[1]d" again.`,
+				a.Range.RangeId, s.cell.members.getName(a.getSurvivor())))
+		}
+	}
+	return descriptions
+}
+
+func (a *recoveryAttempt) isFinished() bool          { return a.Response.NewRangeId != 0 }
+func (a *recoveryAttempt) getSurvivor() *wire.Member { return a.Request.Stores[0] }
+
+// getGeneration returns the lowest generation that the new range can have.
+func (a *recoveryAttempt) getGeneration() uint64 {
+	return a.Request.BaseGeneration + routing.RecoveryGenerationGap
+}
+
+func (a *recoveryAttempt) supersedes(d *wire.Descriptor) bool {
+	return d.Generation < a.getGeneration() && routing.IsOverlapping(a.Range, d)
+}
+
+func (a *recoveryAttempt) encodeRecord() systemrange.Record {
+	return newRecord(newNumberKey(recoveryPrefix, a.Range.RangeId), a.RecoveryRecord)
+}
+
+// canSurvivorFinish reports whether a repeated request has to wait for this attempt instead of starting another.
+func (a *recoveryAttempt) canSurvivorFinish() bool {
+	id := a.getSurvivor().Id
+	if routing.GetIssuingCell(id) != a.cell.term.Cell {
+		return !a.isFinished() && a.lastFailure == nil
+	}
+	n := a.cell.members.find(id)
+	if n == nil || n.state == placement.Dead {
+		return false
+	}
+	return a.isFinished() || !n.hasCurrentReport() || n.replicas[a.Range.RangeId].descriptor != nil
+}
+
+func (a *recoveryAttempt) addWaiter(r request) {
+	if a.waiters = append(a.waiters, r); a.isFinished() {
+		a.answerWaiters()
+	}
+}
+
+func (a *recoveryAttempt) answerWaiters() {
+	for _, r := range a.waiters {
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Recover{Recover: a.Response}})
+	}
+	a.waiters = nil
+}
+
+// isFenced counts all of the cell's witnesses, because the lost replicas may have had a later set than
+// any known descriptor.
+func (a *recoveryAttempt) isFenced() bool {
+	unconfirmed := slices.DeleteFunc(slices.Clone(a.cell.members.nodes), func(n *node) bool {
+		return n.isStore() || n.recoveryFenceVersion >= a.FenceVersion
+	})
+	return len(unconfirmed) < routing.WitnessQuorum
+}
+
+func (a *recoveryAttempt) advance() {
+	c := a.cell
+	a.waiters = slices.DeleteFunc(a.waiters, func(r request) bool { return r.deadline < c.loop.Now() })
+	if d := c.ranges.routes.Find(a.Range.StartKey).GetRange(); d.GetGeneration() >= a.getGeneration() {
+		a.Response.NewRangeId = d.RangeId
+		c.events.add("recover", d.RangeId, "%s", a.Response.Description)
+		c.storage.commit(a.encodeRecord())
+		a.answerWaiters()
+	} else if !a.isCalling && a.isFenced() {
+		a.isCalling = true
+		c.storage.runAfterCommits(func() {
+			c.stores.call(a.getSurvivor(), newRecoverRequest(a.Range.RangeId, a.Request), operationTimeout, func(reply *wire.Message) {
+				a.isCalling, a.lastFailure = false, reply.GetError()
+			})
+		})
+	}
+}
