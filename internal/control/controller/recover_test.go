@@ -224,8 +224,8 @@ func TestRepeatedRecoveryOutranksAnInterruptedOne(t *testing.T) {
 }
 
 func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T) {
-	f, stores := newFixtureWithStores(t, 6)
-	caches := f.GetNodes(1, simulation.RoleCache)
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
 	writer, outdated := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
 	f.blockPlannedMoves()
 	f.moveRange("key", stores[3:]...)
