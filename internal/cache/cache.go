@@ -108,7 +108,7 @@ func (c *Cache) GetClusterID() uint64 { return c.membership.clusterID.Load() }
 func (c *Cache) Link() *member.Link { return c.membership.link }
 
 // IsReady reports whether the cache has its routing tables, has registered and is not stopping.
-func (c *Cache) IsReady() bool { return c.membership.isServing() }
+func (c *Cache) IsReady() bool { return c.membership.isServing() && !c.membership.isIsolated.Load() }
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls
 // done on the first loop once the requests in flight have been answered and the registrations

@@ -39,6 +39,8 @@ type membership struct {
 	routedWorkerCount atomic.Int32
 	hasRegistered     atomic.Bool
 	isStopping        atomic.Bool
+	// isIsolated means that no store has answered for a long time.
+	isIsolated atomic.Bool
 	// clusterID is 0 until the link has found the cluster, and then never changes.
 	clusterID atomic.Uint64
 
@@ -60,6 +62,9 @@ func newMembership(workers []*worker, config *Config) *membership {
 		FillHeartbeat:   m.fillHeartbeat,
 		OnClusterFound:  m.bindWorkers,
 		OnRoutingUpdate: m.distributeUpdate,
+
+		GetFallbackAddresses: workers[0].router.listNodeAddresses,
+		OnIsolationChange:    m.isIsolated.Store,
 	}, func() { m.hasRegistered.Store(true) })
 	m.link = m.registration.link
 	return m

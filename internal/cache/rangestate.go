@@ -68,7 +68,7 @@ func (s *rangeState) getFairnessKey() uint32 {
 	return uint32(s.tag.RangeID ^ s.tag.RangeID>>32*0x9e3779b1)
 }
 
-// isDenied reports whether the replicas keep saying that this route is wrong.
+// isDenied reports whether the replicas keep saying that this route is wrong, or cannot be reached.
 func (s *rangeState) isDenied() bool { return s.mismatchCount >= len(s.replicas) }
 
 // isOutdatedBy reports whether route has a later tag of the same range.
@@ -113,6 +113,8 @@ func (s *rangeState) pickLeader() *storeClient {
 	return s.pickReplica(s.leaderIndex, func(store *storeClient) bool { return store.peer.CheckResponsiveness() })
 }
 
+// checkMajority reports whether most replicas are responsive. Otherwise the route counts as denied until
+// the next success, because the range may have left the cell and its old stores may be gone.
 func (s *rangeState) checkMajority() bool {
 	count := 0
 	for _, store := range s.replicas {
@@ -120,7 +122,11 @@ func (s *rangeState) checkMajority() bool {
 			count++
 		}
 	}
-	return 2*count > len(s.replicas)
+	if 2*count > len(s.replicas) {
+		return true
+	}
+	s.mismatchCount = len(s.replicas)
+	return false
 }
 
 // describeCutOff explains the lack of a responsive majority by the first failed connection, if any.

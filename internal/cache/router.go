@@ -96,7 +96,7 @@ func (r *router) isOwnRange(state *rangeState) bool {
 }
 
 // findForeignCell returns the other cell that probably holds key, or nil. state is the result of
-// findRange. A local route overrules the span map until its replicas have denied it.
+// findRange. A local route overrules the span map until it is denied.
 func (r *router) findForeignCell(key []byte, state *rangeState) *wire.Cell {
 	if r.isOwnRange(state) {
 		return nil
@@ -153,6 +153,25 @@ func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 		r.routes.Update(route)
 	}
 	r.feed.applyUpdate(update)
+}
+
+// listNodeAddresses returns the stores of other cells' controllers, and the stores and witnesses of some routes.
+func (r *router) listNodeAddresses() (addresses []string) {
+	const maxRouteCount = 256
+	for _, cell := range r.cells.Cells() {
+		addresses = append(addresses, cell.ControllerAddresses...)
+	}
+	routes, _ := r.routes.Export(nil, maxRouteCount)
+	for _, route := range routes {
+		for _, replica := range route.Range.Replicas {
+			addresses = append(addresses, replica.Store.GetAddress())
+		}
+		for _, witness := range route.Range.Witnesses {
+			addresses = append(addresses, witness.Address)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 func (r *router) getCache(address string) *remoteCache {

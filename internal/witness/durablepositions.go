@@ -73,6 +73,8 @@ func (k *durablePositionRegistry) save() {
 func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
 	request := message.GetEvidenceRequest()
 	switch {
+	case message.GetControl().GetHeartbeat() != nil:
+		rpc.Reply(conn, message, n.link.NewRedirect())
 	case request == nil:
 		n.server.HandleMessage(conn, message)
 	case n.isClosed || n.loop.GetIdentity().ClusterID == 0:

@@ -89,7 +89,7 @@ func (o *operator) endOperation(record *rangeRecord, kind string, failure *wire.
 	o.runningCount--
 	next := &operation{target: record.operation.target}
 	if failure == nil {
-		record.failureCount = 0
+		record.failureCount, record.failedTargets = 0, nil
 		if kind != placement.Transfer.String() {
 			o.lastChangeAt = o.cell.uptime
 		}
@@ -147,8 +147,21 @@ func (o *operator) startReconfiguration(record *rangeRecord, action placement.Ac
 		if action.Kind == placement.Move && action.Reason == placement.ForBalance {
 			o.delayNextMove(record)
 		}
+		if action.Kind == placement.Move && reply.GetError() != nil && record.route.Range.NextReplicaId > d.NextReplicaId {
+			o.recordFailedTargets(record, action)
+		}
 		o.endOperation(record, kind, reply.GetError(), cooldown)
 	})
+}
+
+// recordFailedTargets notes the new stores of a move that has added a learner and failed. It starts
+// over once a store fails again, which happens only after all others have been tried.
+func (o *operator) recordFailedTargets(record *rangeRecord, action placement.Action) {
+	added := slices.DeleteFunc(slices.Clone(action.Target.Stores), func(id uint32) bool { return slices.Contains(action.Range.Stores, id) })
+	if slices.ContainsFunc(added, func(id uint32) bool { return slices.Contains(record.failedTargets, id) }) {
+		record.failedTargets = nil
+	}
+	record.failedTargets = slices.Concat(record.failedTargets, added)
 }
 
 func (o *operator) delayNextMove(record *rangeRecord) {

@@ -37,6 +37,8 @@ type rangeRecord struct {
 	operation *operation
 	// failureCount counts the operations that have failed since the last success.
 	failureCount int
+	// failedTargets is placement.Range.FailedTargets. It is replaced and never modified.
+	failedTargets []uint32
 }
 
 func newRangeTable(c *cellController) *rangeTable {
@@ -191,7 +193,7 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	if record.index < 0 {
 		return
 	}
-	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt}
+	summary := &placement.Range{ID: record.id, MovableAt: record.movableAt, MigratableAt: record.exportableAt, FailedTargets: record.failedTargets}
 	record.load.fillSummary(summary, t.cell.loop.Now(), t.cell.config.MergeMaxRate, t.cell.scheduler.getTotalUsage())
 	if record.route != nil {
 		d := record.route.Range

@@ -45,6 +45,11 @@ type LinkConfig struct {
 	OnClusterFound func(clusterID uint64)
 	// OnRoutingUpdate receives the updates that the controller pushes to a cache.
 	OnRoutingUpdate func(update *wire.RoutingUpdate)
+	// GetFallbackAddresses returns stores and witnesses that may know the controller once all the
+	// usual stores have been replaced.
+	GetFallbackAddresses func() []string
+	// OnIsolationChange learns whether no store has answered for DefaultDeadTimeout.
+	OnIsolationChange func(isIsolated bool)
 }
 
 // Link registers a node with its cell's controller and keeps it alive with heartbeats, one at a
@@ -67,6 +72,7 @@ type Link struct {
 	// search is nil while heartbeats succeed.
 	search   *search
 	warnedAt time.Duration
+	fallback fallback
 	// reportedIncarnation is the incarnation whose reports the controller has, or 0.
 	reportedIncarnation uint64
 
@@ -207,6 +213,7 @@ func (l *Link) sendHeartbeat() {
 			return
 		}
 		l.search, l.controllerAddresses = nil, response.ControllerAddresses
+		l.recordStoreAnswer("")
 		l.closePeersExcept(l.address)
 		l.saveIdentity(identity.Incarnation, response, func() {
 			l.bindLoop()
@@ -236,8 +243,13 @@ func (l *Link) handleFailure(failure *wire.Error) {
 		l.logger.Warn("heartbeat to the cell controller failed", "address", l.address, "error", failure.GetMessage())
 	}
 	l.isInFlight, l.reportedIncarnation = false, 0
+	if failure.GetCode() == wire.Code_CODE_NOT_LEADER {
+		l.recordStoreAnswer(l.address)
+	} else {
+		l.recordSilence()
+	}
 	var delay time.Duration
-	l.address, delay = l.search.advance(now, failure.GetRedirectAddresses(), l.getSeeds)
+	l.address, delay = l.search.advance(now, failure.GetRedirectAddresses(), l.getSeedsWithFallback)
 	if delay > 0 {
 		l.candidateClusterID = 0
 	}

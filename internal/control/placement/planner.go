@@ -280,6 +280,10 @@ func (p *planner) pickNode(candidates []*node, members []uint32, getCost func(*n
 // pickStore returns the best store for a new replica of r beside members, or nil.
 func (p *planner) pickStore(r *Range, members []uint32, budget int) *node {
 	candidates := slices.DeleteFunc(slices.Clone(p.stores), func(store *node) bool { return !store.hasSpaceFor(r) })
+	hasFailed := func(store *node) bool { return slices.Contains(r.FailedTargets, store.ID) }
+	if slices.ContainsFunc(candidates, func(store *node) bool { return !hasFailed(store) && !slices.Contains(r.Stores, store.ID) }) {
+		candidates = slices.DeleteFunc(candidates, hasFailed) // The leader may be unable to reach them.
+	}
 	return p.pickNode(candidates, members, func(store *node) (float64, bool) {
 		return p.scale.getAdditionCost(&store.bin, r.getReplicaUsage()), store.canCopy(r, budget)
 	})

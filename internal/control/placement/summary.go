@@ -80,6 +80,8 @@ type Range struct {
 	IsLeaderUnconfirmed bool
 	// StoppedStores holds the stores whose replica takes no part in the range.
 	StoppedStores []uint32
+	// FailedTargets holds the stores to which a move of the range has failed since its last successful operation.
+	FailedTargets []uint32
 	// IsBusy ranges are left alone.
 	IsBusy bool
 	// Target is set while an operation is in progress or has just succeeded. It is where that

@@ -16,6 +16,9 @@ const (
 	maxDegradationScore = 30
 	// A store that is catching up keeps its leaderships, but accepts none until 0.6 s later.
 	backlogScore = 5
+	// A store whose entries did not arrive accepts no leadership for 5 minutes, because only a large
+	// write would reveal that the fault persists.
+	replicationStallScore = 2000
 	// handOffRetryTicks leaves time for writes between two transfers that fail.
 	handOffRetryTicks = 3 * raft.QuorumTicks
 )
@@ -42,6 +45,12 @@ func (t *Tracker) IsDegraded(storeID uint32) bool {
 	return t.findPeer(storeID).heartbeat.IsDegraded
 }
 
+// RecordReplicationStall degrades the store because live followers have not received its entries.
+func (t *Tracker) RecordReplicationStall() {
+	t.config.Logger.Warn("giving up a leadership because the followers answer heartbeats and receive no entries; check the MTU")
+	t.degradation.score = replicationStallScore
+}
+
 // updateDegradation runs once per heartbeat interval.
 func (t *Tracker) updateDegradation() {
 	m := &t.degradation
@@ -55,7 +64,7 @@ func (t *Tracker) updateDegradation() {
 		m.score = max(0, m.score-1)
 		return
 	}
-	m.score = min(m.score+1, maxDegradationScore)
+	m.score = max(m.score-1, min(m.score+1, maxDegradationScore))
 	if m.score >= handOffScore && t.tickCount >= m.retryTick {
 		m.retryTick = t.tickCount + handOffRetryTicks
 		if count := t.config.HandOffLeaderships(hasWrongClock || isCorrupt); count > 0 {

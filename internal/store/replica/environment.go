@@ -39,6 +39,8 @@ type Environment struct {
 	Peers  Peers
 	// IsLost reports whether store is known to have lost its data for good.
 	IsLost func(store *wire.Member) bool
+	// OnReplicationStall is called when a leader resigns because its entries do not arrive.
+	OnReplicationStall func()
 	// FindRouteBefore returns the route of the last local replica that starts before key, or nil.
 	FindRouteBefore func(key []byte) *wire.Route
 	// AllocateRangeIDs returns the first of count consecutive new range IDs, or 0 if it has none now.

@@ -44,8 +44,9 @@ type Leader struct {
 
 	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
 	// exceeded maxSuccessorBacklog.
-	applyBacklogs map[uint32]uint64
-	blockedGate   blockedGateTimer
+	applyBacklogs      map[uint32]uint64
+	blockedGate        blockedGateTimer
+	stalledReplication replicationTimer
 }
 
 func (r *Replica) startLeadership() {
@@ -143,6 +144,7 @@ func (l *Leader) handleApplied() {
 func (l *Leader) tick(hasWaitingRequests bool) {
 	r := l.replica
 	l.transferIfGateIsBlocked()
+	l.resignIfReplicationIsStalled()
 	l.updateAbsences()
 	l.advanceReconfiguration()
 	l.advanceMerge()

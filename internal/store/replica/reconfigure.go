@@ -85,6 +85,11 @@ func (l *Leader) advanceReconfiguration() {
 	if l.reconfiguration != nil && l.reconfiguration.call.Deadline <= r.env.Clock.Now() {
 		l.abortReconfiguration(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline has passed")
 	}
+	if l.reconfiguration != nil && slices.ContainsFunc(r.GetDescriptor().Replicas, func(member *wire.Replica) bool {
+		return member.Role == roleLearner && !r.isLive(member) && r.env.Peers.IsLongDown(member.Store.Id)
+	}) {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "the store of a learner is down")
+	}
 	if l.reconfiguration == nil && (r.index.isSettled || r.GetSummary().FrozenFor != nil) || !l.CanPropose() {
 		return
 	}
@@ -176,7 +181,7 @@ func (l *Leader) finishReconfiguration() {
 	selfID, peers := l.replica.storeID, l.replica.env.Peers
 	if storeID := l.reconfiguration.leaderStoreID; storeID != 0 && storeID != selfID {
 		if successor := l.ChooseSuccessor(storeID); successor.GetStore().GetId() == storeID &&
-			!l.hasApplyBacklog(successor) && (!peers.IsDegraded(storeID) || peers.IsDegraded(selfID)) {
+			!l.hasApplyBacklog(successor) && l.canOpenGate(successor) && (!peers.IsDegraded(storeID) || peers.IsDegraded(selfID)) {
 			l.TransferTo(successor)
 		}
 		l.replica.wake() // heartbeats renew applyBacklogs for the controller's next attempt

@@ -3,13 +3,18 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 const (
 	// blockedGateTicks is how long the commit gate may stay blocked while another store could open it.
 	blockedGateTicks = 20
+	// stalledReplicationTicks is how long an entry may lack a quorum of live followers. It exceeds the
+	// time after which a connection that is still carrying one entry is closed.
+	stalledReplicationTicks = int(10 * time.Second / TickInterval)
 	// maxSuccessorBacklog is the number of unapplied entries above which a follower is handed
 	// leadership only as a last resort. Writes would wait until it had applied them all.
 	maxSuccessorBacklog = 48
@@ -19,6 +24,12 @@ const (
 type blockedGateTimer struct {
 	witnessedIndex    uint64
 	ticks, limitTicks int
+}
+
+// replicationTimer counts the ticks for which no quorum has the entry after commitIndex.
+type replicationTimer struct {
+	commitIndex uint64
+	ticks       int
 }
 
 // TransferTo starts to pass the leadership to successor, unless a transfer is in progress.
@@ -48,6 +59,31 @@ func (l *Leader) transferIfGateIsBlocked() {
 	}
 }
 
+// resignIfReplicationIsStalled lets the followers elect one of them if they answer heartbeats and
+// receive no entries, as behind a link that drops large packets.
+func (l *Leader) resignIfReplicationIsStalled() {
+	r, timer := l.replica, &l.stalledReplication
+	if commit := r.log.Commit; commit != timer.commitIndex || commit == r.log.GetLastIndex() || !l.isAwaitingLiveFollowers() {
+		*timer = replicationTimer{commitIndex: commit}
+	} else if timer.ticks++; timer.ticks >= stalledReplicationTicks {
+		timer.ticks = 0
+		if successor := l.findBestFollower(func(member *wire.Replica) bool { return !r.env.Peers.IsDegraded(member.Store.Id) }); successor != nil {
+			r.env.OnReplicationStall()
+			r.raft.RequestTakeover(successor.Id)
+		}
+	}
+}
+
+// isAwaitingLiveFollowers reports whether no quorum has an uncommitted entry, although the followers that
+// could take one are a quorum.
+func (l *Leader) isAwaitingLiveFollowers() bool {
+	r, d := l.replica, l.replica.GetDescriptor()
+	return !routing.HasQuorum(d, func(member *wire.Replica) bool { return r.raft.GetMatchIndex(member.Id) > r.log.Commit }) &&
+		routing.HasQuorum(d, func(member *wire.Replica) bool {
+			return member.Id != r.id && r.isLive(member) && !l.hasApplyBacklog(member)
+		})
+}
+
 // ChooseSuccessor returns a follower that has the log, or nil. It prefers one without a backlog, which
 // can take over at once, and then the one on preferredStoreID.
 func (l *Leader) ChooseSuccessor(preferredStoreID uint32) *wire.Replica {
@@ -62,10 +98,13 @@ func (l *Leader) ChooseSuccessor(preferredStoreID uint32) *wire.Replica {
 func (l *Leader) ChooseHealthySuccessor() *wire.Replica {
 	r := l.replica
 	return l.findBestFollower(func(member *wire.Replica) bool {
-		// A successor that reaches no witnesses would hand the range straight back.
-		return l.canSucceedNow(member) && !r.env.Peers.IsDegraded(member.Store.Id) &&
-			(len(r.GetSummary().Witnesses) == 0 || l.reachesWitnessQuorum(member))
+		return l.canSucceedNow(member) && !r.env.Peers.IsDegraded(member.Store.Id) && l.canOpenGate(member)
 	})
+}
+
+// canOpenGate is false for a successor that would block the writes and then hand the range back.
+func (l *Leader) canOpenGate(member *wire.Replica) bool {
+	return len(l.replica.GetSummary().Witnesses) == 0 || l.reachesWitnessQuorum(member)
 }
 
 // findBestFollower returns the eligible live voter with the longest log, or nil.

@@ -1,0 +1,136 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// These tests cover failures that leave the heartbeats intact, and state that must not outlast a failure.
+
+func TestRepairMovesOnFromATargetThatTheLeaderCannotReach(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.moveRange("key", stores[3:]...)
+	stores[5].CutPower()
+	var target *simulation.Node
+	f.Filter = func(packet *simloop.Packet) bool {
+		if members := packet.Message.GetStoreRequest().GetReconfigure().GetStores(); target == nil && len(members) > 0 {
+			target = f.FindNode(members[len(members)-1].Id)
+		}
+		isBetween := func(from, to string) bool {
+			return from == target.Address && (to == stores[3].Address || to == stores[4].Address)
+		}
+		return target == nil || packet.Message.GetStoreBatch() == nil || !isBetween(packet.From, packet.To) && !isBetween(packet.To, packet.From)
+	}
+	f.waitUntil("the first attempt", func() bool { return target != nil })
+	startedAt := f.Now()
+	f.waitUntil("the repair", func() bool { return f.countRanges(stores[5].GetID()) == 0 })
+	require.Less(t, f.Now()-startedAt, 15*time.Second, "the timeout of a copy is at least 20 s")
+}
+
+func TestLeaderWhoseEntriesDoNotArriveResigns(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.moveRange("key", stores[3:]...)
+	leader := f.FindNode(f.findRoute("key").LeaderStoreId)
+	f.Filter = func(packet *simloop.Packet) bool {
+		return packet.From != leader.Address ||
+			!slices.ContainsFunc(packet.Message.GetStoreBatch().GetMessages(), func(message *wire.RaftMessage) bool { return len(message.Entries) > 0 })
+	}
+	f.requireService("key")
+	f.requireRefusedTransfer("key", leader)
+}
+
+func (f *fixture) requireRefusedTransfer(key string, store *simulation.Node) {
+	route := f.findRoute(key)
+	f.Call(func(done func(*wire.Message)) {
+		f.Operator.Reconfigure(route, &wire.Reconfigure{LeaderStoreId: store.GetID()}, done)
+	})
+	f.RunFor(time.Second)
+	require.Equal(f.t, route.Term, f.findRoute(key).Term)
+}
+
+func TestStoreWithoutAWitnessQuorumReceivesNoLeadership(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.moveRange("key", stores[3:]...)
+	followers := slices.DeleteFunc(stores[3:], func(store *simulation.Node) bool { return store.GetID() == f.findRoute("key").LeaderStoreId })
+	f.partitionNodes(followers[:1], f.GetNodes(1, simulation.RoleWitness)[:2])
+	f.RunFor(2 * time.Second)
+	f.requireRefusedTransfer("key", followers[0])
+}
+
+func TestStoreWithAStalledDiskIsReplaced(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 4)
+	f.Filter = func(packet *simloop.Packet) bool {
+		if report := packet.Message.GetControl().GetHeartbeat().GetStore(); report != nil && packet.From == stores[0].Address {
+			report.IsStalled = true
+		}
+		return true
+	}
+	f.waitUntil("the repair", func() bool { return f.countRanges(stores[0].GetID()) == 0 })
+	require.Equal(t, "dead", f.getNodeState(stores[0]))
+}
+
+func TestStoppedReplicasAreNoMajority(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.Filter = func(packet *simloop.Packet) bool {
+		if report := packet.Message.GetControl().GetHeartbeat().GetStore(); report != nil && packet.From > stores[3].Address {
+			report.StoppedRangeIds = []uint64{routing.FirstUserRangeID}
+		}
+		return true
+	}
+	f.moveRange("key", stores[3:]...)
+	require.EqualValues(t, 1, f.getStatus(1).UnavailableRangeCount)
+}
+
+func (f *fixture) drainAndDestroy(stores ...*simulation.Node) {
+	for _, store := range stores {
+		require.Nil(f.t, f.drain(store).GetError())
+		f.waitUntil("the drain", func() bool { return f.observeDrain(store).GetIsFinished() })
+		store.Destroy()
+	}
+}
+
+func TestCacheGivesUpARouteWhoseStoresAreGone(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 6})
+	stores, cache := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)[0]
+	client := f.NewPinnedClient(cache)
+	f.moveRange("key", stores[3:]...)
+	f.split(1, 1)
+	require.NoError(t, client.PutAndWait("key"))
+
+	f.SetIsolated(cache, true)
+	f.RunFor(5 * time.Second)
+	f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "000", Cell: 2}}})
+	f.drainAndDestroy(stores[3:]...)
+	f.transferController(1)
+	f.Heal()
+	f.waitUntil("a read", func() bool { return client.GetAndWait("key") == nil })
+}
+
+func TestCacheFindsTheControllerAfterAllItsStoresWereReplaced(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, cache := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)[0]
+	nodes := f.Nodes
+	f.Nodes = stores[:3] // the join addresses of the cache
+	cache.Kill()
+	cache.Start()
+	f.Nodes = nodes
+	f.waitUntil("the cache", cache.IsReady)
+
+	f.SetIsolated(cache, true)
+	f.RunFor(5 * time.Second)
+	f.drainAndDestroy(stores[:3]...)
+	f.waitUntil("the end of its readiness", func() bool { return !cache.IsReady() })
+	f.Heal()
+	f.waitUntil("its readiness", cache.IsReady)
+	client := f.NewPinnedClient(cache)
+	f.waitUntil("a write", func() bool { return client.PutAndWait("key") == nil })
+}

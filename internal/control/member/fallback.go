@@ -1,0 +1,70 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// fallbackDelay is how long no store must have answered before a link tries other nodes.
+const fallbackDelay = 5 * time.Second
+
+// fallback leads a node back to its controller if all the stores that it knew were replaced while it was away.
+type fallback struct {
+	// isSilent means that no store has answered from silentSince on.
+	isSilent, isIsolated bool
+	silentSince          time.Duration
+	// answeringAddress is the last store that answered during the current search, or "".
+	answeringAddress string
+	roundCount       int
+}
+
+func (l *Link) recordStoreAnswer(address string) {
+	l.fallback.isSilent, l.fallback.answeringAddress = false, address
+	l.setIsolated(false)
+}
+
+func (l *Link) recordSilence() {
+	if f := &l.fallback; !f.isSilent {
+		f.isSilent, f.silentSince = true, l.loop.Now()
+	}
+	l.setIsolated(l.isSilentFor(DefaultDeadTimeout))
+}
+
+func (l *Link) isSilentFor(duration time.Duration) bool {
+	return l.fallback.isSilent && l.loop.Now()-l.fallback.silentSince >= duration
+}
+
+func (l *Link) setIsolated(isIsolated bool) {
+	if isIsolated != l.fallback.isIsolated && l.config.OnIsolationChange != nil {
+		l.fallback.isIsolated = isIsolated
+		l.config.OnIsolationChange(isIsolated)
+	}
+}
+
+// getSeedsWithFallback adds one fallback address per round, because each silent one costs a timeout.
+func (l *Link) getSeedsWithFallback() []string {
+	seeds := appendMissing(l.getSeeds(), l.fallback.answeringAddress)
+	if !l.isSilentFor(fallbackDelay) {
+		return seeds
+	}
+	candidates := appendMissing(slices.Clone(seeds), l.getIdentity().WitnessAddresses...)
+	if l.config.GetFallbackAddresses != nil {
+		candidates = appendMissing(candidates, l.config.GetFallbackAddresses()...)
+	}
+	if candidates = candidates[len(seeds):]; len(candidates) == 0 {
+		return seeds
+	}
+	l.fallback.roundCount++
+	return append(seeds, candidates[l.fallback.roundCount%len(candidates)])
+}
+
+// NewRedirect returns the answer of a node that is no store to a message for the controller.
+func (l *Link) NewRedirect() *wire.Message {
+	return rpc.WrapError(&wire.Error{
+		Code: wire.Code_CODE_UNAVAILABLE, Message: l.config.Node.Address + " is a " + FormatRole(l.config.Node.Role) + ", not a store",
+		RedirectAddresses: l.GetControllerAddresses(),
+	})
+}
