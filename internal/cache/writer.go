@@ -4,6 +4,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -14,8 +15,6 @@ const (
 	maxWriteBatchBytes = 512 << 10
 	// writeOverheadBytes is at least the encoded size of a write without its key and body.
 	writeOverheadBytes = 80
-	// maxPreviousPerBatch keeps a response with the largest previous values within a frame.
-	maxPreviousPerBatch = 64
 )
 
 // writer sends each range's leader one WriteRequest per iteration.
@@ -61,12 +60,12 @@ func newWriter(loop event.Loop, router *router) *writer {
 // enqueueWrite sends pending to its store, and later calls its handleResult or handleFailure.
 func (w *writer) enqueueWrite(pending *write) {
 	batch := pending.target.openWrite
-	if batch == nil || batch.store != pending.store || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == maxPreviousPerBatch {
+	if batch == nil || batch.store != pending.store || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
 		batch = w.openBatch(pending.target, pending.store)
 	}
 	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt})
 	batch.sizeBytes += writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
-	if pending.encoded.ReturnPrevious {
+	if admission.CopiesPrevious(&pending.encoded) {
 		batch.previousCount++
 	}
 }

@@ -225,6 +225,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 
 func (a *applier) finishJob(job *applyJob) {
 	job.prefetchProposals()
+	skippedCount := 0
 	for index, entries := range job.listTasks {
 		prefetchReplicas(job.tasks, index, func(task *applyTask) *localReplica { return task.replica })
 		task := &job.tasks[index]
@@ -234,7 +235,14 @@ func (a *applier) finishJob(job *applyJob) {
 			a.handlers.onDamage(task, job.damage)
 			continue
 		}
-		a.handlers.onApplied(task, entries)
+		task.replica.apply.byteCount += countJobEntryBytes(entries[task.appliedCount:])
+		if task.appliedCount == 0 {
+			task.replica.apply.phase = applyQueued
+			a.queue = slices.Insert(a.queue, skippedCount, task.replica) // It keeps its turn.
+			skippedCount++
+			continue
+		}
+		a.handlers.onApplied(task, entries[:task.appliedCount])
 		a.schedule(task.replica)
 	}
 	a.replicas.changed.Signal()

@@ -13,6 +13,9 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
+// maxJobReadBytes ends a job after the entry with which its writes have read that much. Only applying shows it.
+const maxJobReadBytes = 512 << 10
+
 // applyJob is one atomic batch of the state machine, with the entries of several replicas.
 type applyJob struct {
 	// damage is set if the job has had no effect because of damage that a repair can remove.
@@ -34,6 +37,8 @@ type applyTask struct {
 	initial  *wire.RangeState
 	absorbed *localReplica
 
+	// appliedCount is below entryCount if the job has ended early.
+	appliedCount            int
 	writeCount, deleteCount int
 }
 
@@ -43,6 +48,13 @@ type jobEntry struct {
 	command  *wire.Command
 	proposal *proposal
 	outcome  apply.Outcome
+}
+
+func countJobEntryBytes(entries []jobEntry) (byteCount int) {
+	for index := range entries {
+		byteCount += countEntryBytes([]raft.Entry{entries[index].Entry})
+	}
+	return byteCount
 }
 
 // listTasks yields the index of each task with its entries.
@@ -119,14 +131,14 @@ func (j *applyJob) run(machine *apply.StateMachine) error {
 }
 
 func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Command) (err error) {
-	t.writeCount, t.deleteCount = 0, 0
+	t.appliedCount, t.writeCount, t.deleteCount = 0, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
 		absorbed = t.absorbed.GetState() // stopped, so the loop no longer changes it
 	}
 	current := t.initial
-	for index := range entries {
-		entry := &entries[index]
+	for ; t.appliedCount < len(entries) && (t.isAdmin || batch.GetReadBytes() < maxJobReadBytes); t.appliedCount++ {
+		entry := &entries[t.appliedCount]
 		command := entry.command
 		if entry.proposal != nil {
 			command = &entry.proposal.command

@@ -21,7 +21,7 @@ const (
 // GetHeapBytes returns the most that a store with the given Config.MemoryBytes keeps on the Go heap,
 // apart from what it reports to Config.OnBorrow.
 func GetHeapBytes(memoryBytes int64) int64 {
-	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getPageCacheBytes(memoryBytes) +
+	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getMaxLookupBytes(memoryBytes) + getPageCacheBytes(memoryBytes) +
 		exporter.MaxHeapParts*getBackupPartBytes(memoryBytes)
 }
 
@@ -47,6 +47,9 @@ func getBackupPartBytes(memoryBytes int64) int64 { return min(memoryBytes/256, 6
 
 // getMaxPageBytes limits the LIST pages that workers are building.
 func getMaxPageBytes(memoryBytes int64) int64 { return min(memoryBytes/32, 256<<20) }
+
+// getMaxLookupBytes limits the values of the point reads that have started and are not answered yet.
+func getMaxLookupBytes(memoryBytes int64) int64 { return min(max(memoryBytes/32, 4<<20), 128<<20) }
 
 // getPageCacheBytes limits the encoded LIST pages that are kept for the next scan.
 func getPageCacheBytes(memoryBytes int64) int64 { return min(memoryBytes/128, 64<<20) }

@@ -127,7 +127,9 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 		return
 	}
 	for _, write := range batch.admitted {
-		p.throttle.chargeWrite(write)
+		if p.throttle.chargeWrite(write); admission.CopiesPrevious(write) {
+			batch.copyCount++
+		}
 	}
 	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)

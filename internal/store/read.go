@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -85,10 +86,15 @@ func (i *read) shedKey(index int) {
 	}
 }
 
-// copyValues keeps the values that have been read beyond the life of their batch.
+func (i *read) hasReplyBacklog() bool { return i.call.Conn.BufferedBytes() >= maxLookupBacklogBytes }
+
+// copyValues keeps the values that have been read beyond the life of their batch. A value that exceeds
+// what a queued key is charged for is read again instead.
 func (i *read) copyValues() {
 	for index, lookup := range i.memory.lookups {
-		if len(lookup.Value) > 0 {
+		if len(lookup.Value) > admission.BytesPerCost {
+			i.memory.lookups[index] = storage.Lookup{Key: lookup.Key}
+		} else if len(lookup.Value) > 0 {
 			i.memory.lookups[index].Value = copyInto(&i.memory.data, lookup.Value)
 		}
 	}

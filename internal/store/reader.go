@@ -25,6 +25,8 @@ const (
 	typicalItemBytes = 128
 	// maxLoopReads bounds the lookups that one iteration makes itself. The rest queue for workers.
 	maxLoopReads = 256
+	// A point read waits while its connection has maxLookupBacklogBytes unsent. Scans stop before that.
+	maxLookupBacklogBytes = 2 * maxScanBacklogBytes
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
@@ -45,6 +47,8 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
+	// freeLookupCount is how many more lookups jobs may start. Each may find a value of the largest size.
+	freeLookupCount int
 	// loopBatch has the point reads of this iteration.
 	loopBatch lookupBatch
 	// response and responseBody are memory for reply.
@@ -58,6 +62,7 @@ func newReader(shared *resources, confirmer *confirmer, applier *applier, load *
 		reader.runLoopReads()
 		reader.startJobs()
 	})
+	reader.freeLookupCount = int(getMaxLookupBytes(shared.config.MemoryBytes) / keys.MaxValueBytes)
 	reader.pageCache = listing.NewPageCache(getPageCacheBytes(shared.config.MemoryBytes))
 	reader.scans = newScanGate(shared.loop, shared.config.MemoryBytes, reader.trigger.Schedule)
 	var err error
@@ -153,7 +158,7 @@ func (r *reader) tryStart(item *read) bool {
 		} else if replica.leader != nil {
 			prefetch.ForWrite(&replica.leader.load)
 		}
-		if request.Scan != nil || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads {
+		if request.Scan != nil || len(r.loopBatch.lookups)+len(request.Keys) > maxLoopReads || item.hasReplyBacklog() {
 			r.admit(item)
 		} else {
 			r.loopBatch.addRead(item)
@@ -221,6 +226,8 @@ func (r *reader) startJobs() {
 			isTaken := cost < jobCost && (item.request.Scan != nil) == isScan && r.canStart(item)
 			if isTaken && isScan {
 				r.scans.acquire()
+			} else if isTaken {
+				r.freeLookupCount -= item.cost
 			}
 			if isTaken {
 				job.items, cost = append(job.items, item), cost+item.cost
@@ -235,9 +242,16 @@ func (r *reader) startJobs() {
 	}
 }
 
-// canStart lets an expired scan pass a full connection, because it builds no page.
+// canStart lets an expired read pass a full connection, because it reads nothing.
 func (r *reader) canStart(item *read) bool {
-	return item.request.Scan == nil || r.scans.canStart(item.call.Conn) || item.call.Deadline <= r.loop.Now()
+	switch {
+	case item.call.Deadline <= r.loop.Now():
+		return true
+	case item.request.Scan != nil:
+		return r.scans.canStart(item.call.Conn)
+	default:
+		return r.freeLookupCount > 0 && !item.hasReplyBacklog()
+	}
 }
 
 // startOnLoop leaves the lookups that the disk queue does not complete to a worker.
@@ -279,6 +293,8 @@ func (r *reader) finishJob(job *readJob) {
 		item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
 		if r.finish(item); item.request.Scan != nil {
 			r.scans.release()
+		} else {
+			r.freeLookupCount += item.cost
 		}
 		item.recycle()
 	}

@@ -21,6 +21,8 @@ type writeBatch struct {
 	// admitted is the writes that hold capacity of the proposer. The first also holds entryCost.
 	admitted  []*wire.Write
 	entryCost int
+	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
+	copyCount int
 	// onApplied takes the place of call for a controller's writes, which never expire.
 	onApplied func()
 
@@ -80,7 +82,7 @@ func (b *writeBatch) recycle() {
 		return
 	}
 	clear(b.results)
-	b.call, b.admitted, b.entryCost = call{}, nil, 0
+	b.call, b.admitted, b.entryCost, b.copyCount = call{}, nil, 0, 0
 	b.writes, b.results, b.values, b.data = b.writes[:0], b.results[:0], b.values[:0], b.data[:0]
 	writeBatchPool.Put(b)
 }

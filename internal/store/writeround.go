@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -71,7 +72,10 @@ func (p *proposer) proposeWrites(l *leadership) {
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.CanPropose() {
 		entry := proposalPool.Get().(*proposal)
 		batchCount := 0
-		for byteCount := 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
+		for byteCount, copyCount := 0, 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
+			if copyCount += q.pending[batchCount].copyCount; copyCount > admission.MaxCopyingWrites && batchCount > 0 {
+				break
+			}
 			byteCount += p.addToProposal(l, entry, q.pending[batchCount])
 		}
 		q.pending = slices.Delete(q.pending, 0, batchCount)

@@ -9,6 +9,10 @@ import (
 // MaxValueOverheadBytes is the most that AppendValue adds to a body.
 const MaxValueOverheadBytes = 32
 
+// MaxValueBytes bounds every stored value. Metadata with the shortest possible names has 4,161 entries,
+// whose encoding adds 6 bytes to each.
+const MaxValueBytes = MaxObjectBytes + 3*MaxUserMetadataBytes
+
 // AppendValue appends a stored value to buffer: an encoded zephyr.v1.Object without its key.
 // body holds the encoded fields that the writer chose. The version comes first, so that
 // GetVersion decodes nothing else.

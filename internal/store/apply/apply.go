@@ -106,9 +106,6 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 	if b.sectionRangeID != state.Range.RangeId {
 		b.blob, b.sectionRangeID = b.section.Finish(b.blob), state.Range.RangeId
 	}
-	if err := b.conditions.readValues(b.machine.engine, command.Writes); err != nil {
-		return nil, err
-	}
 	b.entryCount++
 	var results []*wire.WriteResult
 	var resultValues []wire.WriteResult
@@ -117,6 +114,9 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 		resultValues = make([]wire.WriteResult, len(command.Writes))
 	}
 	for index, write := range command.Writes {
+		if err := b.conditions.readValues(b.machine.engine, command.Writes[index:]); err != nil {
+			return nil, err
+		}
 		var result wire.WriteResult
 		buffered := b.applyWrite(state, write, command.UnixNanoseconds, &result)
 		b.section.Add(write, &result)
@@ -145,6 +145,7 @@ func (b *Batch) applyWrite(state *wire.RangeState, write *wire.Write, unixNanose
 		if buffered := b.writes.findWrite(write.Key); buffered != nil {
 			value = buffered.Value
 		}
+		b.readBytes += len(value)
 		if (write.IfAbsent && len(value) > 0) || (write.IfVersion != 0 && write.IfVersion != keys.GetVersion(value)) {
 			result.Code = wire.Code_CODE_FAILED_PRECONDITION
 			return nil

@@ -43,6 +43,7 @@ type Batch struct {
 	machine *StateMachine
 	// entryCount numbers the entries with writes.
 	entryCount int
+	readBytes  int
 	// err is set once the batch has ended.
 	err error
 }
@@ -51,6 +52,10 @@ type Batch struct {
 func (m *StateMachine) NewBatch() *Batch {
 	return &Batch{batchBuffers: batchBufferPool.Get().(*batchBuffers), machine: m}
 }
+
+// GetReadBytes returns the size of the stored values that the writes have read so far. The batch holds up
+// to three copies of them: garbage records, deduplication records and results.
+func (b *Batch) GetReadBytes() int { return b.readBytes }
 
 // CreateRange stores state as a new replica. An error is returned by Commit.
 func (b *Batch) CreateRange(state *wire.RangeState) {
@@ -118,7 +123,7 @@ func (b *Batch) endOnError(err error) {
 		return
 	}
 	b.err = err
-	if cap(b.writes.arena)+cap(b.conditions.buffer) <= maxPooledArenaBytes {
+	if cap(b.writes.arena)+cap(b.conditions.buffer)+cap(b.blob) <= maxPooledArenaBytes {
 		b.writes.reset()
 		b.conditions.reset()
 		clear(b.changes.Writes)

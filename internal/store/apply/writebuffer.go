@@ -65,6 +65,9 @@ func (b *writeBuffer) addWrite(write *wire.Write, version uint64, unixNanosecond
 	if 2*len(b.writes) >= len(b.slots) {
 		b.rebuildSlots(max(minSlotCount, 4*len(b.slots)))
 	}
+	if byteCount := len(write.Key) + len(write.Body) + keys.MaxValueOverheadBytes; byteCount > cap(b.arena)-len(b.arena) {
+		b.arena = make([]byte, 0, max(2*cap(b.arena), byteCount)) // The earlier writes keep the old memory, so a copy would only add to it.
+	}
 	slot := b.findSlot(write.Key)
 	if *slot == 0 {
 		b.arena = append(b.arena, write.Key...)
