@@ -17,6 +17,8 @@ const (
 	// The bounds of one loop's adaptive limit on the cost of its fetches at one store.
 	minStoreLimit = 256
 	maxStoreLimit = 4096
+	// storePauseTolerance covers a store that is descheduled or throttled by its CPU quota.
+	storePauseTolerance = 100 * time.Millisecond
 	// fallbackLimit bounds the cost of one loop's ReadIndex reads, which only leaders can serve.
 	fallbackLimit = maxStoreLimit
 
@@ -33,11 +35,18 @@ type storeClient struct {
 	remote
 	limit   *admission.AdaptiveLimit
 	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
+	// writeLimiter shares writeLimit among the accounts. Both hold the bytes of a write until the store has answered it.
+	writeLimiter *admission.FairLimiter
+	writeLimit   admission.DelayLimit
 }
 
 func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
-	return &storeClient{remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get())}
+	limit.SetPauseTolerance(storePauseTolerance)
+	return &storeClient{
+		remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get()),
+		writeLimiter: admission.NewFairLimiter(maxStoreWriteBytes),
+	}
 }
 
 // fetch reads one key or scan from a replica, for one or more reads.

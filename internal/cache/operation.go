@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 )
 
 const (
@@ -60,9 +61,9 @@ type operationState struct {
 	// lastFailure says why the latest attempt ended. It explains a timeout.
 	lastFailure string
 	retryCount  int
-	// stallKey is the key under which cost is held in worker.stallLimiter, if isStalled.
+	// stalledIn, unless it is nil, holds cost under stallKey.
+	stalledIn *admission.FairLimiter
 	stallKey  uint32
-	isStalled bool
 
 	isRetryDue          bool // no attempt is in flight, and the next poll starts one
 	isForwarded         bool
@@ -98,13 +99,18 @@ func (o *operation) poll(now time.Duration) {
 }
 
 func (o *operation) acquireStallShare() bool {
-	if !o.isStalled {
-		if o.target != nil {
-			o.stallKey = o.target.getFairnessKey()
-		}
-		o.isStalled = o.worker.stallLimiter.TryAcquire(o.stallKey, o.cost)
+	var rangeKey uint32
+	if o.target != nil {
+		rangeKey = o.target.getFairnessKey()
 	}
-	return o.isStalled
+	return o.stalledIn != nil || o.tryStallIn(o.worker.stallLimiter, rangeKey) || o.tryStallIn(o.worker.accountStallLimiter, o.account)
+}
+
+func (o *operation) tryStallIn(limiter *admission.FairLimiter, key uint32) bool {
+	if limiter.TryAcquire(key, o.cost) {
+		o.stalledIn, o.stallKey = limiter, key
+	}
+	return o.stalledIn != nil
 }
 
 // reserveValue extends the reservation of a get to a value of byteCount bytes. If that does not fit,
@@ -198,8 +204,8 @@ func (o *operation) finish(reply *wire.Message) {
 	w.stats.latencies[o.kind].observe(w.loop.Now() - o.arrivedAt)
 	o.client.Release(o.reservedBytes)
 	w.requestLimiter.Release(o.account, o.cost)
-	if o.isStalled {
-		w.stallLimiter.Release(o.stallKey, o.cost)
+	if o.stalledIn != nil {
+		o.stalledIn.Release(o.stallKey, o.cost)
 	}
 	w.poller.remove(o)
 	o.attempt++

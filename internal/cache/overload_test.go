@@ -88,6 +88,27 @@ func TestDelayBeyondTheHedgeDelayDoesNotLowerStoreLimits(t *testing.T) {
 	require.Equal(t, len(calls), h.countSuccesses(calls))
 }
 
+// A store on a shared host is often descheduled.
+func TestShortPausesOfDistantStoresShedNoRead(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.warmKey("a")
+	h.world.SetLatency(simloop.Interval{Min: 5 * time.Millisecond, Max: 6 * time.Millisecond})
+	var calls []*call
+	for step := range 8000 {
+		if step%100 == 0 {
+			for _, store := range h.stores {
+				store.Pause()
+				h.world.After(60*time.Millisecond, store.Resume)
+			}
+		}
+		for range 30 {
+			calls = append(calls, h.startGet(fmt.Sprint("cold", len(calls))))
+		}
+		h.world.RunFor(time.Millisecond)
+	}
+	require.Equal(t, len(calls), h.countSuccesses(calls))
+}
+
 func TestFallbackReadsAreLimited(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.witnesses[0].Crash(true)

@@ -16,6 +16,9 @@ const (
 	// barrierTimeout is how long a replica may take to reach a barrier. It never does if the entry
 	// was announced by a leader that could not commit it, and no other leader follows.
 	barrierTimeout = 250 * time.Millisecond
+	// scanGracePeriod lets a scan that has started within its timeout finish, instead of being repeated beside
+	// itself. The store ends one that has not, and says whether it was lagging or overloaded.
+	scanGracePeriod = 500 * time.Millisecond
 	// A fetch may take pathLatencyFactor times as long as a check before any of its latency counts as
 	// the store's queue. It waits for a CPU on the store's loop, on a worker and on the loop again, so
 	// where all nodes are short of CPU it is that much slower without any backlog.
@@ -110,7 +113,11 @@ func (f *fetcher) flushBatches() {
 		if batch.request.MinPosition != 0 {
 			timeout = barrierTimeout
 		}
-		batch.store.peer.Call(&batch.message, timeout, batch.onReply)
+		var gracePeriod time.Duration
+		if batch.request.Scan != nil {
+			gracePeriod = scanGracePeriod
+		}
+		batch.store.peer.CallWithGracePeriod(&batch.message, timeout, gracePeriod, batch.onReply)
 	}
 	f.open = resetSlice(f.open)
 }
@@ -166,6 +173,10 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 		store.limit.RecordOverload(batch.sentAt, now)
 	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
 		store.limit.RecordSuccess(min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency()), now, batch.cost)
+	case failure == nil && batch.request.Scan != nil && now-batch.sentAt < barrierTimeout:
+		store.limit.RecordProgress(batch.cost) // Otherwise only gets could raise the limit again.
+	case failure == nil && batch.request.Scan != nil:
+		store.limit.RecordOverload(batch.sentAt, now)
 	}
 	store.limiter.SetCapacity(store.limit.Get())
 }

@@ -16,6 +16,8 @@ const (
 	minRequestLimitDivisor = 4
 	// A punctual tick counts as this much served work, which restores the default limit within a second.
 	onTimeTickCost = 1024
+	// accountStallDivisor gives the part of the request limit that accountStallLimiter has.
+	accountStallDivisor = 16
 )
 
 // worker is the part of a cache that belongs to one loop. It handles inbound connections, and
@@ -40,7 +42,10 @@ type worker struct {
 	// stallLimiter admits operations older than stallAge, fairly per range. It has half the
 	// capacity, so that an unavailable range cannot fill requestLimiter and starve the others.
 	stallLimiter *admission.FairLimiter
-	isStopping   bool
+	// accountStallLimiter admits what stallLimiter refuses, fairly per account, so that one account
+	// cannot use up a range's share at the expense of the others.
+	accountStallLimiter *admission.FairLimiter
+	isStopping          bool
 
 	getPool   pool[get]
 	writePool pool[write]
@@ -59,6 +64,8 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		checker:        newChecker(loop, grants),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
 		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
+
+		accountStallLimiter: admission.NewFairLimiter(config.MaxInFlightCost / accountStallDivisor),
 	}
 	w.poller = newPoller(loop, w.adaptRequestLimit)
 	w.fetcher = newFetcher(w)
@@ -71,6 +78,7 @@ func (w *worker) adaptRequestLimit(tickScheduledAt, now time.Duration) {
 	w.requestLimit.RecordSuccess(tickScheduledAt, now, onTimeTickCost)
 	w.requestLimiter.SetCapacity(w.requestLimit.Get())
 	w.stallLimiter.SetCapacity(w.requestLimit.Get() / 2)
+	w.accountStallLimiter.SetCapacity(w.requestLimit.Get() / accountStallDivisor)
 }
 
 // HandleMessage implements event.Handler.

@@ -11,11 +11,22 @@ import (
 )
 
 const (
-	// maxWriteBatchBytes keeps a WriteRequest, which becomes one log entry, under 1 MiB.
-	maxWriteBatchBytes = 512 << 10
+	// maxWriteBatchBytes closes a WriteRequest. A store answers nothing while one arrives, so behind a slow link
+	// a large one would make it seem unresponsive, and its writes would be sent again.
+	maxWriteBatchBytes = 64 << 10
 	// writeOverheadBytes is at least the encoded size of a write without its key and body.
 	writeOverheadBytes = 80
+	// maxStoreWriteBytes bounds one loop's unanswered writes at one store. No store admits more.
+	maxStoreWriteBytes = 64 << 20
+	// maxUnsentWriteBytes bounds the output that waits for the connection to one store.
+	maxUnsentWriteBytes = 8 << 20
+	// writeGracePeriod is how long after its deadline an unanswered write still counts as in flight.
+	writeGracePeriod = 5 * time.Second
 )
+
+// writePolicy bounds the queue before a store's own admission: in the connection, the network and the
+// store's socket. Its target is above those of the store, which sees the accounts of all caches.
+var writePolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 384 << 10}
 
 // writer sends each range's leader one WriteRequest per iteration.
 type writer struct {
@@ -32,6 +43,7 @@ type writeBatch struct {
 	waiters []writeHandle // one per write, once the batch is sent
 
 	sizeBytes, previousCount int
+	sentAt                   time.Duration
 
 	request wire.WriteRequest
 	message wire.Message
@@ -45,11 +57,31 @@ type writeBatch struct {
 type writeHandle struct {
 	write   *write
 	attempt uint64
+	// account and cost are held at the store of the batch, even after the attempt has been abandoned.
+	account uint32
+	cost    int32
 }
 
 func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
 
 func (h writeHandle) prefetch() { prefetch.ForWrite(h.write) }
+
+func (s *storeClient) tryAcquireWrite(account uint32, cost int, now time.Duration) bool {
+	freeCost := s.writeLimit.GetFreeCost(writePolicy, now)
+	if unsentBytes := s.peer.BufferedBytes(); unsentBytes > maxUnsentWriteBytes/2 {
+		freeCost = min(freeCost, maxUnsentWriteBytes-unsentBytes)
+	}
+	if !s.writeLimiter.TryAcquireWithin(account, cost, freeCost) {
+		return false
+	}
+	s.writeLimit.Acquire(cost)
+	return true
+}
+
+func (s *storeClient) releaseWrite(waiter writeHandle) {
+	s.writeLimiter.Release(waiter.account, int(waiter.cost))
+	s.writeLimit.Release(int(waiter.cost))
+}
 
 func newWriter(loop event.Loop, router *router) *writer {
 	w := &writer{loop: loop, router: router}
@@ -57,14 +89,20 @@ func newWriter(loop event.Loop, router *router) *writer {
 	return w
 }
 
-// enqueueWrite sends pending to its store, and later calls its handleResult or handleFailure.
+// enqueueWrite sends pending to its store, and later calls its handleResult or handleFailure. If the
+// store is at its limit, it calls handleShed instead.
 func (w *writer) enqueueWrite(pending *write) {
+	cost := writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
+	if !pending.store.tryAcquireWrite(pending.account, cost, w.loop.Now()) {
+		pending.handleShed(shedByStoreLimit)
+		return
+	}
 	batch := pending.target.openWrite
 	if batch == nil || batch.store != pending.store || batch.sizeBytes >= maxWriteBatchBytes || batch.previousCount == admission.MaxCopyingWrites {
 		batch = w.openBatch(pending.target, pending.store)
 	}
-	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt})
-	batch.sizeBytes += writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
+	batch.waiters = append(batch.waiters, writeHandle{pending, pending.attempt, pending.account, int32(cost)})
+	batch.sizeBytes += cost
 	if admission.CopiesPrevious(&pending.encoded) {
 		batch.previousCount++
 	}
@@ -106,6 +144,8 @@ func (w *writer) sendBatch(batch *writeBatch) {
 			current = append(current, waiter)
 			batch.request.Writes = append(batch.request.Writes, &waiter.write.encoded)
 			deadline = max(deadline, waiter.write.deadline)
+		} else {
+			batch.store.releaseWrite(waiter)
 		}
 	}
 	batch.waiters = current
@@ -113,7 +153,8 @@ func (w *writer) sendBatch(batch *writeBatch) {
 		w.pool.put(batch)
 		return
 	}
-	batch.store.peer.Call(&batch.message, deadline-w.loop.Now(), batch.onReply)
+	batch.sentAt = w.loop.Now()
+	batch.store.peer.CallWithGracePeriod(&batch.message, deadline-batch.sentAt, writeGracePeriod, batch.onReply)
 	batch.request.Writes = resetSlice(batch.request.Writes)
 }
 
@@ -128,6 +169,7 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	} else {
 		batch.target.mismatchCount = 0
 	}
+	batch.releaseWrites(response, failure, w.loop.Now())
 	tag := routing.Tag{RangeID: batch.request.RangeId, WitnessEpoch: response.GetWitnessEpoch()}
 	for i, waiter := range batch.waiters {
 		prefetchAhead(batch.waiters, i)
@@ -142,4 +184,25 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	w.loop.RecycleMessage(reply)
 	batch.waiters = resetSlice(batch.waiters)
 	w.pool.put(batch)
+}
+
+// releaseWrites also adapts the store's limit. A write that the store sheds has cost it more than one that the cache sheds.
+func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.Error, now time.Duration) {
+	servedCost, shedCost := 1, 0 // A batch that has failed still says how long the queue is.
+	for index, waiter := range b.waiters {
+		switch {
+		case failure != nil:
+		case response.Results[index].Code != wire.Code_CODE_RESOURCE_EXHAUSTED || response.Results[index].IsDiskFull:
+			servedCost += int(waiter.cost)
+		default:
+			shedCost += int(waiter.cost)
+		}
+	}
+	b.store.writeLimit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
+	if shedCost > 0 {
+		b.store.writeLimit.RecordRefusal(writePolicy, shedCost)
+	}
+	for _, waiter := range b.waiters {
+		b.store.releaseWrite(waiter)
+	}
 }

@@ -150,7 +150,7 @@ type IteratorOptions struct {
 	// read-ahead. An iterator without it need not add what it reads to any cache.
 	ExpectedKeyCount int
 	// MaxSkipCount, unless it is 0, is about how many deleted keys the iterator passes in total
-	// before it stops.
+	// before it stops. It stops sooner if they hide megabytes of values.
 	MaxSkipCount int
 	// IsPaced makes Next yield and sleep, so that a long scan leaves the CPU and the disk to requests.
 	IsPaced bool

@@ -22,7 +22,7 @@ const (
 // apart from what it reports to Config.OnBorrow.
 func GetHeapBytes(memoryBytes int64) int64 {
 	return getMaxLogBytes(memoryBytes) + getMaxPageBytes(memoryBytes) + getMaxLookupBytes(memoryBytes) + getPageCacheBytes(memoryBytes) +
-		exporter.MaxHeapParts*getBackupPartBytes(memoryBytes)
+		getMaxWriteBytes(memoryBytes) + exporter.MaxHeapParts*getBackupPartBytes(memoryBytes)
 }
 
 // borrowMemory lends indexBytes of the engine's memory to the heap. It may block.
@@ -41,6 +41,10 @@ func getMaxRecordBytes(memoryBytes int64) int64 {
 
 // getMaxLogBytes limits the applied Raft entries that are kept for lagging replicas.
 func getMaxLogBytes(memoryBytes int64) int64 { return min(max(memoryBytes/16, 1<<20), 1<<30) }
+
+// getMaxWriteBytes limits the writes that are queued or in flight. At the upper bound, one account's part lasts
+// 260 ms at 200,000 small writes per second, which covers a garbage collection.
+func getMaxWriteBytes(memoryBytes int64) int64 { return min(max(memoryBytes/16, 24<<20), 64<<20) }
 
 // getBackupPartBytes returns the size of the files of a backup, which are built in memory.
 func getBackupPartBytes(memoryBytes int64) int64 { return min(memoryBytes/256, 64<<20) }

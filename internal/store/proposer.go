@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -11,9 +12,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// writeCapacity bounds the cost of the writes that are queued or in flight on a store. One account's
-// part lasts 260 ms at 200,000 writes per second, which covers a garbage collection.
-const writeCapacity = 64 << 10
+// These bound the writes that are queued or in flight, so that they are applied long before their caches
+// give them up. A range has a limit of its own, because one worker applies it, however idle the store is.
+// Its target is higher, so that in a busy store the heaviest accounts of all ranges are refused first.
+var (
+	storeWritePolicy = admission.DelayPolicy{Threshold: 100 * time.Millisecond, Target: 150 * time.Millisecond, MinLimit: 1280}
+	rangeWritePolicy = admission.DelayPolicy{Threshold: 150 * time.Millisecond, Target: 200 * time.Millisecond, MinLimit: 1280}
+)
 
 // entryCost is what an entry costs apart from its writes, on its leader's loop. With many ranges
 // most writes have an entry to themselves.
@@ -39,9 +44,11 @@ type proposer struct {
 	rounds    *batching.Rounds
 	isHealthy func() bool
 
-	limiter  *admission.FairLimiter
-	throttle *writeThrottle
-	trigger  *event.Trigger
+	// limiter bounds the memory of the admitted writes, and queueLimit their delay.
+	limiter    *admission.FairLimiter
+	queueLimit admission.DelayLimit
+	throttle   *writeThrottle
+	trigger    *event.Trigger
 	// queue has the leaders for the next round, and round those that the current one has yet to visit.
 	queue, round []*leadership
 	// inFlight holds the request hashes of all proposals. With the table of applied requests it covers
@@ -63,7 +70,8 @@ type proposer struct {
 
 func newProposer(shared *resources, disk *diskMonitor, load *loadMonitor, rounds *batching.Rounds, isHealthy func() bool) *proposer {
 	p := &proposer{resources: shared, disk: disk, load: load, rounds: rounds, isHealthy: isHealthy}
-	p.limiter, p.throttle = admission.NewFairLimiter(writeCapacity), newWriteThrottle(p.config.MemoryBytes)
+	p.limiter = admission.NewFairLimiter(int(getMaxWriteBytes(p.config.MemoryBytes) / admission.BytesPerCost))
+	p.throttle = newWriteThrottle(p.config.MemoryBytes)
 	p.nextBatch = takeWriteBatch()
 	p.response.Body = &wire.Message_WriteResponse{WriteResponse: &wire.WriteResponse{}}
 	p.delayLimiter = admission.NewFairLimiter(delayCapacity)
@@ -112,7 +120,7 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	for index, write := range writes {
 		hasSpace := write.IsDelete || !p.disk.isFull
 		switch {
-		case !hasSpace || p.throttle.isThrottled(write) || !p.limiter.TryAcquire(write.Account, batch.getCost(write, len(batch.admitted))):
+		case !hasSpace || p.throttle.isThrottled(write) || !p.tryAcquire(r.leader, write.Account, batch.getCost(write, len(batch.admitted))):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}
 		case len(batch.admitted) == index:
 			batch.admitted = writes[: index+1 : index+1]
@@ -122,17 +130,32 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	}
 	p.metrics.countShed(len(writes) - len(batch.admitted))
 	if len(batch.admitted) == 0 {
-		p.reply(batch, 0, 0)
+		p.reply(r.leader, batch, 0, 0)
 		batch.recycle()
 		return
 	}
-	for _, write := range batch.admitted {
+	if batch.admittedAt = p.loop.Now(); len(batch.admitted) < len(writes) {
+		batch.dropRefusedBodies()
+	}
+	for index, write := range batch.admitted {
+		batch.totalCost += batch.getCost(write, index)
 		if p.throttle.chargeWrite(write); admission.CopiesPrevious(write) {
 			batch.copyCount++
 		}
 	}
 	p.rounds.RecordArrival(p.loop.Now(), len(batch.admitted), len(r.leader.writes.proposals) > 0)
 	p.enqueueWrites(r.leader, batch)
+}
+
+func (p *proposer) tryAcquire(l *leadership, account uint32, cost int) bool {
+	now := p.loop.Now()
+	freeCost := min(p.queueLimit.GetFreeCost(storeWritePolicy, now), l.writes.limit.GetFreeCost(rangeWritePolicy, now))
+	if !p.limiter.TryAcquireWithin(account, cost, freeCost) {
+		return false
+	}
+	p.queueLimit.Acquire(cost)
+	l.writes.limit.Acquire(cost)
+	return true
 }
 
 func (p *proposer) enqueueWrites(l *leadership, batch *writeBatch) {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -30,6 +31,7 @@ type readState struct {
 	pageBuffer []byte
 	// unitCost is that of one key or of the scan, and cost the sum for what was admitted.
 	unitCost, cost int
+	admittedAt     time.Duration
 	err            error
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -17,6 +18,8 @@ import (
 const (
 	// readCapacity bounds the cost of the reads that are queued or running on a store.
 	readCapacity = 8 << 10
+	// maxScanCost is the most that one scan holds, so that it never fills a limit by itself.
+	maxScanCost = 256
 	// A job is the share of one worker. Waking that, and a submission to the disk, each cost as much as
 	// ten lookups, so the reads of an iteration share a job. Jobs grow with the backlog: with a fixed
 	// size, a busy loop would cap the read rate while CPUs are idle.
@@ -30,6 +33,9 @@ const (
 	// maxWaitingReads bounds the reads that wait for a position or a ReadIndex round.
 	maxWaitingReads = 16 << 10
 )
+
+// readPolicy bounds the queue of lookups and that of scans, so that a read ends well before its cache's timeout.
+var readPolicy = admission.DelayPolicy{Threshold: 50 * time.Millisecond, Target: 100 * time.Millisecond, MinLimit: 5 * maxScanCost}
 
 // reader serves lookups on the loop where it can, and other reads on workers.
 type reader struct {
@@ -47,6 +53,8 @@ type reader struct {
 	queue        []*read
 	jobCount     int
 	waitingCount int
+	// Lookups pass waiting scans, so each kind has its own delay.
+	lookupLimit, scanLimit admission.DelayLimit
 	// freeLookupCount is how many more lookups jobs may start. Each may find a value of the largest size.
 	freeLookupCount int
 	// loopBatch has the point reads of this iteration.
@@ -193,10 +201,12 @@ func (r *reader) runLoopReads() {
 func (r *reader) admit(item *read) {
 	item.unitCost = 1
 	if scan := item.request.Scan; scan != nil {
-		item.unitCost = r.scanCosts.estimateCost(item.request.Accounts[0], scan)
+		item.unitCost = min(r.scanCosts.estimateCost(item.request.Accounts[0], scan), maxScanCost)
 	}
+	item.admittedAt = r.loop.Now()
+	freeCost := r.getDelayLimit(item).GetFreeCost(readPolicy, item.admittedAt)
 	for index, key := range item.getKeys() {
-		if r.limiter.TryAcquire(item.request.Accounts[index], item.unitCost) {
+		if r.limiter.TryAcquireWithin(item.request.Accounts[index], item.unitCost, freeCost-item.cost) {
 			item.cost += item.unitCost
 			r.load.recordRead(item.replica.leader, key, 1)
 		} else {
@@ -208,7 +218,15 @@ func (r *reader) admit(item *read) {
 		return
 	}
 	r.metrics.countShed(len(item.response.ShedIndexes))
+	r.getDelayLimit(item).Acquire(item.cost)
 	r.queue = append(r.queue, item)
+}
+
+func (r *reader) getDelayLimit(item *read) *admission.DelayLimit {
+	if item.request.Scan != nil {
+		return &r.scanLimit
+	}
+	return &r.lookupLimit
 }
 
 func (r *reader) startJobs() {
@@ -291,6 +309,10 @@ func (r *reader) finishJob(job *readJob) {
 	r.jobCount--
 	for _, item := range job.items {
 		item.forEachAdmitted(func(index int) { r.limiter.Release(item.request.Accounts[index], item.unitCost) })
+		if !errors.Is(item.err, errReadExpired) {
+			r.getDelayLimit(item).RecordCompletion(readPolicy, item.admittedAt, r.loop.Now(), item.cost)
+		}
+		r.getDelayLimit(item).Release(item.cost)
 		if r.finish(item); item.request.Scan != nil {
 			r.scans.release()
 		} else {
@@ -311,7 +333,7 @@ func (r *reader) finish(item *read) {
 		// happened by now, they were all there during the read.
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case errors.Is(err, errReadExpired):
-		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "%v", err)
+		r.shed(item) // DEADLINE_EXCEEDED would say that the replica lags, and send the read to the leader.
 	case err != nil:
 		r.metrics.readErrors.Inc()
 		item.call.Fail(wire.Code_CODE_UNAVAILABLE, "read range %d on %s: %v", item.request.RangeId, r.self.Address, err)

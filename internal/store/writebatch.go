@@ -3,9 +3,11 @@ package store
 import (
 	"slices"
 	"sync"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 )
 
@@ -19,8 +21,9 @@ type writeBatch struct {
 	// results has one element per write. Those still nil after the proposal are in the entry.
 	results []*wire.WriteResult
 	// admitted is the writes that hold capacity of the proposer. The first also holds entryCost.
-	admitted  []*wire.Write
-	entryCost int
+	admitted             []*wire.Write
+	entryCost, totalCost int
+	admittedAt           time.Duration
 	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
 	copyCount int
 	// onApplied takes the place of call for a controller's writes, which never expire.
@@ -51,11 +54,7 @@ func takeWriteBatch() *writeBatch {
 
 // fill copies writes, so that their message can be recycled.
 func (b *writeBatch) fill(c call, writes []*wire.Write) {
-	byteCount := 0
-	for _, write := range writes {
-		byteCount += len(write.Key) + len(write.Body)
-	}
-	b.call, b.values, b.data = c, slices.Grow(b.values, len(writes))[:len(writes)], slices.Grow(b.data, byteCount)
+	b.call, b.values, b.data = c, slices.Grow(b.values, len(writes))[:len(writes)], slices.Grow(b.data, countWriteBytes(writes))
 	for index, write := range writes {
 		b.values[index] = wire.Write{
 			Key: copyInto(&b.data, write.Key), Body: copyInto(&b.data, write.Body), IsDelete: write.IsDelete,
@@ -70,6 +69,29 @@ func (b *writeBatch) fill(c call, writes []*wire.Write) {
 	}
 }
 
+// dropRefusedBodies frees memory that holds no capacity, and would stay until the admitted writes are applied.
+func (b *writeBatch) dropRefusedBodies() {
+	if cap(b.data) <= maxPooledBytes {
+		return
+	}
+	for index, write := range b.writes {
+		if b.results[index] != nil {
+			write.Body = nil
+		}
+	}
+	b.data = make([]byte, 0, countWriteBytes(b.writes))
+	for _, write := range b.writes {
+		write.Key, write.Body = copyInto(&b.data, write.Key), copyInto(&b.data, write.Body)
+	}
+}
+
+func countWriteBytes(writes []*wire.Write) (byteCount int) {
+	for _, write := range writes {
+		byteCount += len(write.Key) + len(write.Body)
+	}
+	return byteCount
+}
+
 // copyInto appends data to buffer and returns the copy.
 func copyInto(buffer *[]byte, data []byte) []byte {
 	*buffer = append(*buffer, data...)
@@ -82,7 +104,7 @@ func (b *writeBatch) recycle() {
 		return
 	}
 	clear(b.results)
-	b.call, b.admitted, b.entryCost, b.copyCount = call{}, nil, 0, 0
+	b.call, b.admitted, b.entryCost, b.totalCost, b.copyCount = call{}, nil, 0, 0, 0
 	b.writes, b.results, b.values, b.data = b.writes[:0], b.results[:0], b.values[:0], b.data[:0]
 	writeBatchPool.Put(b)
 }
@@ -119,10 +141,14 @@ func getWriteCost(write *wire.Write) int {
 
 // getCost returns the capacity that write holds as element index of admitted.
 func (b *writeBatch) getCost(write *wire.Write, index int) int {
-	if index == 0 {
-		return b.entryCost + getWriteCost(write)
+	cost := getWriteCost(write)
+	if write.ReturnPrevious {
+		cost += keys.MaxObjectBytes / admission.BytesPerCost
 	}
-	return getWriteCost(write)
+	if index == 0 {
+		cost += b.entryCost
+	}
+	return cost
 }
 
 func getWriteKeys(writes []*wire.Write) [][]byte {

@@ -1,5 +1,7 @@
 package store
 
+import "github.com/zephyrline/zephyr/internal/base/admission"
+
 type indexedProposal struct {
 	*proposal
 	index uint64
@@ -11,6 +13,7 @@ type writeQueue struct {
 	// proposals is in log order.
 	proposals   []indexedProposal
 	isScheduled bool
+	limit       admission.DelayLimit
 	// These back the slices, if they are large enough.
 	pendingStorage  [2]*writeBatch
 	proposalStorage [2]indexedProposal

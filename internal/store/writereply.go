@@ -31,7 +31,8 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 				batch.results[index], results = results[0], results[1:]
 			}
 		}
-		p.reply(batch, entry.command.WitnessEpoch, position)
+		p.recordCompletion(l, batch)
+		p.reply(l, batch, entry.command.WitnessEpoch, position)
 		if batch.onApplied != nil {
 			batch.onApplied()
 		}
@@ -39,25 +40,34 @@ func (p *proposer) finishWrites(l *leadership, position routing.Position, outcom
 	entry.recycle()
 }
 
+func (p *proposer) recordCompletion(l *leadership, batch *writeBatch) {
+	if batch.totalCost > 0 { // A controller's writes bypass the admission.
+		p.queueLimit.RecordCompletion(storeWritePolicy, batch.admittedAt, p.loop.Now(), batch.totalCost)
+		l.writes.limit.RecordCompletion(rangeWritePolicy, batch.admittedAt, p.loop.Now(), batch.totalCost)
+	}
+}
+
 // reply answers batch with its results, and releases it.
-func (p *proposer) reply(batch *writeBatch, witnessEpoch uint32, position routing.Position) {
+func (p *proposer) reply(l *leadership, batch *writeBatch, witnessEpoch uint32, position routing.Position) {
 	response := p.response.GetWriteResponse()
 	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
 	batch.call.Reply(&p.response)
-	p.release(batch)
+	p.release(l, batch)
 }
 
 // release returns the capacity of a batch that has been answered.
-func (p *proposer) release(batch *writeBatch) {
+func (p *proposer) release(l *leadership, batch *writeBatch) {
 	for index, write := range batch.admitted {
 		p.limiter.Release(write.Account, batch.getCost(write, index))
 	}
+	p.queueLimit.Release(batch.totalCost)
+	l.writes.limit.Release(batch.totalCost)
 }
 
 // redirectWrites refuses a batch that is in no entry.
 func (p *proposer) redirectWrites(l *leadership, batch *writeBatch, code wire.Code) {
 	p.replicas.redirect(batch.call, code, l.replica.GetRangeID(), getWriteKeys(batch.writes)...)
-	p.release(batch)
+	p.release(l, batch)
 }
 
 // expireWrites drops the queued batches whose callers no longer wait.
@@ -66,7 +76,7 @@ func (p *proposer) expireWrites(l *leadership) {
 		isExpired := batch.onApplied == nil && batch.call.Deadline <= p.loop.Now()
 		if isExpired {
 			batch.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "the deadline passed before the write was proposed")
-			p.release(batch)
+			p.release(l, batch)
 		}
 		return isExpired
 	})
@@ -79,7 +89,7 @@ func (p *proposer) failWrites(l *leadership) {
 		}
 		for _, batch := range entry.batches {
 			batch.call.Fail(wire.Code_CODE_UNAVAILABLE, "the range lost its leader while the write was in flight")
-			p.release(batch)
+			p.release(l, batch)
 		}
 	}
 	for _, batch := range l.writes.pending {

@@ -120,7 +120,7 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		p.load.recordWrite(l, write.Key)
 	}
 	if byteCount == 0 {
-		p.reply(batch, 0, 0)
+		p.reply(l, batch, 0, 0)
 		batch.recycle()
 	} else {
 		entry.batches = append(entry.batches, batch)

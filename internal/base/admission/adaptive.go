@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// maxQueueDelay is how far above the baseline a latency may be before it counts as overload.
@@ -22,12 +25,19 @@ type AdaptiveLimit struct {
 	baseline     time.Duration // the lowest recent latency; valid once lastSampleAt is set
 	lastSampleAt time.Duration
 	decreasedAt  time.Duration // work sent before this time says nothing about the current limit
+
+	pauseTolerance time.Duration
+	slowSince      time.Duration // the first slow reply since the last fast one, or 0
 }
 
 // NewAdaptiveLimit returns a limit that starts at maxLimit.
 func NewAdaptiveLimit(minLimit, maxLimit int) *AdaptiveLimit {
 	return &AdaptiveLimit{limit: float64(maxLimit), minLimit: float64(minLimit), maxLimit: float64(maxLimit)}
 }
+
+// SetPauseTolerance makes slow replies lower the limit only once no reply has been fast for duration. A
+// server that was paused answers its backlog at once, and a lower limit would shed work during its next pause.
+func (l *AdaptiveLimit) SetPauseTolerance(duration time.Duration) { l.pauseTolerance = duration }
 
 // Get returns the current limit.
 func (l *AdaptiveLimit) Get() int { return int(l.limit) }
@@ -42,11 +52,17 @@ func (l *AdaptiveLimit) RecordSuccess(sentAt, now time.Duration, cost int) {
 	}
 	l.lastSampleAt = now
 
-	if latency > l.baseline+maxQueueDelay {
+	if latency <= l.baseline+maxQueueDelay {
+		l.slowSince = 0
+		l.RecordProgress(cost)
+	} else if l.slowSince = cmp.Or(l.slowSince, now); now-l.slowSince >= l.pauseTolerance {
 		l.RecordOverload(sentAt, now)
-	} else {
-		l.limit = min(l.maxLimit, l.limit+increasePerCost*float64(cost))
 	}
+}
+
+// RecordProgress records that work of the given cost was served, in a time that says nothing about a queue.
+func (l *AdaptiveLimit) RecordProgress(cost int) {
+	l.limit = min(l.maxLimit, l.limit+increasePerCost*float64(cost))
 }
 
 // RecordOverload records that work sent at sentAt was shed or had timed out at now.

@@ -79,3 +79,57 @@ func TestAdaptiveLimitAcceptsDistantServer(t *testing.T) {
 	}
 	require.Equal(t, 1000, limit.Get())
 }
+
+func TestLargeRequestsOfOneAccountLeaveCapacityToOthers(t *testing.T) {
+	for cost := 1; cost < 256; cost++ {
+		limiter := NewFairLimiter(256)
+		for range 256 {
+			limiter.TryAcquire(1, cost)
+		}
+		require.True(t, limiter.TryAcquire(2, 1), "cost %d", cost)
+	}
+}
+
+// queueModel is a queue behind a DelayLimit, in steps of a millisecond.
+type queueModel struct {
+	limit        DelayLimit
+	now          time.Duration
+	arrivalTimes []time.Duration
+}
+
+func (m *queueModel) runFor(duration time.Duration, arrivalsPerStep, completionsPerStep int) (refusedCount int) {
+	policy := DelayPolicy{Threshold: 100 * time.Millisecond, Target: 150 * time.Millisecond, MinLimit: 10}
+	for range duration / time.Millisecond {
+		m.now += time.Millisecond
+		for range arrivalsPerStep {
+			if m.limit.GetFreeCost(policy, m.now) <= 0 {
+				refusedCount++
+				continue
+			}
+			m.limit.Acquire(1)
+			m.arrivalTimes = append(m.arrivalTimes, m.now)
+		}
+		for range min(completionsPerStep, len(m.arrivalTimes)) {
+			m.limit.RecordCompletion(policy, m.arrivalTimes[0], m.now, 1)
+			m.limit.Release(1)
+			m.arrivalTimes = m.arrivalTimes[1:]
+		}
+	}
+	return refusedCount
+}
+
+func TestDelayLimitBoundsStandingQueueAndRecovers(t *testing.T) {
+	var m queueModel
+	require.Positive(t, m.runFor(3*time.Second, 40, 10))
+	require.InEpsilon(t, 150*10, len(m.arrivalTimes), 0.1)
+
+	m.runFor(3*time.Second, 0, 10)
+	require.Zero(t, m.runFor(time.Millisecond, 50_000, 0), "an idle queue takes a burst again")
+}
+
+func TestDelayLimitIgnoresPauses(t *testing.T) {
+	var m queueModel
+	for range 10 {
+		require.Zero(t, m.runFor(400*time.Millisecond, 2, 0)+m.runFor(200*time.Millisecond, 2, 10))
+	}
+}

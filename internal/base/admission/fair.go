@@ -29,8 +29,17 @@ func NewFairLimiter(capacity int) *FairLimiter {
 // TryAcquire reports whether account may start work of the given cost. If so, the caller must
 // later call Release with the same arguments.
 func (l *FairLimiter) TryAcquire(account uint32, cost int) bool {
+	return l.TryAcquireWithin(account, cost, l.capacity)
+}
+
+// TryAcquireWithin is TryAcquire for work that is also subject to another limit, of which freeCost is left.
+func (l *FairLimiter) TryAcquireWithin(account uint32, cost, freeCost int) bool {
 	heldCost := l.heldCosts.Get(uint64(account))
-	if heldCost >= headroomFactor*(l.capacity-l.totalCost) {
+	freeCost = min(freeCost, l.capacity-l.totalCost)
+	if heldCost > 0 {
+		freeCost -= max(cost-1, 0) // Otherwise one large request could take what is left for the other accounts.
+	}
+	if heldCost >= headroomFactor*freeCost {
 		return false
 	}
 	l.heldCosts.Set(uint64(account), heldCost+cost)

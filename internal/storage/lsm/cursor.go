@@ -14,6 +14,9 @@ import (
 // The unit of these constants is the cost of passing one deleted key.
 const (
 	seekCost = 64
+	// skippedBytesPerCost prices the values that deleted keys hide, which the cursor reads all the same.
+	skippedBytesPerCost = 256
+	minSkipBytes        = 1 << 20
 	// minEmptySpanCost is the cost from which a sequence of deleted keys is remembered. One that has
 	// used a span thus extends it once enough further keys are deleted.
 	minEmptySpanCost = 2 * seekCost
@@ -63,8 +66,10 @@ type cursor struct {
 	hasDeletedSpans bool
 	// keepsDeletions makes the cursor stop at deleted keys, with a nil value.
 	keepsDeletions bool
-	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative.
-	remainingSkips int
+	// remainingSkips bounds the deleted keys that the cursor passes, unless it is negative. It then also stops
+	// once it has loaded remainingSkipBytes of pages to pass them.
+	remainingSkips, remainingSkipBytes int
+	loadedBytes                        int
 	// watch, unless it is nil, was started together with the view, and covers span.
 	watch *spanWatch
 	// firstSkipped is the first of the deleted keys that the cursor is passing.
@@ -79,7 +84,8 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 	c := cursorPool.Get().(*cursor)
 	*c = cursor{
 		damage: &e.damage, span: span, remainingSkips: cmp.Or(options.MaxSkipCount, -1),
-		sources: c.sources[:0], ordered: c.ordered[:0], firstSkipped: c.firstSkipped, valueBuffer: c.valueBuffer,
+		remainingSkipBytes: max(options.MaxSkipCount*skippedBytesPerCost, minSkipBytes),
+		sources:            c.sources[:0], ordered: c.ordered[:0], firstSkipped: c.firstSkipped, valueBuffer: c.valueBuffer,
 	}
 	for _, view := range memTables {
 		s := c.addSource(true)
@@ -103,7 +109,7 @@ func (e *Engine) newCursor(memTables []memtable.View, t tree, span storage.Span,
 func (c *cursor) addSource(isMemTable bool) *source {
 	age := len(c.sources)
 	if c.sources = slices.Grow(c.sources, 1)[:age+1]; c.sources[age] == nil {
-		c.sources[age] = &source{age: age}
+		c.sources[age] = &source{age: age, run: runCursor{loadedBytes: &c.loadedBytes}}
 	}
 	c.sources[age].isMemTable = isMemTable
 	return c.sources[age]
@@ -192,7 +198,7 @@ func (c *cursor) fail(s *source, err error) {
 func (c *cursor) findRecord() (key, value []byte) {
 	cost := 0
 	for ; len(c.ordered) > 0; c.remainingSkips-- {
-		if key = c.ordered[0].key; c.remainingSkips == 0 {
+		if key = c.ordered[0].key; c.remainingSkips == 0 || c.remainingSkips > 0 && c.remainingSkipBytes <= 0 {
 			break
 		}
 		if value = c.getValue(); c.err != nil || value != nil || c.keepsDeletions {
@@ -201,7 +207,9 @@ func (c *cursor) findRecord() (key, value []byte) {
 		if cost == 0 && c.watch != nil {
 			c.firstSkipped = append(c.firstSkipped[:0], key...)
 		}
+		c.loadedBytes = 0
 		cost += c.skipDeleted(key)
+		c.remainingSkipBytes -= c.loadedBytes
 	}
 	if len(c.ordered) == 0 {
 		key = nil

@@ -21,6 +21,8 @@ type runCursor struct {
 	// encoded is the current page, and records is positioned in it.
 	encoded []byte
 	records page.Reader
+	// loadedBytes counts the pages that all runs of a cursor have loaded.
+	loadedBytes *int
 	// err is that of extents[0].
 	err error
 }
@@ -81,6 +83,7 @@ func (c *runCursor) nextPage() []byte {
 func (c *runCursor) loadPage(encoded []byte, err error) bool {
 	if err == nil && encoded != nil {
 		err = c.records.ResetLazily(encoded)
+		*c.loadedBytes += len(encoded)
 	}
 	c.encoded, c.err = encoded, err
 	return err == nil && encoded != nil

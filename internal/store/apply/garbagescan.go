@@ -23,6 +23,7 @@ type garbagePage struct {
 	entryCount, ackBytes int
 	// recentCount counts the records that were left out for their age.
 	recentCount int
+	readBytes   int
 	// entry and field are scratch memory.
 	entry, field []byte
 }
@@ -46,16 +47,17 @@ func (m *StateMachine) scanGarbage(scan *wire.Scan, rangeEnd, buffer []byte) (*w
 	}
 	result := &wire.ScanPage{
 		Items: page.items, ItemCount: uint32(page.entryCount), DecodedBytes: uint32(page.ackBytes), ResumeKey: bytes.Clone(key),
-		Cost: uint32(scanBaseCost + page.entryCount/encodedObjectsPerCost + page.recentCount/skippedKeysPerCost),
+		Cost: uint32(scanBaseCost + max(page.entryCount/encodedObjectsPerCost+page.recentCount/skippedKeysPerCost, page.readBytes/readBytesPerCost)),
 	}
 	return result, records.Close()
 }
 
 func (p *garbagePage) isFull() bool {
-	return len(p.items) >= maxPageBytes || p.ackBytes >= int(p.scan.MaxAckBytes) || p.recentCount >= maxPageSteps
+	return len(p.items) >= maxPageBytes || p.ackBytes >= int(p.scan.MaxAckBytes) || p.recentCount >= maxPageSteps || p.readBytes >= maxPageReadBytes
 }
 
 func (p *garbagePage) addRecord(garbageKey, garbageValue []byte) {
+	p.readBytes += len(garbageValue)
 	value, replacedAt := keys.DecodeGarbageValue(garbageValue)
 	if replacedAt.UnixNano() > p.scan.MaxReplacedUnixNanoseconds {
 		p.recentCount++

@@ -18,6 +18,9 @@ const (
 	maxPageBytes = keys.MaxPageBytes
 	// maxPageSteps bounds the deleted keys that one page passes.
 	maxPageSteps = 16 << 10
+	// maxPageReadBytes bounds the records that one page reads, of which it may return little or nothing. It
+	// leaves a full page of summaries to objects with S3's largest metadata.
+	maxPageReadBytes = 5 << 19
 	// maxPagePrefixes bounds the seeks of one page. Each visits every memtable and sorted run.
 	maxPagePrefixes = 256
 )
@@ -28,6 +31,8 @@ const (
 	encodedObjectsPerCost = 8
 	copiedObjectsPerCost  = 32
 	skippedKeysPerCost    = 32
+	// readBytesPerCost is what a lookup reads from the disk.
+	readBytesPerCost = 4 << 10
 )
 
 // scanner builds one page of a listing.
@@ -45,7 +50,7 @@ type scanProgress struct {
 	// keyOffset is the length of the bucket and its terminator in a storage key.
 	keyOffset int
 
-	itemCount, decodedBytes                                             int
+	itemCount, decodedBytes, readBytes                                  int
 	prefixCount, encodedObjectCount, copiedObjectCount, skippedKeyCount int
 }
 
@@ -94,8 +99,9 @@ func (s *scanner) addItems(view storage.View, span storage.Span, prefixEnd []byt
 	iterator := view.NewIterator(span, storage.IteratorOptions{ExpectedKeyCount: maxItems, MaxSkipCount: maxPageSteps})
 	pages, _ := iterator.(storage.PageIterator)
 	key, value := iterator.Seek(span.Start)
-	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.prefixCount < maxPagePrefixes {
+	for value != nil && s.itemCount < maxItems && s.decodedBytes < maxPageBytes && s.readBytes < maxPageReadBytes && s.prefixCount < maxPagePrefixes {
 		if commonPrefix := findCommonPrefix(key, s.scan); commonPrefix != nil {
+			s.readBytes += len(value)
 			key, value = iterator.Seek(s.addCommonPrefix(commonPrefix))
 		} else if pages != nil && !s.scan.SummaryOnly && s.tryCopyPage(pages.GetPage(), maxItems) {
 			key, value = pages.SkipPage()
@@ -123,6 +129,7 @@ func getMaxItems(scan *wire.Scan) int {
 }
 
 func (s *scanner) addObject(storageKey, value []byte) {
+	s.readBytes += len(value)
 	if s.scan.SummaryOnly {
 		s.summary = listing.AppendSummary(s.summary[:0], value)
 		value = s.summary
@@ -148,6 +155,7 @@ func (s *scanner) tryCopyPage(encodedPage []byte, maxItems int) bool {
 	s.itemCount += records.Len()
 	s.copiedObjectCount += records.Len()
 	s.decodedBytes += records.GetDecodedBytes()
+	s.readBytes += len(encodedPage)
 	s.nextKey = append(append(s.nextKey[:0], records.Key()...), 0)
 	return true
 }
@@ -182,8 +190,8 @@ func (s *scanner) skipTo(key []byte) {
 }
 
 func (p *scanProgress) getCost() int {
-	return scanBaseCost + p.prefixCount + p.encodedObjectCount/encodedObjectsPerCost +
-		p.copiedObjectCount/copiedObjectsPerCost + p.skippedKeyCount/skippedKeysPerCost
+	itemCost := p.prefixCount + p.encodedObjectCount/encodedObjectsPerCost + p.copiedObjectCount/copiedObjectsPerCost
+	return scanBaseCost + max(itemCost, p.readBytes/readBytesPerCost) + p.skippedKeyCount/skippedKeysPerCost
 }
 
 // findCommonPrefix returns key up to and including the first delimiter after the prefix, or nil.

@@ -1,0 +1,175 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// tenant sends requests to a cache, without retries, and counts their outcomes.
+type tenant struct {
+	peer       *rpc.Peer
+	newRequest func(index int) *wire.Message
+	// rate is the requests per second of runTenants, and dueCount those that it has yet to send.
+	rate, dueCount                        float64
+	sentCount, successCount, failureCount int
+	lastFailure                           *wire.Error
+}
+
+func (t *tenant) sendRequest(done func()) {
+	t.sentCount++
+	t.peer.Call(t.newRequest(t.sentCount), rpc.DefaultTimeout, func(reply *wire.Message) {
+		if reply.GetError() == nil {
+			t.successCount++
+		} else {
+			t.failureCount, t.lastFailure = t.failureCount+1, reply.GetError().CloneVT()
+		}
+		done()
+	})
+}
+
+// runTenants resets the counts of outcomes, and sends requests for duration.
+func (s *scenario) runTenants(duration time.Duration, tenants ...*tenant) {
+	for _, t := range tenants {
+		t.successCount, t.failureCount = 0, 0
+	}
+	for range duration / time.Millisecond {
+		for _, t := range tenants {
+			for t.dueCount += t.rate / 1000; t.dueCount >= 1; t.dueCount-- {
+				t.sendRequest(func() {})
+			}
+		}
+		s.RunFor(time.Millisecond)
+	}
+}
+
+// measureCapacity returns the successes per second of callerCount sequential callers.
+func (s *scenario) measureCapacity(t *tenant, callerCount int) float64 {
+	deadline := s.Now() + time.Second
+	var sendNext func()
+	sendNext = func() {
+		if s.Now() < deadline {
+			t.sendRequest(sendNext)
+		}
+	}
+	for range callerCount {
+		sendNext()
+	}
+	s.RunFor(time.Second)
+	require.Zero(s.t, t.failureCount, "%v", t.lastFailure)
+	return float64(t.successCount)
+}
+
+// requireGracefulOverload offers four times the capacity for newRequest. At least 70% of the capacity must
+// be served, a quiet tenant must not be shed, and the errors must end within 1 s of the flood.
+func (s *scenario) requireGracefulOverload(callerCount int, newRequest func(index int) *wire.Message) {
+	const floodDuration = 3 * time.Second
+	heavy := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), newRequest: newRequest}
+	quiet := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: 15, newRequest: func(index int) *wire.Message {
+		return []*wire.Message{
+			{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: "quiet", Key: "key"}}},
+			{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: "quiet", Key: fmt.Sprint(index)}}},
+			{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: "quiet", MaxKeys: 10}}},
+		}[index%3]
+	}}
+	capacity := s.measureCapacity(heavy, callerCount)
+
+	heavy.rate = 4 * capacity
+	s.runTenants(floodDuration, heavy, quiet)
+	goodput := float64(heavy.successCount) / floodDuration.Seconds()
+	s.t.Logf("capacity %.0f/s, goodput %.0f/s, last failure: %v", capacity, goodput, heavy.lastFailure)
+	require.Less(s.t, goodput, 1.3*capacity, "the callers have not reached the capacity")
+	assert.Greater(s.t, goodput, 0.7*capacity)
+	assert.Zero(s.t, quiet.failureCount, "in the flood: %v", quiet.lastFailure)
+
+	heavy.rate = capacity / 2
+	s.runTenants(time.Second, heavy, quiet)
+	assert.Zero(s.t, quiet.failureCount, "after the flood: %v", quiet.lastFailure)
+	s.runTenants(time.Second, heavy, quiet)
+	assert.Zero(s.t, heavy.failureCount+quiet.failureCount, "long after the flood: %v", heavy.lastFailure)
+}
+
+func newOverloadScenario(t *testing.T) *scenario {
+	return newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20, DisableLoadSplits: true}})
+}
+
+func (s *scenario) limitLinks(sources, targets []*node, bytesPerSecond int) {
+	for _, source := range sources {
+		for _, target := range targets {
+			s.SetLinkBandwidth(source.Address, target.Address, bytesPerSecond)
+		}
+	}
+}
+
+func TestFloodOfWritesIsShedWithoutCollapse(t *testing.T) {
+	const keyCount = 50
+	for bottleneck, sourceRole := range map[string]wire.NodeRole{"replication": simulation.RoleStore, "link to the stores": simulation.RoleCache} {
+		for _, size := range []struct {
+			name                        string
+			metadata                    map[string]string
+			bytesPerSecond, callerCount int
+		}{{"small", nil, 600 << 10, 400}, {"large", largeMetadata, 2 << 20, 12}} {
+			t.Run(bottleneck+"/"+size.name, func(t *testing.T) {
+				s := newOverloadScenario(t)
+				s.limitLinks(s.GetNodes(1, sourceRole), s.GetNodes(1, simulation.RoleStore), size.bytesPerSecond)
+				s.requireGracefulOverload(size.callerCount, func(index int) *wire.Message {
+					put := newLargePut(index % keyCount)
+					put.GetPut().UserMetadata = size.metadata
+					return put
+				})
+			})
+		}
+	}
+}
+
+func TestFloodOfListingsIsShedWithoutCollapse(t *testing.T) {
+	const objectCount, startKeyCount, callerCount = 100, 50, 12
+	for _, size := range []struct {
+		name           string
+		metadata       map[string]string
+		bytesPerSecond int
+	}{{"small", nil, 64 << 10}, {"large", largeMetadata, 8 << 20}} {
+		t.Run(size.name, func(t *testing.T) {
+			s := newOverloadScenario(t)
+			for index := range objectCount {
+				put := newLargePut(index)
+				put.GetPut().UserMetadata = size.metadata
+				s.requireSuccess(s.startCall(s.writerCache, put, callTimeout))
+			}
+			s.limitLinks(s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleCache), size.bytesPerSecond)
+			s.requireGracefulOverload(callerCount, func(index int) *wire.Message {
+				list := &zephyrv1.ListRequest{Bucket: largeBucket, StartAfter: getLargeKey(index % startKeyCount)}
+				return &wire.Message{Body: &wire.Message_List{List: list}}
+			})
+		})
+	}
+}
+
+func (s *scenario) setWorkDelayOfStores(delay time.Duration) {
+	for _, store := range s.GetNodes(1, simulation.RoleStore) {
+		store.Process.SetWorkDelay(simloop.Interval{Min: delay, Max: delay})
+	}
+}
+
+func TestSlowScanIsNotRepeatedAtTheLeader(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	s.getValue(leftKey)
+	s.RunFor(settleDelay)
+	s.setWorkDelayOfStores(300 * time.Millisecond)
+	fallbacks := s.observeMessages(func(p *simloop.Packet) bool { return p.Message.GetReadRequest().GetUseReadIndex() })
+	list := &wire.Message{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: simulation.Bucket}}}
+	s.requireSuccess(s.startCall(s.readerCache, list, callTimeout))
+	require.False(t, fallbacks.hasMatched())
+	s.setWorkDelayOfStores(0)
+}
