@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -58,8 +59,8 @@ func printCell(writer io.Writer, cell *zephyrv1.CellStatus) (err error) {
 	}
 	printRangeCounts(writer, cell)
 	var downNames []string
-	for _, node := range cell.Nodes {
-		if !node.IsUp && node.State != "drained" {
+	for _, node := range slices.Concat(cell.Nodes, cell.DepartedNodes) {
+		if !node.IsUp && node.State != "drained" && node.State != "removed" {
 			downNames = append(downNames, quoteIfUnsafe(node.Name))
 		}
 	}

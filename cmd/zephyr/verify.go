@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -53,7 +55,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Compare the checksums of each range's replicas",
 		Long: `Compare the checksums of each range's replicas, all at the same log position.
 
-The exit code is 1 if replicas differ, or if a replica gave no checksum.`,
+The exit code is 1 if replicas differ, if a replica gave no checksum, or if no
+reachable store reports a range.`,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 5*time.Minute, certs.RoleAdmin)
@@ -87,9 +90,12 @@ The exit code is 1 if replicas differ, or if a replica gave no checksum.`,
 
 // verifyRanges verifies the current ranges, except those that earlier has a conclusive verdict on.
 func verifyRanges(ctx context.Context, endpoint *endpointFlags, earlier []rangeVerdict) ([]rangeVerdict, error) {
-	listing, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true})
+	listing, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true, AllowPartial: true})
 	if err != nil {
 		return nil, err
+	}
+	if len(listing.IncompleteCells) > 0 {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New(listing.IncompleteCells[0].Error))
 	}
 	verdicts := slices.DeleteFunc(earlier, func(v rangeVerdict) bool { return v.Result == resultUnverified })
 	isConcluded := map[uint64]bool{}
@@ -108,6 +114,12 @@ func verifyRanges(ctx context.Context, endpoint *endpointFlags, earlier []rangeV
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
+	}
+	for _, span := range listing.UnreportedSpans {
+		verdicts = append(verdicts, rangeVerdict{
+			StartKey: keys.Format(span.StartKey), Result: resultUnverified,
+			Error: "no reachable store reports the keys up to " + keys.Format(span.EndKey),
+		})
 	}
 	return append(verdicts, added...), nil
 }

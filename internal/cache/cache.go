@@ -107,7 +107,8 @@ func (c *Cache) GetClusterID() uint64 { return c.membership.clusterID.Load() }
 // Link returns the link to the cell's controller. It belongs to the first loop.
 func (c *Cache) Link() *member.Link { return c.membership.link }
 
-// IsReady reports whether the cache has its routing tables, has registered and is not stopping.
+// IsReady reports whether the cache has its routing tables, has registered, is not stopping, and has
+// not long been without an answer from any store.
 func (c *Cache) IsReady() bool { return c.membership.isServing() && !c.membership.isIsolated.Load() }
 
 // Drain stops advertising the cache, gives clients time to move, refuses new requests, and calls

@@ -18,7 +18,8 @@ const (
 	// samplesPerStride is the number of samples after which the mean stride doubles. It makes the
 	// work and memory of one period logarithmic in the number of requests.
 	samplesPerStride = 512
-	// maxReportedNames is the number of accounts, and of buckets, in a heartbeat.
+	// maxReportedNames is the number of accounts, and of buckets, that a heartbeat has for their requests.
+	// As many more follow for their writes.
 	maxReportedNames = 10
 )
 
@@ -129,5 +130,9 @@ func (c *requestCounts) listBusiest(period time.Duration) (loads []*zephyrv1.Nam
 	slices.SortFunc(loads, func(a, b *zephyrv1.NamedLoad) int {
 		return cmp.Or(cmp.Compare(b.ReadsPerSecond+b.WritesPerSecond, a.ReadsPerSecond+a.WritesPerSecond), strings.Compare(a.Name, b.Name))
 	})
-	return loads[:min(len(loads), maxReportedNames)]
+	// Most reads are cache hits, so a writer with fewer requests can be what loads the stores.
+	count := min(len(loads), maxReportedNames)
+	writers := slices.DeleteFunc(loads[count:], func(load *zephyrv1.NamedLoad) bool { return load.WritesPerSecond == 0 })
+	slices.SortStableFunc(writers, func(a, b *zephyrv1.NamedLoad) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	return loads[:count+min(len(writers), maxReportedNames)]
 }

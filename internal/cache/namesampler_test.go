@@ -55,3 +55,19 @@ func TestForwardedRequestsAreNotReportedTwice(t *testing.T) {
 	require.Equal(t, testBucket, accounts[0].Name)
 	require.EqualValues(t, 1, accounts[0].WritesPerSecond)
 }
+
+func TestSamplerReportsAWriterBesideBusierReaders(t *testing.T) {
+	var counts requestCounts
+	for index := range 2 * maxReportedNames {
+		counts.add(fmt.Sprint(index), 300, 0)
+	}
+	counts.add("writer", 0, 200)
+	busiest := counts.listBusiest(time.Second)
+	require.Equal(t, "writer", busiest[len(busiest)-1].Name)
+}
+
+func TestShedWritesAreNotReportedAsWrites(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.cache.workers[0].stats.countReply(&request{kind: putKind}, wire.Code_CODE_RESOURCE_EXHAUSTED)
+	require.Zero(t, sumTotals(h.cache.workers).writes)
+}

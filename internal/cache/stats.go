@@ -118,7 +118,7 @@ func (s *stats) countReply(r *request, code wire.Code) {
 		code = wire.Code_CODE_UNAVAILABLE
 	}
 	s.replies[r.kind][code].Add(1)
-	if r.hopCount == 0 {
+	if r.hopCount == 0 && code != wire.Code_CODE_RESOURCE_EXHAUSTED {
 		s.clientReplies[r.kind].Add(1)
 		if code == wire.Code_CODE_UNAVAILABLE || code == wire.Code_CODE_DEADLINE_EXCEEDED {
 			s.clientErrors.Add(1)

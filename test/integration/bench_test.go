@@ -54,11 +54,9 @@ func TestBenchChecksEveryInterface(t *testing.T) {
 }
 
 func TestBenchSpreadsKeysOverRanges(t *testing.T) {
-	for cellCount, mergeDelay := range map[int]string{
-		1: "100ms", // Without their exemption, all ranges would merge within the run.
-		2: "1h",    // A range that moves to another cell loses its exemption.
-	} {
-		result := runBench(t, strings.Fields(fmt.Sprintf("--local --cells %d --node-flag store:--merge-delay=%s ", cellCount, mergeDelay)+
+	// Without their exemption, all ranges would merge within the run.
+	for _, cellCount := range []int{1, 2} {
+		result := runBench(t, strings.Fields(fmt.Sprintf("--local --cells %d --node-flag store:--merge-delay=100ms ", cellCount)+
 			"--node-flag store:--merge-max-rate=100000 --no-load-splits --ranges 12 --limits loaded-fleet "+
 			"--workload ../../workloads/main.json --key-scale 0.0005 --rate 1000 --clients 8 --warmup 2s --duration 4s")...)
 		require.Equal(t, 12, result.RangeCount)

@@ -134,8 +134,11 @@ type CellStatus struct {
 	// For each witness whose revocation lacks evidence, and each recovery whose revocation of the old
 	// replicas is unfinished, the reason and the operator's choice, in sentences.
 	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness or
+	// cache that has failed within the last ten dead timeouts, and otherwise "removed".
+	DepartedNodes []*NodeStatus `protobuf:"bytes,40,rep,name=departed_nodes,json=departedNodes,proto3" json:"departed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -287,6 +290,13 @@ func (x *CellStatus) GetBlockedRevocations() []string {
 	return nil
 }
 
+func (x *CellStatus) GetDepartedNodes() []*NodeStatus {
+	if x != nil {
+		return x.DepartedNodes
+	}
+	return nil
+}
+
 // AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
 type AwaitedStore struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +421,7 @@ type NodeStatus struct {
 	RangeCount  uint32 `protobuf:"varint,9,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	LeaderCount uint32 `protobuf:"varint,10,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	StoredBytes uint64 `protobuf:"varint,11,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	// A cache counts the requests of its clients, not those that other caches forward to it.
+	// A cache counts the requests of its clients, not those that other caches forward to it or that are shed.
 	ReadsPerSecond  float64 `protobuf:"fixed64,12,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
 	WritesPerSecond float64 `protobuf:"fixed64,13,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// A cache's share of point reads answered without a store.
@@ -1898,7 +1908,7 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x15zephyr/v1/admin.proto\x12\tzephyr.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16zephyr/v1/backup.proto\"\x12\n" +
 	"\x10GetStatusRequest\"@\n" +
 	"\x11GetStatusResponse\x12+\n" +
-	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\x8a\x06\n" +
+	"\x05cells\x18\x01 \x03(\v2\x15.zephyr.v1.CellStatusR\x05cells\"\xc8\x06\n" +
 	"\n" +
 	"CellStatus\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x14\n" +
@@ -1922,7 +1932,8 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"\x0eawaited_stores\x18\x0f \x03(\v2\x17.zephyr.v1.AwaitedStoreR\rawaitedStores\x12\x1f\n" +
 	"\vis_draining\x18\x10 \x01(\bR\n" +
 	"isDraining\x12/\n" +
-	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\"\xf8\x01\n" +
+	"\x13blocked_revocations\x18\x1e \x03(\tR\x12blockedRevocations\x12<\n" +
+	"\x0edeparted_nodes\x18( \x03(\v2\x15.zephyr.v1.NodeStatusR\rdepartedNodes\"\xf8\x01\n" +
 	"\fAwaitedStore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2117,35 +2128,36 @@ var file_zephyr_v1_admin_proto_depIdxs = []int32{
 	4,  // 1: zephyr.v1.CellStatus.nodes:type_name -> zephyr.v1.NodeStatus
 	6,  // 2: zephyr.v1.CellStatus.events:type_name -> zephyr.v1.CellEvent
 	3,  // 3: zephyr.v1.CellStatus.awaited_stores:type_name -> zephyr.v1.AwaitedStore
-	5,  // 4: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
-	5,  // 5: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
-	10, // 6: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	9,  // 7: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
-	10, // 8: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
-	19, // 9: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
-	0,  // 10: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
-	7,  // 11: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
-	11, // 12: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
-	13, // 13: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
-	15, // 14: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
-	17, // 15: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
-	24, // 16: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
-	20, // 17: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
-	22, // 18: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
-	1,  // 19: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
-	8,  // 20: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
-	12, // 21: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
-	14, // 22: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
-	16, // 23: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
-	18, // 24: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
-	25, // 25: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
-	21, // 26: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
-	23, // 27: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 4: zephyr.v1.CellStatus.departed_nodes:type_name -> zephyr.v1.NodeStatus
+	5,  // 5: zephyr.v1.NodeStatus.accounts:type_name -> zephyr.v1.NamedLoad
+	5,  // 6: zephyr.v1.NodeStatus.buckets:type_name -> zephyr.v1.NamedLoad
+	10, // 7: zephyr.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	9,  // 8: zephyr.v1.ListRangesResponse.incomplete_cells:type_name -> zephyr.v1.IncompleteCell
+	10, // 9: zephyr.v1.ListRangesResponse.unreported_spans:type_name -> zephyr.v1.RangeStatus
+	19, // 10: zephyr.v1.VerifyResponse.replicas:type_name -> zephyr.v1.ReplicaChecksum
+	0,  // 11: zephyr.v1.AdminService.GetStatus:input_type -> zephyr.v1.GetStatusRequest
+	7,  // 12: zephyr.v1.AdminService.ListRanges:input_type -> zephyr.v1.ListRangesRequest
+	11, // 13: zephyr.v1.AdminService.Split:input_type -> zephyr.v1.SplitRequest
+	13, // 14: zephyr.v1.AdminService.Drain:input_type -> zephyr.v1.DrainRequest
+	15, // 15: zephyr.v1.AdminService.Remove:input_type -> zephyr.v1.RemoveRequest
+	17, // 16: zephyr.v1.AdminService.Verify:input_type -> zephyr.v1.VerifyRequest
+	24, // 17: zephyr.v1.AdminService.ExportPart:input_type -> zephyr.v1.ExportPartRequest
+	20, // 18: zephyr.v1.AdminService.Recover:input_type -> zephyr.v1.RecoverRequest
+	22, // 19: zephyr.v1.AdminService.LocateKey:input_type -> zephyr.v1.LocateKeyRequest
+	1,  // 20: zephyr.v1.AdminService.GetStatus:output_type -> zephyr.v1.GetStatusResponse
+	8,  // 21: zephyr.v1.AdminService.ListRanges:output_type -> zephyr.v1.ListRangesResponse
+	12, // 22: zephyr.v1.AdminService.Split:output_type -> zephyr.v1.SplitResponse
+	14, // 23: zephyr.v1.AdminService.Drain:output_type -> zephyr.v1.DrainResponse
+	16, // 24: zephyr.v1.AdminService.Remove:output_type -> zephyr.v1.RemoveResponse
+	18, // 25: zephyr.v1.AdminService.Verify:output_type -> zephyr.v1.VerifyResponse
+	25, // 26: zephyr.v1.AdminService.ExportPart:output_type -> zephyr.v1.ExportPartResponse
+	21, // 27: zephyr.v1.AdminService.Recover:output_type -> zephyr.v1.RecoverResponse
+	23, // 28: zephyr.v1.AdminService.LocateKey:output_type -> zephyr.v1.LocateKeyResponse
+	20, // [20:29] is the sub-list for method output_type
+	11, // [11:20] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_admin_proto_init() }

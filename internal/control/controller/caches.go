@@ -58,6 +58,9 @@ func (s *cacheSet) tick() {
 		isDead := s.cell.uptime-cache.lastSeenAt >= s.cell.config.DeadTimeout
 		if isDead {
 			s.cell.events.add("retire", 0, "cache %s is silent", getNodeName(cache.node))
+			if cache.report.GetIsServing() && !s.isDraining(cache) {
+				s.cell.members.recordCrash(cache.node)
+			}
 		}
 		return isDead
 	})

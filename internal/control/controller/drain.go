@@ -223,6 +223,7 @@ func handleRetireNode(c *cellController, r request, id uint32) {
 			c.members.recordDrainOrder(n.Node.Address, false) // A replacement may take the address.
 			c.members.findDrainOrder(n.Node.Address).RemovedNodeId = n.Id
 		}
+		n.isRemovedByOperator = true
 		c.members.retire(n, "an operator has removed it")
 		if !n.isStore() {
 			c.members.declareExited(n)

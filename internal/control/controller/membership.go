@@ -21,6 +21,8 @@ type membership struct {
 	record   *wire.MembershipRecord
 	nodes    []*node // by ID
 	registry *registry
+	// crashes is soft state, oldest first.
+	crashes []crash
 }
 
 func newMembership(c *cellController, record *wire.MembershipRecord) *membership {
@@ -30,6 +32,9 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 	}
 	for _, memberRecord := range m.record.Members {
 		m.nodes = append(m.nodes, newNode(memberRecord, c.uptime))
+		if address := memberRecord.Node.Address; memberRecord.IsDraining && m.findDrainOrder(address) == nil {
+			m.recordDrainOrder(address, true) // Disk format 1 has no orders.
+		}
 	}
 	for _, address := range m.record.DrainingCacheAddresses {
 		m.recordDrainOrder(address, true)
@@ -191,6 +196,7 @@ func (m *membership) add(id uint32, heartbeat *wire.Heartbeat) *node {
 	n := newNode(&wire.MemberRecord{Id: id, Incarnation: heartbeat.Incarnation, Node: heartbeat.Node}, m.cell.uptime)
 	n.IsDraining = m.findDrainOrder(n.Node.Address).GetIsDraining()
 	n.isUnverified = true
+	m.forgetCrash(n.Node)
 	m.nodes = append(m.nodes, n)
 	slices.SortFunc(m.nodes, func(a, b *node) int { return cmp.Compare(a.Id, b.Id) })
 	m.save()
@@ -212,6 +218,7 @@ func (m *membership) retire(n *node, reason string) {
 
 func (m *membership) remove(n *node) {
 	m.nodes = slices.DeleteFunc(m.nodes, func(other *node) bool { return other == n })
+	m.recordDeparture(n)
 	m.save()
 }
 
@@ -247,6 +254,16 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 		response.IntervalMilliseconds = c.getIdleInterval()
 	}
 	c.replyToHeartbeat(r, response)
+}
+
+// listNodesSince returns the members, or nil if they are those of rosterVersion.
+func (m *membership) listNodesSince(rosterVersion uint64) (nodes []*wire.Node) {
+	if rosterVersion < m.record.Version {
+		for _, n := range m.nodes {
+			nodes = append(nodes, n.Node)
+		}
+	}
+	return nodes
 }
 
 // listWitnessAddresses returns nil instead of an incomplete set, so that the stores keep their last one.

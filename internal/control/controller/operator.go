@@ -228,6 +228,9 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 	c, generation := o.cell, record.route.Range.Generation
 	load := c.ranges.getSummary(record).Load
 	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
+	if start := record.route.Range.StartKey; c.pins.contains(start) {
+		offer.PinnedKey = start
+	}
 	o.beginOperation(record, placement.Placement{}, true)
 	c.uplink.caller.Call(&wire.Control{
 		Cell: cell, Body: &wire.Control_OfferRange{OfferRange: offer},

@@ -134,3 +134,28 @@ func TestCacheFindsTheControllerAfterAllItsStoresWereReplaced(t *testing.T) {
 	client := f.NewPinnedClient(cache)
 	f.waitUntil("a write", func() bool { return client.PutAndWait("key") == nil })
 }
+
+func TestCrashedWitnessAndCacheStayListedUntilTheyReturn(t *testing.T) {
+	f := newFixture(t, simulation.Options{WitnessCount: 4})
+	f.GetNodes(1, simulation.RoleWitness)[0].Kill()
+	f.GetNodes(1, simulation.RoleCache)[0].Kill()
+	f.GetNodes(1, simulation.RoleCache)[1].DrainAndStop()
+	f.RunFor(time.Minute)
+	var departures []string
+	for _, status := range f.getStatus(1).DepartedNodes {
+		departures = append(departures, status.Name+" "+status.State)
+	}
+	require.Equal(t, []string{"witness-1a dead", "cache-1a dead"}, departures)
+	f.StartAll()
+	f.waitUntil("their return", func() bool { return len(f.getStatus(1).DepartedNodes) == 0 })
+}
+
+func TestManualSplitStaysPinnedAfterAMigration(t *testing.T) {
+	options := simulation.Options{CellCount: 2}
+	options.Controller.Policy.MergeDelay = time.Second
+	f := newFixture(t, options)
+	f.split(1, 1)
+	f.waitUntil("the drain order", func() bool { return f.sendDrain(1, &zephyrv1.DrainRequest{Cell: 1}).GetError() == nil })
+	f.RunFor(time.Minute)
+	require.EqualValues(t, 2, f.getStatus(2).RangeCount)
+}

@@ -75,7 +75,7 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		m.save()
 	}
 	m.finishConfirmedRevocations()
-	c.grantLease(r, &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster()})
+	c.grantLease(r, &wire.HeartbeatResponse{RegistrationId: cache.Id, Roster: m.getCacheRoster(), Members: m.listNodesSince(heartbeat.ConfirmedRosterVersion)})
 }
 
 // find returns the registration of a cache process, or nil.

@@ -171,8 +171,13 @@ func (s *scheduler) answerOffers(offers []pendingOffer, actions []placement.Acti
 		}
 		if grant == nil {
 			pending.request.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "cell %d is busy or has its share", s.cell.term.Cell)
-		} else {
-			pending.request.reply(&wire.ControlResponse{Body: &wire.ControlResponse_OfferRange{OfferRange: grant}})
+			continue
 		}
+		if key := pending.offer.PinnedKey; len(key) > 0 {
+			s.cell.pins.add(key)
+		}
+		s.cell.storage.runAfterCommits(func() {
+			pending.request.reply(&wire.ControlResponse{Body: &wire.ControlResponse_OfferRange{OfferRange: grant}})
+		})
 	}
 }

@@ -16,7 +16,7 @@ const rangesPerPage = 1000
 func handleGetStatus(c *cellController, r request) {
 	status := newCellStatus(c.term.Cell, c.scheduler.assessment)
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
-	status.IsDraining = !c.isInService()
+	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
 	status.InconsistentRangeIds, status.MayLackRanges = c.verifier.getInconsistentRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{

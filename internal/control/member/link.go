@@ -9,6 +9,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -65,6 +66,9 @@ type Link struct {
 	// controllerAddresses comes from the last response.
 	controllerAddresses []string
 
+	// cells and members are what the controller has last told a cache about the cluster and the cell.
+	cells   routing.CellTable
+	members []*wire.Node
 	// address is where the next heartbeat goes. It is empty if no store is known.
 	address string
 	// peers holds the heartbeat connections. A response closes all but its own.
@@ -213,6 +217,9 @@ func (l *Link) sendHeartbeat() {
 			return
 		}
 		l.search, l.controllerAddresses = nil, response.ControllerAddresses
+		if len(response.Members) > 0 {
+			l.members = response.Members
+		}
 		l.recordStoreAnswer("")
 		l.closePeersExcept(l.address)
 		l.saveIdentity(identity.Incarnation, response, func() {
@@ -307,6 +314,7 @@ func (l *Link) getPeer() *rpc.Peer {
 	}
 	peer := rpc.NewPeer(l.loop, address)
 	peer.OnMessage = func(message *wire.Message) {
+		l.cells.UpdateCells(message.GetRoutingUpdate().GetCells()...)
 		if update := message.GetRoutingUpdate(); update != nil && l.config.OnRoutingUpdate != nil {
 			l.config.OnRoutingUpdate(update)
 		}

@@ -14,6 +14,7 @@ import (
 // listCells reads the directory from the cache's own controller. If that does not answer within
 // half of probeTimeout, the root is asked too.
 func (s *service) listCells(ctx context.Context, key []byte, timeout time.Duration) (*wire.ListCellsResponse, error) {
+	s.loop.Post(func() { s.topology.addFromLink(s.link.GetTopology()) }) // It runs before the calls below.
 	type result struct {
 		response *wire.ControlResponse
 		err      error

@@ -18,6 +18,9 @@ func (s *service) Remove(
 ) (*connect.Response[zephyrv1.RemoveResponse], error) {
 	statuses := s.getCellStatuses(ctx)
 	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
+	if connect.CodeOf(err) == connect.CodeNotFound && hasDeparted(statuses, request.Msg.Node) {
+		return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
+	}
 	if err == nil {
 		err = s.checkRemovable(ctx, target)
 	}
@@ -36,6 +39,12 @@ func (s *service) Remove(
 		response.RetirementError = getMessage(err)
 	}
 	return connect.NewResponse(response), nil
+}
+
+func hasDeparted(statuses []*zephyrv1.CellStatus, name string) bool {
+	return slices.ContainsFunc(statuses, func(status *zephyrv1.CellStatus) bool {
+		return slices.ContainsFunc(status.DepartedNodes, func(n *zephyrv1.NodeStatus) bool { return n.Name == name || n.Address == name })
+	})
 }
 
 func (s *service) checkRemovable(ctx context.Context, target cellNode) error {

@@ -198,3 +198,30 @@ func TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController(t *testing.T) {
 		require.Empty(t, getStatuses(t, service)[1].AwaitedStores)
 	})
 }
+
+func TestFirstCallDuringAnOutageReportsAllCellsAndNames(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(*simulation.Cluster) {}, func(cluster *simulation.Cluster) { killNodes(cluster, "store-1a", "store-1b", "store-1c") })
+		statuses := getStatuses(t, service)
+		require.Len(t, statuses, 2)
+		require.Equal(t, "witness-1a", statuses[0].Nodes[3].Machine, "only the controller has told the cache of it")
+		require.Empty(t, statuses[1].Error)
+
+		response, err := service.ListRanges(t.Context(), connect.NewRequest(&zephyrv1.ListRangesRequest{AllowPartial: true, IncludeSystem: true}))
+		require.NoError(t, err)
+		require.Len(t, response.Msg.UnreportedSpans, 2, "the root range and the user range")
+	})
+}
+
+func TestRemoveIsIdempotent(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, "store-2c", "witness-2a") })
+		for range 2 {
+			time.Sleep(5 * time.Second)
+			for _, name := range []string{"store-2c", "witness-2a"} {
+				_, err := removeNode(t, service, name)
+				require.NoError(t, err)
+			}
+		}
+	})
+}

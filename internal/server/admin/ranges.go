@@ -35,8 +35,16 @@ func (s *service) ListRanges(
 	}
 	if query := request.Msg; query.AllowPartial && query.Bucket == "" {
 		response.UnreportedSpans = findGaps(response.Ranges)
+		start, end := keys.GetSystemSpan(0)
+		if query.IncludeSystem && !slices.ContainsFunc(response.Ranges, func(r *zephyrv1.RangeStatus) bool { return bytes.Equal(r.StartKey, start) }) {
+			response.UnreportedSpans = slices.Insert(response.UnreportedSpans, 0, newUnreportedSpan(start, end)) // the root range
+		}
 	}
 	return connect.NewResponse(response), nil
+}
+
+func newUnreportedSpan(start, end []byte) *zephyrv1.RangeStatus {
+	return &zephyrv1.RangeStatus{StartKey: start, EndKey: end, State: "unreported", IsLoadUnknown: true}
 }
 
 // findGaps returns the spans of user keys that none of ranges covers. ranges is in key order.
@@ -44,7 +52,7 @@ func findGaps(ranges []*zephyrv1.RangeStatus) (gaps []*zephyrv1.RangeStatus) {
 	coveredEnd := []byte(keys.UserStart)
 	addGapBefore := func(key []byte) {
 		if bytes.Compare(coveredEnd, key) < 0 {
-			gaps = append(gaps, &zephyrv1.RangeStatus{StartKey: coveredEnd, EndKey: key, State: "unreported", IsLoadUnknown: true})
+			gaps = append(gaps, newUnreportedSpan(coveredEnd, key))
 		}
 	}
 	for _, r := range ranges {

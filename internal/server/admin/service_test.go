@@ -21,7 +21,7 @@ import (
 //
 // t must be in a synctest bubble. The cluster takes a step only while the test is blocked, so the
 // virtual time between two calls does not depend on the scheduling of goroutines.
-func startService(t *testing.T, prepare func(*simulation.Cluster)) zephyrv1connect.AdminServiceHandler {
+func startService(t *testing.T, prepare func(*simulation.Cluster), afterRegistration ...func(*simulation.Cluster)) zephyrv1connect.AdminServiceHandler {
 	cluster := simulation.NewCluster(1, simulation.Options{CellCount: 2, WitnessCount: 4, CacheCount: 1})
 	t.Cleanup(cluster.Close)
 	require.NoError(t, cluster.Bootstrap())
@@ -34,6 +34,9 @@ func startService(t *testing.T, prepare func(*simulation.Cluster)) zephyrv1conne
 		FillHeartbeat: func(heartbeat *wire.Heartbeat, _ bool) { heartbeat.Cache = &wire.CacheReport{} },
 	})
 	cluster.RunFor(time.Second)
+	for _, modify := range afterRegistration {
+		modify(cluster)
+	}
 	isStopped := make(chan struct{})
 	t.Cleanup(func() { <-isStopped })
 	go func() {

@@ -1,11 +1,11 @@
 package admin
 
 import (
-	"slices"
 	"sync"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 )
@@ -15,8 +15,10 @@ import (
 type topology struct {
 	mutex sync.Mutex
 	// The slices are replaced, never modified.
-	cells []*wire.Cell
-	nodes map[uint32][]*zephyrv1.NodeStatus // by cell
+	cells routing.CellTable
+	// members holds the stores and witnesses of the cache's own cell.
+	members []*wire.Node
+	nodes   map[uint32][]*zephyrv1.NodeStatus // by cell
 }
 
 func newTopology() *topology { return &topology{nodes: map[uint32][]*zephyrv1.NodeStatus{}} }
@@ -24,7 +26,15 @@ func newTopology() *topology { return &topology{nodes: map[uint32][]*zephyrv1.No
 func (t *topology) setCells(cells []*wire.Cell) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.cells = cells
+	t.cells.UpdateCells(cells...)
+}
+
+// addFromLink adds what the cache knows without any earlier call of the service.
+func (t *topology) addFromLink(cells []*wire.Cell, members []*wire.Node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.cells.UpdateCells(cells...)
+	t.members = members
 }
 
 func (t *topology) setNodes(status *zephyrv1.CellStatus) {
@@ -43,16 +53,18 @@ func (t *topology) getSeeds(cell uint32) (addresses []string) {
 			addresses = append(addresses, n.Address)
 		}
 	}
-	if index := slices.IndexFunc(t.cells, func(record *wire.Cell) bool { return record.Id == cell }); index >= 0 {
-		addresses = append(addresses, t.cells[index].ControllerAddresses...)
-	}
-	return addresses
+	return append(addresses, t.cells.GetCell(cell).GetControllerAddresses()...)
 }
 
 func (t *topology) newSurvey(cell uint32) *controller.Survey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	survey := controller.NewSurvey(cell)
+	for _, n := range t.members {
+		if n.Cell == cell {
+			survey.AddHint(n)
+		}
+	}
 	for _, n := range t.nodes[cell] {
 		for _, role := range []wire.NodeRole{wire.NodeRole_NODE_ROLE_STORE, wire.NodeRole_NODE_ROLE_WITNESS, wire.NodeRole_NODE_ROLE_CACHE} {
 			if n.Role == member.FormatRole(role) {
@@ -60,7 +72,7 @@ func (t *topology) newSurvey(cell uint32) *controller.Survey {
 			}
 		}
 	}
-	for _, record := range t.cells {
+	for _, record := range t.cells.Cells() {
 		survey.AddCell(record)
 	}
 	return survey

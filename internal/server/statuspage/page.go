@@ -6,6 +6,7 @@ package statuspage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
@@ -55,6 +56,8 @@ type Page struct {
 	mutex sync.Mutex
 	// history holds the samples of the last historyLength, oldest first.
 	history []sample
+	// gaps holds the unreported spans of the last sample.
+	gaps []*zephyrv1.RangeStatus
 	// encodedReport and reportError are the result of the attempt that ended at refreshedAt.
 	encodedReport []byte
 	reportError   error
@@ -97,8 +100,9 @@ func (p *Page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (p *Page) lookUpRange(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
+	name, err := parseName(name)
 	bucket, key, _ := strings.Cut(name, "/")
-	if err := keys.ValidateBucket(bucket); err != nil {
+	if err = cmp.Or(err, keys.ValidateBucket(bucket)); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	response, err := p.source.ListRanges(ctx, connect.NewRequest(&zephyrv1.ListRangesRequest{Bucket: bucket, Key: key, AllowPartial: true}))
@@ -139,7 +143,7 @@ func (p *Page) buildReport(ctx context.Context) ([]byte, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	ranges := slices.Concat(list.Msg.Ranges, list.Msg.UnreportedSpans)
+	ranges := slices.Concat(list.Msg.Ranges, p.confirmGaps(status.Msg, list.Msg.UnreportedSpans))
 	slices.SortFunc(ranges, func(a, b *zephyrv1.RangeStatus) int { return bytes.Compare(a.StartKey, b.StartKey) })
 	p.history = append(p.history, sample{takenAt: time.Now(), traffic: sumTraffic(status.Msg), spans: groupRanges(listUserRanges(ranges))})
 	for time.Since(p.history[0].takenAt) > historyLength {
@@ -150,4 +154,17 @@ func (p *Page) buildReport(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	return json.Marshal(report)
+}
+
+// confirmGaps drops the gaps that are new while no cell lacks a range. The cells are listed at different
+// moments, so a range that splits or migrates meanwhile is missing from one listing.
+func (p *Page) confirmGaps(status *zephyrv1.GetStatusResponse, gaps []*zephyrv1.RangeStatus) []*zephyrv1.RangeStatus {
+	previous := p.gaps
+	p.gaps = gaps
+	if slices.ContainsFunc(status.Cells, func(cell *zephyrv1.CellStatus) bool { return cell.MayLackRanges || cell.Error != "" }) {
+		return gaps
+	}
+	return slices.DeleteFunc(slices.Clone(gaps), func(gap *zephyrv1.RangeStatus) bool {
+		return !slices.ContainsFunc(previous, func(old *zephyrv1.RangeStatus) bool { return bytes.Equal(old.StartKey, gap.StartKey) })
+	})
 }

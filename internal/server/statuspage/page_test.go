@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,7 +95,7 @@ func TestHistoryFollowsSplitsAndMerges(t *testing.T) {
 		time.Sleep(sampleInterval)
 		source.ranges = []*zephyrv1.RangeStatus{newRange("a", "b<i>\n", 90), newRange("b<i>\n", "c", 10), newRange("c", "e", 0)}
 		decoded := requestReport(t, page)
-		require.Equal(t, row{Start: `b/b<i>\n`, End: "b/c", RangeCount: 1, Buckets: []string{}}, decoded.Rows[1])
+		require.Equal(t, row{Start: `"b/b<i>\n"`, End: "b/c", RangeCount: 1, Buckets: []string{}}, decoded.Rows[1])
 		require.Equal(t, []float64{50, 50, 3}, decoded.Columns[0].Writes)
 		require.Equal(t, []float64{90, 10, 0}, decoded.Columns[1].Writes)
 	})
@@ -197,5 +198,40 @@ func TestGroupRangesBoundsSpansAndKeepsLoad(t *testing.T) {
 		require.Equal(t, expectedLoad, actualLoad)
 		hot := ranges[hotIndex]
 		require.Contains(t, spans, span{start: string(hot.StartKey), end: string(hot.EndKey), rangeCount: 1, writesPerSecond: 20_000})
+	})
+}
+
+func TestWriterIsNamedAmongBusierCachedReaders(t *testing.T) {
+	cache := &zephyrv1.NodeStatus{Role: "cache", IsUp: true, Buckets: []*zephyrv1.NamedLoad{{Name: "writer", WritesPerSecond: 200}}}
+	for index := range maxHotCount {
+		cache.Buckets = append(cache.Buckets, &zephyrv1.NamedLoad{Name: fmt.Sprint("reader", index), ReadsPerSecond: 300})
+	}
+	hot := &zephyrv1.RangeStatus{Id: 1, State: "healthy", StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), WritesPerSecond: 200}
+	decoded := requestReport(t, New(&fakeSource{nodes: []*zephyrv1.NodeStatus{cache}, ranges: []*zephyrv1.RangeStatus{hot}}))
+	require.Equal(t, "writer", decoded.HotRanges[0].Buckets[0])
+	require.Contains(t, decoded.HotBuckets, namedLoad{Name: "writer", WritesPerSecond: 200})
+}
+
+func TestLookupAcceptsABoundaryAsItIsShown(t *testing.T) {
+	for _, key := range []string{`a"b`, `a\b`, "a\u202e", "a ", "a"} {
+		source := &fakeSource{ranges: []*zephyrv1.RangeStatus{newRange(key, "z", 1)}}
+		page := New(source)
+		requestFile(page, "range.json?name="+url.QueryEscape(requestReport(t, page).HotRanges[0].Start))
+		require.Equal(t, key, source.lastQuery.Key)
+	}
+}
+
+func TestAccountCannotReverseTheText(t *testing.T) {
+	cache := &zephyrv1.NodeStatus{Role: "cache", IsUp: true, Accounts: []*zephyrv1.NamedLoad{{Name: "a\u202eb"}}}
+	require.Equal(t, `"a\u202eb"`, requestReport(t, New(&fakeSource{nodes: []*zephyrv1.NodeStatus{cache}})).HotAccounts[0].Name)
+}
+
+func TestGapThatNoCellConfirmsIsShownOnlyIfItPersists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gap := &zephyrv1.RangeStatus{StartKey: keys.Encode("b", "b"), EndKey: keys.Encode("b", "c"), State: "unreported", IsLoadUnknown: true}
+		page := New(&fakeSource{ranges: []*zephyrv1.RangeStatus{newRange("a", "b", 5)}, gaps: []*zephyrv1.RangeStatus{gap}})
+		require.Empty(t, requestReport(t, page).DegradedRanges)
+		time.Sleep(sampleInterval)
+		require.Len(t, requestReport(t, page).DegradedRanges, 1)
 	})
 }

@@ -32,8 +32,8 @@ type rangeSummary struct {
 
 func newRangeSummary(r *zephyrv1.RangeStatus, buckets []namedLoad) rangeSummary {
 	summary := rangeSummary{
-		ID: r.Id, Cell: r.Cell, Start: keys.Format(r.StartKey), End: keys.Format(r.EndKey), State: r.State, Leader: r.Leader,
-		Voters: r.Voters, DownNodes: r.DownNodes, Buckets: findBuckets(buckets, string(r.StartKey), string(r.EndKey)),
+		ID: r.Id, Cell: r.Cell, Start: formatBoundary(r.StartKey), End: formatBoundary(r.EndKey), State: r.State, Leader: r.Leader,
+		Voters: r.Voters, DownNodes: r.DownNodes, Buckets: findBuckets(buckets, string(r.StartKey), string(r.EndKey), r.ReadsPerSecond),
 	}
 	if isLoadKnown(r) {
 		summary.ReadsPerSecond, summary.WritesPerSecond, summary.SizeBytes = &r.ReadsPerSecond, &r.WritesPerSecond, &r.SizeBytes
@@ -46,15 +46,22 @@ func isLoadKnown(r *zephyrv1.RangeStatus) bool {
 	return !r.IsLoadUnknown && r.State != "unavailable" && r.State != "leaderless"
 }
 
-// findBuckets returns the first of buckets that can have keys from start up to end. A span's bounds
-// do not name its buckets: most lie between them.
-func findBuckets(buckets []namedLoad, start, end string) []string {
-	names := []string{}
+// findBuckets returns those of buckets that put the most load on the keys from start up to end, whose
+// stores serve readsPerSecond. A span's bounds do not name its buckets: most lie between them.
+func findBuckets(buckets []namedLoad, start, end string, readsPerSecond float64) []string {
+	var overlapping []namedLoad
+	var clientReadsPerSecond float64
 	for _, bucket := range buckets {
-		prefix := keys.Encode(bucket.Name, "")
-		if len(names) < maxBucketsPerSpan && string(prefix) < end && string(keys.GetPrefixEnd(prefix)) > start {
-			names = append(names, bucket.Name)
+		if prefix := keys.Encode(bucket.Name, ""); string(prefix) < end && string(keys.GetPrefixEnd(prefix)) > start {
+			overlapping, clientReadsPerSecond = append(overlapping, bucket), clientReadsPerSecond+bucket.ReadsPerSecond
 		}
+	}
+	missRate := min(1, readsPerSecond/max(1, clientReadsPerSecond))
+	getStoreLoad := func(bucket namedLoad) float64 { return bucket.WritesPerSecond + missRate*bucket.ReadsPerSecond }
+	slices.SortStableFunc(overlapping, func(a, b namedLoad) int { return cmp.Compare(getStoreLoad(b), getStoreLoad(a)) })
+	names := []string{}
+	for _, bucket := range overlapping[:min(len(overlapping), maxBucketsPerSpan)] {
+		names = append(names, formatName(bucket.Name))
 	}
 	return names
 }

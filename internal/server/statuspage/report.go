@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
 const (
@@ -75,14 +74,14 @@ func newReport(status *zephyrv1.GetStatusResponse, ranges []*zephyrv1.RangeStatu
 	result := &report{
 		Status: encodedStatus, DegradedRanges: summarizeRanges(degraded, maxDegradedRangeCount), DegradedRangeCount: len(degraded),
 		HotRanges:   summarizeRanges(listActiveRanges(ranges), maxHotCount),
-		HotAccounts: accounts[:min(len(accounts), maxHotCount)], HotBuckets: buckets[:min(len(buckets), maxHotCount)],
+		HotAccounts: listHottest(accounts), HotBuckets: listHottest(buckets),
 		Rows: []row{}, IntervalMilliseconds: sampleInterval.Milliseconds(),
 	}
 	rows := history[len(history)-1].spans
 	for _, s := range rows {
 		result.Rows = append(result.Rows, row{
-			Start: keys.Format([]byte(s.start)), End: keys.Format([]byte(s.end)), RangeCount: s.rangeCount,
-			Buckets: findBuckets(buckets, s.start, s.end),
+			Start: formatBoundary([]byte(s.start)), End: formatBoundary([]byte(s.end)), RangeCount: s.rangeCount,
+			Buckets: findBuckets(buckets, s.start, s.end, s.readsPerSecond),
 		})
 	}
 	for _, s := range history {

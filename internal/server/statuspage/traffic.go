@@ -76,3 +76,16 @@ func sumNamedLoads(status *zephyrv1.GetStatusResponse, getLoads func(*zephyrv1.N
 	})
 	return loads
 }
+
+// listHottest returns the first of loads, and then those that are among the busiest writers, with printable names.
+func listHottest(loads []namedLoad) []namedLoad {
+	writers := slices.SortedStableFunc(slices.Values(loads), func(a, b namedLoad) int { return cmp.Compare(b.WritesPerSecond, a.WritesPerSecond) })
+	hottest := []namedLoad{}
+	for index, load := range loads {
+		if index < maxHotCount || slices.Contains(writers[:maxHotCount], load) {
+			load.Name = formatName(load.Name)
+			hottest = append(hottest, load)
+		}
+	}
+	return hottest
+}

@@ -1087,6 +1087,8 @@ type HeartbeatResponse struct {
 	RegistrationId uint64 `protobuf:"varint,10,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// For a witness.
 	Registrations *RegistrationList `protobuf:"bytes,11,opt,name=registrations,proto3" json:"registrations,omitempty"`
+	// For a cache whose roster is out of date: the stores and witnesses, which it names during an outage.
+	Members []*Node `protobuf:"bytes,44,rep,name=members,proto3" json:"members,omitempty"`
 	// For a witness that has an older version.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,43,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
@@ -1226,6 +1228,13 @@ func (x *HeartbeatResponse) GetRegistrationId() uint64 {
 func (x *HeartbeatResponse) GetRegistrations() *RegistrationList {
 	if x != nil {
 		return x.Registrations
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetMembers() []*Node {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -2348,7 +2357,9 @@ type OfferRange struct {
 	Source *CellUsage             `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Total  *CellUsage             `protobuf:"bytes,3,opt,name=total,proto3" json:"total,omitempty"`
 	// An operator has chosen the cell, so the balance does not matter.
-	IsManual      bool `protobuf:"varint,4,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
+	IsManual bool `protobuf:"varint,4,opt,name=is_manual,json=isManual,proto3" json:"is_manual,omitempty"`
+	// The range's start key if that is a manual split, which the cell must not merge away. Otherwise empty.
+	PinnedKey     []byte `protobuf:"bytes,5,opt,name=pinned_key,json=pinnedKey,proto3" json:"pinned_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2411,6 +2422,13 @@ func (x *OfferRange) GetIsManual() bool {
 	return false
 }
 
+func (x *OfferRange) GetPinnedKey() []byte {
+	if x != nil {
+		return x.PinnedKey
+	}
+	return nil
+}
+
 // MembershipRecord is the persistent membership of a cell.
 type MembershipRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2425,8 +2443,8 @@ type MembershipRecord struct {
 	DrainOrders            []*DrainOrder         `protobuf:"bytes,20,rep,name=drain_orders,json=drainOrders,proto3" json:"drain_orders,omitempty"`
 	CellState              CellState             `protobuf:"varint,21,opt,name=cell_state,json=cellState,proto3,enum=zephyr.wire.v1.CellState" json:"cell_state,omitempty"`
 	RecoveryFence          *RecoveryFence        `protobuf:"bytes,50,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	// The last nodes that an operator has removed, oldest first.
-	RemovedMembers []*MemberRecord `protobuf:"bytes,51,rep,name=removed_members,json=removedMembers,proto3" json:"removed_members,omitempty"`
+	// The last stores and witnesses whose IDs have ended, oldest first.
+	DepartedMembers []*MemberRecord `protobuf:"bytes,51,rep,name=departed_members,json=departedMembers,proto3" json:"departed_members,omitempty"`
 	// No lease that may still be running is longer.
 	MaxLeaseMilliseconds uint32 `protobuf:"varint,40,opt,name=max_lease_milliseconds,json=maxLeaseMilliseconds,proto3" json:"max_lease_milliseconds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -2526,9 +2544,9 @@ func (x *MembershipRecord) GetRecoveryFence() *RecoveryFence {
 	return nil
 }
 
-func (x *MembershipRecord) GetRemovedMembers() []*MemberRecord {
+func (x *MembershipRecord) GetDepartedMembers() []*MemberRecord {
 	if x != nil {
-		return x.RemovedMembers
+		return x.DepartedMembers
 	}
 	return nil
 }
@@ -3064,7 +3082,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\x9f\x06\n" +
+	"\fRosterChange\"\xcf\x06\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3084,7 +3102,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x12refuses_migrations\x18\x1e \x01(\bR\x11refusesMigrations\x12'\n" +
 	"\x0fregistration_id\x18\n" +
 	" \x01(\x04R\x0eregistrationId\x12F\n" +
-	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12D\n" +
+	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12.\n" +
+	"\amembers\x18, \x03(\v2\x14.zephyr.wire.v1.NodeR\amembers\x12D\n" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"d\n" +
 	"\x10RegistrationList\x12$\n" +
@@ -3185,13 +3204,15 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x06 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12&\n" +
-	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xbc\x01\n" +
+	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\"\xdb\x01\n" +
 	"\n" +
 	"OfferRange\x12-\n" +
 	"\x04load\x18\x01 \x01(\v2\x19.zephyr.wire.v1.RangeLoadR\x04load\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
-	"\tis_manual\x18\x04 \x01(\bR\bisManual\"\xfc\x04\n" +
+	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
+	"\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xfe\x04\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3203,8 +3224,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fdrain_orders\x18\x14 \x03(\v2\x1a.zephyr.wire.v1.DrainOrderR\vdrainOrders\x128\n" +
 	"\n" +
 	"cell_state\x18\x15 \x01(\x0e2\x19.zephyr.wire.v1.CellStateR\tcellState\x12D\n" +
-	"\x0erecovery_fence\x182 \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12E\n" +
-	"\x0fremoved_members\x183 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\x0eremovedMembers\x124\n" +
+	"\x0erecovery_fence\x182 \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12G\n" +
+	"\x10departed_members\x183 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\x0fdepartedMembers\x124\n" +
 	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -3359,39 +3380,40 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	46, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
 	22, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
 	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	25, // 38: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	42, // 39: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 40: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	47, // 41: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	47, // 42: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	48, // 43: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	49, // 44: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	48, // 45: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	22, // 46: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	50, // 47: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	43, // 48: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	22, // 49: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	22, // 50: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	51, // 51: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 52: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	22, // 53: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	22, // 54: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	29, // 55: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	28, // 56: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	27, // 57: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	52, // 58: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	25, // 59: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	29, // 60: zephyr.wire.v1.MembershipRecord.removed_members:type_name -> zephyr.wire.v1.MemberRecord
-	51, // 61: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	53, // 62: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	40, // 63: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	54, // 64: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 65: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	3,  // 38: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	25, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	42, // 40: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	11, // 41: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	47, // 42: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	47, // 43: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	48, // 44: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	49, // 45: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	48, // 46: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	22, // 47: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	50, // 48: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	43, // 49: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	22, // 50: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	22, // 51: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	51, // 52: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 53: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	22, // 54: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	22, // 55: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	29, // 56: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	28, // 57: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	27, // 58: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	52, // 59: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	25, // 60: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	29, // 61: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	51, // 62: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	53, // 63: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	40, // 64: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	54, // 65: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 66: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

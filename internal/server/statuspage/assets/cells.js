@@ -5,7 +5,8 @@ const roleOrder = ["store", "witness", "cache"];
 const severityByState = { live: "good", draining: "accent", drained: "muted", suspect: "warning", dead: "critical", unreachable: "critical" };
 
 export const sumField = (items, field) => items.reduce((total, item) => total + Number(item[field]), 0);
-export const listDownNodes = (cell) => cell.nodes.filter((node) => !node.isUp && node.state !== "drained");
+export const listDownNodes = (cell) =>
+  [...cell.nodes, ...cell.departedNodes].filter((node) => !node.isUp && node.state !== "drained" && node.state !== "removed");
 const hasNoCache = (cell) => !cell.error && !cell.nodes.some((node) => node.role === "cache" && node.isUp);
 
 /** Returns a badge for each kind of problem in cells, the most severe first. */

@@ -6,6 +6,8 @@ import { createRangeTable } from "./ranges.js";
 
 const retryDelayMilliseconds = 2000;
 const requestTimeoutMilliseconds = 15_000;
+/** A healthy cluster answers sooner. */
+const overdueMilliseconds = 2000;
 const maxEventCount = 100;
 /** A lower rate is shown as 0. */
 const minVisibleRate = 0.5;
@@ -15,9 +17,13 @@ const updateElement = (id, ...children) => updateChildren(findElement(id), ...ch
 const createNote = (text) => createElement("span", "muted", text);
 const heatmap = new Heatmap(findElement("heatmap"), findElement("readout"), findElement("measure"));
 
+let isShownHealthy = false;
+
 function renderHealth(report) {
   const problems = createProblemBadges(report.status.cells);
   if (report.columns.at(-1).errorsPerSecond >= minVisibleRate) problems.push(createBadge("Requests are failing", "critical"));
+  if (report.columns.at(-1).shedPerSecond >= minVisibleRate) problems.push(" ", createBadge("Requests are shed", "warning"));
+  isShownHealthy = problems.length === 0;
   updateElement("health", ...(problems.length > 0 ? problems : [createBadge("Healthy", "good")]));
 }
 
@@ -123,6 +129,9 @@ async function fetchJSON(url) {
 
 async function pollReport() {
   let report = null;
+  const overdueTimer = setTimeout(() => {
+    if (isShownHealthy) updateElement("health", createBadge("Waiting for the cache", "muted"));
+  }, overdueMilliseconds);
   try {
     report = await fetchJSON("report.json");
     renderReport(report);
@@ -130,6 +139,7 @@ async function pollReport() {
     updateElement("health", createBadge("Unknown", "muted"));
     renderError(`The status could not be loaded: ${error.message}`);
   }
+  clearTimeout(overdueTimer);
   document.querySelector("main").classList.toggle("stale", report === null);
   setTimeout(pollReport, report?.intervalMilliseconds ?? retryDelayMilliseconds);
 }
