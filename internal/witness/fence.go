@@ -37,10 +37,17 @@ func (s *server) checkFence(request *wire.AnnounceRequest) *wire.Message {
 	return nil
 }
 
-// IsFenced reports whether one of witnesses has last answered that a recovery has superseded a replica
-// of this store.
+// IsFenced reports whether one of witnesses has answered that a recovery has superseded a replica of this
+// store, and no quorum of them accepts its announcements.
 func (a *Announcer) IsFenced(witnesses []*wire.Member) bool {
-	return slices.ContainsFunc(a.streams, func(s *stream) bool {
-		return s.isFenced && !s.isRevoked && routing.ContainsMember(witnesses, s.witnessID)
-	})
+	isFenced, acknowledgingCount := false, 0
+	for _, s := range a.streams {
+		if !s.isRevoked && routing.ContainsMember(witnesses, s.witnessID) {
+			isFenced = isFenced || s.isFenced
+			if s.isAcknowledging {
+				acknowledgingCount++
+			}
+		}
+	}
+	return isFenced && acknowledgingCount < routing.WitnessQuorum
 }

@@ -45,7 +45,7 @@ type stream struct {
 
 	// isAcknowledging is whether the last call that finished was acknowledged.
 	isAcknowledging bool
-	// isFenced is whether that call was refused because of a recovery.
+	// isFenced is whether a call since the last acknowledged one was refused because of a recovery.
 	isFenced  bool
 	isRevoked bool
 	isClosed  bool
@@ -151,7 +151,7 @@ func (s *stream) sendBatch(queue []delivery) []delivery {
 func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
 	s.callCount--
 	s.isAcknowledging = reply.Body == nil
-	s.isFenced = reply.GetError().GetCode() == wire.Code_CODE_FAILED_PRECONDITION
+	s.isFenced = s.isFenced && !s.isAcknowledging || reply.GetError().GetCode() == wire.Code_CODE_FAILED_PRECONDITION
 	if s.isAcknowledging {
 		prefetchEntries(batch)
 		s.acknowledge(batch)

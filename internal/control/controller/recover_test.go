@@ -155,8 +155,10 @@ func TestRecoverFencesAMajorityThatIsOnlyCutOff(t *testing.T) {
 	f.partitionNodes(stores[:3], witnesses)
 	for _, witness := range witnesses {
 		witness.CutPower()
-		witness.Start()
 	}
+	f.RunFor(5 * time.Second)
+	require.Error(t, far.GetAndWait("key"))
+	f.StartAll()
 	f.RunFor(5 * time.Second)
 	require.Error(t, far.PutAndWait("key"))
 
@@ -331,4 +333,28 @@ func TestRecoverUsesAReplicaInTheCellThatTheRangeWasLeaving(t *testing.T) {
 	f.StartAll()
 	require.NoError(t, f.WaitUntilConsistent())
 	f.requireService("key")
+}
+
+// No message can reach the far side of a complete partition, which serves without a controller.
+func TestKnownBugRecoverCannotFenceAMajorityThatHasItsOwnWitnesses(t *testing.T) {
+	options := simulation.Options{StoreCount: 5, WitnessCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	far := f.NewPinnedClient(caches[1])
+	f.moveRange("key", stores[2:]...)
+	d, farNodes := f.findRoute("key").Range, []*simulation.Node{stores[3], stores[4], caches[1]}
+	for _, witness := range d.Witnesses {
+		farNodes = append(farNodes, f.FindNode(witness.Id))
+	}
+	f.partitionNodes(slices.DeleteFunc(slices.Clone(f.Nodes), func(n *simulation.Node) bool { return slices.Contains(farNodes, n) }), farNodes)
+	f.waitUntilDead(stores[3:]...)
+	for _, witness := range d.Witnesses { // The operator wrongly declares them lost too.
+		f.requireCall(&wire.Control{Cell: 1, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: witness.Id}}})
+	}
+
+	f.waitUntil("the recovery", func() bool {
+		return f.sendRecover(&zephyrv1.RecoverRequest{RangeId: d.RangeId, Confirm: true}).GetError() == nil
+	})
+	require.NoError(t, far.PutAndWait("key"), "the old majority still acknowledges writes")
 }

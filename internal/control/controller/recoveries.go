@@ -68,6 +68,11 @@ func (s *recoverySet) start(plan *wire.RecoveryRecord) *recoveryAttempt {
 				fence.StoreIds = append(fence.StoreIds, n.Id)
 			}
 		}
+		for _, departed := range m.record.DepartedMembers {
+			if departed.Node.Role == wire.NodeRole_NODE_ROLE_STORE && m.find(departed.Id) == nil {
+				fence.StoreIds = append(fence.StoreIds, departed.Id)
+			}
+		}
 		for _, replica := range plan.Range.Replicas {
 			if id := replica.Store.Id; m.find(id) == nil && routing.GetIssuingCell(id) == s.cell.term.Cell {
 				fence.StoreIds = append(fence.StoreIds, id)
