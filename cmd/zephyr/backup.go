@@ -72,8 +72,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into a new cluster",
 		Long: `Load the newest backup into an empty cluster of any shape. All files are verified
 before anything is loaded. Objects keep their versions, and new ones get versions that
-the old cluster never issued. Repeat the command to complete an interrupted run, and
-keep clients away until it has succeeded.` + backupURLHelp,
+the old cluster never issued. Repeat the command to complete an interrupted run, even if
+there is a newer backup by then, and keep clients away until it has succeeded.` + backupURLHelp,
 		Args: cobra.NoArgs,
 	}
 	endpoint := addEndpointFlags(command, 2*time.Minute, certs.RoleAdmin)

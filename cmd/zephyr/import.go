@@ -20,7 +20,9 @@ func newImportCommand() *cobra.Command {
 and "modified_at", as in the API's JSON.
 
 All input is checked before anything is loaded. The buckets must be empty, or hold
-only objects of this input, so repeating the command completes an interrupted run.
+only objects of this input. Repeating the command with the same input completes an
+interrupted run, and keeps what clients have written or deleted since. If the buckets
+have been emptied, it loads everything again.
 
 The data goes directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
@@ -59,7 +61,10 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 		if endpoint.isJSON {
 			return printJSON(command.OutOrStdout(), result)
 		}
-		fmt.Fprintf(command.OutOrStdout(), "imported %d objects, of which an earlier run had loaded %d\n", result.ObjectCount, result.ExistingCount)
+		fmt.Fprintf(command.OutOrStdout(), "imported %d objects, of which an earlier run had loaded %d\n", result.ObjectCount, result.ExistingCount+result.ChangedCount)
+		if result.ChangedCount > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "%d of those have been deleted or replaced since, and were not loaded again\n", result.ChangedCount)
+		}
 		return nil
 	}
 	return command

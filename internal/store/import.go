@@ -31,16 +31,13 @@ func (s *Store) handlePrepareImport(c call, r *localReplica, request *wire.Prepa
 	key, state := request.GetKey(), r.GetState()
 	d := state.Range
 	span, isFound := findImportSpan(d, key)
-	switch {
-	case !isFound || d.FrozenFor != nil:
+	if !isFound || d.FrozenFor != nil {
 		s.replicas.redirect(c, wire.Code_CODE_RANGE_MISMATCH, d.RangeId)
 		return
-	case slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }):
-		// A snapshot in transit would lack the files, and the move would end the generation anyway.
-		c.Fail(wire.Code_CODE_UNAVAILABLE, "range %d is being moved", d.RangeId)
-		return
 	}
-	target := &wire.ImportTarget{Range: d, LastVersion: state.LastVersion, SpanEnd: span.End, Stores: []*wire.Member{s.self}}
+	target := &wire.ImportTarget{
+		Range: d, LastVersion: state.LastVersion, ImportHistory: state.ImportHistory, SpanEnd: span.End, Stores: []*wire.Member{s.self},
+	}
 	for _, member := range d.Replicas {
 		if member.Store.Id != s.self.Id && s.peers.IsLive(member.Store.Id) {
 			target.Stores = append(target.Stores, member.Store)
@@ -75,7 +72,7 @@ func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
 		} else {
 			l.execute(l.ImportFiles(c, load))
 		}
-	case len(load.Records) == 0 && load.MaxVersion == 0:
+	case len(load.Records) == 0 && load.MaxVersion == 0 && load.Run == nil:
 		l.execute(l.IncrementGeneration(c))
 	case s.disk.isFull:
 		c.Shed("the store's disk is full")
@@ -100,7 +97,7 @@ func (s *Store) completeImportedFiles(d *wire.Descriptor, load *wire.Import) err
 		return fmt.Errorf("only %d of the %d replicas of range %d have the upload", len(load.Files.StoreIds), len(d.Replicas), d.RangeId)
 	}
 	load.Files.FirstKey, load.LastKey = upload.GetKeyBounds()
-	return checkImportBounds(d, load.Files.FirstKey, load.LastKey)
+	return completeImportBounds(d, load, load.Files.FirstKey)
 }
 
 // completeImportedRecords validates the records of load, and sets its last key.
@@ -114,12 +111,18 @@ func completeImportedRecords(d *wire.Descriptor, load *wire.Import) error {
 	if err != nil || firstKey == nil {
 		return err
 	}
-	return checkImportBounds(d, firstKey, load.LastKey)
+	return completeImportBounds(d, load, firstKey)
 }
 
-func checkImportBounds(d *wire.Descriptor, firstKey, lastKey []byte) error {
-	if span, _ := findImportSpan(d, firstKey); !span.Contains(lastKey) {
+// completeImportBounds checks that the keys of load are in d, and limits load.StartKey to their span.
+func completeImportBounds(d *wire.Descriptor, load *wire.Import, firstKey []byte) error {
+	span, _ := findImportSpan(d, firstKey)
+	if !span.Contains(load.LastKey) {
 		return errors.New("the imported keys are not within one span of the range")
 	}
+	if len(load.StartKey) == 0 {
+		load.StartKey = firstKey
+	}
+	load.StartKey = storage.GetMaxKey(load.StartKey, span.Start)
 	return nil
 }

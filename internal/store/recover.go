@@ -58,7 +58,8 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	assignVoters(d, request.Stores)
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
-		LastVersion: r.GetState().LastVersion + uint64(request.EarlierAttemptCount+1)*recoveryVersionGap,
+		ImportHistory: r.GetState().ImportHistory,
+		LastVersion:   r.GetState().LastVersion + uint64(request.EarlierAttemptCount+1)*recoveryVersionGap,
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"internal/storage/lsm", "internal/storage/storagetest"},
 	{"internal/storage/table", "internal/net/listing", "internal/backup"},
 	{"internal/storage/page"},
-	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
+	{"internal/control/member", "internal/store/raftlog", "internal/store/recovery", "internal/store/dedup", "internal/store/importhistory", "internal/storage/memtable", "internal/control/splitpolicy", "internal/control/systemrange"},
 	{"internal/store/raft", "internal/storage/blockio"},
 	{
 		"internal/base/routing", "internal/net/rpc", "internal/base/admission",

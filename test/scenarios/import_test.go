@@ -249,6 +249,7 @@ func TestImportSurvivesAPowerLossOfAllStoresAtEachSync(t *testing.T) {
 			s.waitForImport(i)
 			s.requireImported(importedKeys...)
 			require.Equal(t, latest, s.getValue(leftKey))
+			s.RunFor(settleDelay)
 			require.False(t, offers.hasMatched(), "a store has lost its staged files")
 		})
 	}
@@ -382,7 +383,7 @@ func TestRestoringImportKeepsVersionsAndGarbage(t *testing.T) {
 			}
 			i := s.NewImporter(minUploadBytes)
 			i.Start(func(ctx context.Context) error {
-				if err := i.Loader.RaiseVersions(ctx, []byte(keys.UserStart), []byte(keys.UserEnd), raisedVersion); err != nil {
+				if err := i.Loader.UpdateRanges(ctx, []byte(keys.UserStart), []byte(keys.UserEnd), &wire.Import{MaxVersion: raisedVersion}); err != nil {
 					return err
 				}
 				return i.Loader.Load(ctx, importer.Stream{Source: newImportSource(version, append(encodeImportedKeys(), garbageKeys...)...), KeepsVersions: true})

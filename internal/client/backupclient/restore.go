@@ -23,10 +23,6 @@ import (
 )
 
 const (
-	// versionGap exceeds the versions that a range of the old cluster can have issued since the backup,
-	// so none that a client still holds can match a new object.
-	versionGap = 1 << 40
-
 	// A range takes one stream, so a cell needs several to be busy. A stream is small enough not to
 	// split, and large enough to be worth a range.
 	streamsPerCell                 = 8
@@ -39,7 +35,7 @@ var userStart, userEnd = []byte(keys.UserStart), []byte(keys.UserEnd)
 
 // RestoreOptions configures [Restore].
 type RestoreOptions struct {
-	// Number selects a backup. 0 is the newest.
+	// Number selects a backup. 0 is that of an interrupted restore, or else the newest.
 	Number     uint32
 	AllowsGaps bool
 	// IsVerificationOnly reads all files, and does not contact the cluster.
@@ -54,46 +50,73 @@ type restorer struct {
 	files    repository.Repository
 	manifest *zephyrv1.BackupManifest
 	summary  *Summary
+	run      *wire.ImportRun
 }
 
-// Restore loads a backup into an empty cluster, or completes an interrupted restore of the same backup.
-// It changes nothing before it has verified every file.
+// Restore loads a backup into an empty cluster, or completes an interrupted restore. It changes nothing
+// before it has verified every file.
 func Restore(ctx context.Context, files repository.Repository, options RestoreOptions) (*Summary, error) {
 	manifest, err := backup.FindManifest(ctx, files, options.Number)
 	if err != nil {
 		return nil, err
 	}
-	r := &restorer{options, files, manifest, summarize(manifest)}
+	var state clusterState
+	if !options.IsVerificationOnly {
+		if state, err = readClusterState(ctx, options.Loader); err != nil {
+			return nil, err
+		}
+	}
+	if interrupted := state.findInterruptedRestore(); interrupted != nil && !state.isEmpty() {
+		if options.Number == 0 {
+			manifest, err = backup.FindManifest(ctx, files, interrupted.BackupNumber)
+		}
+		if err == nil && !bytes.Equal(interrupted.InputId, computeInputID(manifest)) {
+			err = errors.New("this is another backup")
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the cluster is not empty: it has an interrupted restore of backup %d, but %w", interrupted.BackupNumber, err)
+		}
+	}
+	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest)}
 	if missing := r.summary.MissingSpans; len(missing) > 0 && !options.AllowsGaps {
 		return nil, fmt.Errorf("backup %d is incomplete: it lacks %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
 	}
 	if options.IsVerificationOnly {
 		return r.summary, r.verifyFiles(ctx)
 	}
-	return r.summary, r.restore(ctx)
+	return r.summary, r.restore(ctx, state)
 }
 
-// restore marks the cluster with the ranges' version counters, so that no other state has to survive
-// an interruption. They have a value that is special to this backup until a client writes or all is loaded.
-func (r *restorer) restore(ctx context.Context) error {
-	var lastVersion uint64
-	for _, part := range r.manifest.Parts {
-		lastVersion = max(lastVersion, part.LastVersion)
-	}
-	marker := lastVersion + versionGap + uint64(r.manifest.StartedAt.GetNanos())
-	if err := r.checkCluster(ctx, marker); err != nil {
+// restore marks the cluster with the ranges' version counters. They equal the marker's version until a
+// client writes or all is loaded. Each change is conditional on the run, so it fails once another has begun.
+func (r *restorer) restore(ctx context.Context, state clusterState) error {
+	if err := r.checkCluster(ctx, state); err != nil {
 		return err
 	}
+	fmt.Fprintf(r.Progress, "restoring backup %d\n", r.manifest.Number)
 	if err := r.verifyFiles(ctx); err != nil {
 		return err
 	}
-	if err := r.Loader.RaiseVersions(ctx, userStart, userEnd, marker); err != nil {
+	r.run = state.newRun(computeInputID(r.manifest))
+	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, FencesEarlierRuns: true}); err != nil {
+		return err
+	}
+	// Another run may have loaded objects between the first check and the fence.
+	state, err := readClusterState(ctx, r.Loader)
+	if err != nil {
+		return err
+	}
+	marker := state.chooseMarker(r.manifest, r.Loader.Now())
+	if err := checkEmptiness(state, marker.Version); err != nil {
+		return err
+	}
+	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version, Restore: marker}); err != nil {
 		return err
 	}
 	if err := r.loadParts(ctx); err != nil {
 		return err
 	}
-	return r.Loader.RaiseVersions(ctx, userStart, userEnd, marker+1)
+	return r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version + 1})
 }
 
 // checkEmptiness returns an error unless the ranges are empty or belong to an interrupted restore, which
@@ -112,19 +135,8 @@ func checkEmptiness(ranges []*wire.ImportTarget, marker uint64) error {
 	return nil
 }
 
-func (r *restorer) checkCluster(ctx context.Context, marker uint64) error {
-	var ranges []*wire.ImportTarget
-	addRange := func(target *wire.ImportTarget) error {
-		ranges = append(ranges, target)
-		return nil
-	}
-	if err := r.Loader.VisitRanges(ctx, userStart, userEnd, addRange); err != nil {
-		return err
-	}
-	if err := r.Loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), addRange); err != nil {
-		return err
-	}
-	if err := checkEmptiness(ranges, marker); err != nil {
+func (r *restorer) checkCluster(ctx context.Context, state clusterState) error {
+	if err := checkEmptiness(state, state.chooseMarker(r.manifest, r.Loader.Now()).Version); err != nil {
 		return err
 	}
 	return adminclient.CallWithRetries(ctx, r.Loader.Timeout, func(ctx context.Context) error {
@@ -175,7 +187,7 @@ func (r *restorer) loadParts(ctx context.Context) error {
 			source := func(start []byte, visit func(key, value []byte) error) error {
 				return backup.VisitParts(ctx, r.files, parts, start, visit)
 			}
-			return r.Loader.Load(ctx, importer.Stream{Source: source, KeepsVersions: true, LoadedCount: &recordCount})
+			return r.Loader.Load(ctx, importer.Stream{Source: source, Run: r.run, KeepsVersions: true, LoadedCount: &recordCount})
 		})
 	})
 }

@@ -15,10 +15,11 @@ import (
 const maxBatchRecordBytes, maxBatchBoundBytes = 1 << 20, 64 << 10
 
 // bucketCheck compares one span of the sorted input with the cluster, in batches. It fails if a key is
-// repeated, or if a bucket of the input holds an object that the input does not.
+// repeated, or if a bucket of the input holds an object that the input does not, unless the import was interrupted.
 type bucketCheck struct {
-	loader *Loader
-	inputs []Input
+	loader   *Loader
+	inputs   []Input
+	progress progress
 	// span starts at a key of the input. It ends at another, unless isLast is set.
 	span            storage.Span
 	isFirst, isLast bool
@@ -26,6 +27,10 @@ type bucketCheck struct {
 	// incompleteSpans covers the batches with a missing object, which have incompleteCount objects.
 	incompleteSpans                []storage.Span
 	existingCount, incompleteCount int64
+	// changedCount objects of the input were loaded, and have been deleted or replaced since.
+	changedCount int64
+	// hasObjects is set if the buckets are not empty.
+	hasObjects bool
 
 	// gapEnd is the first existing key from the start of the check to the end of the range there, or else
 	// keys.UserEnd.
@@ -64,7 +69,9 @@ func (c *bucketCheck) run(ctx context.Context, sorted *sortedRuns, count *atomic
 			}
 			c.startBatch(boundary)
 		}
-		c.addBucket(next.key)
+		if c.addBucket(next.key); c.progress.loaded.Contains(next.key) {
+			c.changedCount++ // until the object is found
+		}
 		c.records, c.recordCount = next.appendEncoding(c.records), c.recordCount+1
 		return nil
 	})
@@ -107,10 +114,11 @@ func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error
 			}
 			c.recordGapEnd()
 			for key, value := range listRecords(c.target.ReadRecords) {
-				if unmatched, err = consumeMatch(unmatched, key, value); err != nil {
+				var isMatch bool
+				unmatched, isMatch = consumeMatch(unmatched, key, value)
+				if err := c.countObject(key, isMatch); err != nil {
 					return err
 				}
-				c.existingCount++
 			}
 			c.bounds = trimBounds(c.bounds, c.target.ReadEnd)
 		}
@@ -120,6 +128,24 @@ func (c *bucketCheck) checkBatch(ctx context.Context, count *atomic.Int64) error
 		c.addIncompleteSpan(span)
 	}
 	return err
+}
+
+// countObject records an existing object. isMatch means that it equals one of the input.
+func (c *bucketCheck) countObject(key []byte, isMatch bool) error {
+	switch c.hasObjects = true; {
+	case isMatch:
+		if c.existingCount++; c.progress.loaded.Contains(key) {
+			c.changedCount--
+		}
+	case !c.progress.isInterrupted:
+		bucket, _ := keys.Decode(key)
+		err := fmt.Errorf("bucket %s is not empty: %s is not from this import, and nothing was changed", bucket, keys.Format(key))
+		if len(c.progress.loaded) > 0 {
+			return fmt.Errorf("%w; an earlier run has loaded all of this input", err)
+		}
+		return err
+	}
+	return nil
 }
 
 func (c *bucketCheck) recordGapEnd() {
@@ -151,19 +177,15 @@ func trimBounds(bounds [][]byte, start []byte) [][]byte {
 	return bounds
 }
 
-// consumeMatch returns the encoded records after the one that an earlier run has stored as key and value.
-func consumeMatch(records, key, value []byte) (rest []byte, err error) {
+// consumeMatch returns the encoded records after key, and whether one of records is stored as key and value.
+func consumeMatch(records, key, value []byte) (rest []byte, isMatch bool) {
 	var candidate record
-	for len(records) > 0 && bytes.Compare(candidate.key, key) < 0 {
+	for len(records) > 0 && bytes.Compare(getEncodedKey(records), key) <= 0 {
 		size := getEncodedSize(records)
 		candidate.decode(records[:size])
 		records = records[size:]
 	}
-	if !bytes.Equal(candidate.key, key) || !isSameObject(&candidate, value) {
-		bucket, _ := keys.Decode(key)
-		return nil, fmt.Errorf("bucket %s is not empty: %s is not from this import, and nothing was changed", bucket, keys.Format(key))
-	}
-	return records, nil
+	return records, bytes.Equal(candidate.key, key) && isSameObject(&candidate, value)
 }
 
 // isSameObject compares r with a stored value, which has the version, the time and then the body.

@@ -5,9 +5,9 @@
 // in the cluster before the last:
 //
 //  1. It parses all input into sorted runs in temporary files.
-//  2. It reads the buckets, which may hold only objects of the input. That is what resumes an
-//     interrupted run, so no state outside the cluster has to survive.
-//  3. It loads the missing objects, as several ascending streams in ranges of their own.
+//  2. It asks the ranges what earlier runs have loaded of this input, and reads the buckets. They may hold
+//     other objects only if a run was interrupted. So no state outside the cluster has to survive.
+//  3. It loads the remaining objects, as several ascending streams in ranges of their own.
 package importer
 
 import (
@@ -16,12 +16,15 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
@@ -34,7 +37,8 @@ const (
 	maxConcurrentStreams = 32
 	// minStreamBytes keeps a small import from splitting ranges.
 	minStreamBytes = 16 << 20
-	rateBatchSize  = 128
+	// A stream waits for the rate limit once per batch: 1/rateBatchesPerSecond of the rate, up to maxRateBatchSize.
+	rateBatchesPerSecond, maxRateBatchSize = 100, 128
 )
 
 // Input is a file of JSON lines.
@@ -58,6 +62,8 @@ type Config struct {
 type Result struct {
 	ObjectCount   int64 `json:"object_count"`
 	ExistingCount int64 `json:"existing_count"`
+	// ChangedCount others were loaded by an earlier run, and have been deleted or replaced since.
+	ChangedCount int64 `json:"changed_count"`
 }
 
 // Run imports the objects of inputs.
@@ -79,26 +85,36 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		return result, err
 	}
 
+	earlier, err := readProgress(ctx, config.Loader, sorted)
+	if err != nil {
+		return result, err
+	}
 	var parts []*bucketCheck
 	for _, span := range sorted.divide(streamsPerCell*len(cells), minStreamBytes) {
-		parts = append(parts, &bucketCheck{loader: config.Loader, inputs: inputs, span: span})
+		parts = append(parts, &bucketCheck{loader: config.Loader, inputs: inputs, progress: earlier, span: span})
 	}
 	parts[0].isFirst, parts[len(parts)-1].isLast = true, true
 	err = ReportProgress(config.Progress, "checked", result.ObjectCount, func(count *atomic.Int64) error {
 		return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error { return part.run(ctx, sorted, count) })
 	})
-	var remainingCount int64
+	var remainingCount, changedCount int64
 	for _, part := range parts {
 		result.ExistingCount, remainingCount = result.ExistingCount+part.existingCount, remainingCount+part.incompleteCount
+		changedCount += part.changedCount
 	}
-	if err != nil || remainingCount == 0 {
+	if slices.ContainsFunc(parts, func(part *bucketCheck) bool { return part.hasObjects }) {
+		result.ChangedCount = changedCount
+	} else if len(earlier.loaded) > 0 {
+		earlier.run.Round++ // The buckets have been emptied, so this is a new import.
+	}
+	if err != nil || result.ExistingCount+result.ChangedCount == result.ObjectCount {
 		return result, err
 	}
 	return result, ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
 		if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
 			return err
 		}
-		return loadParts(ctx, config, sorted, parts, count)
+		return loadParts(ctx, config, earlier.run, sorted, parts, count)
 	})
 }
 
@@ -120,28 +136,30 @@ func scatterParts(ctx context.Context, admin zephyrv1connect.AdminServiceClient,
 	return err
 }
 
-func loadParts(ctx context.Context, config Config, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
+func loadParts(ctx context.Context, config Config, run *wire.ImportRun, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
+	rateBatchSize := min(max(1, cmp.Or(config.MaxRate, math.MaxInt)/rateBatchesPerSecond), maxRateBatchSize)
 	now, limiter := time.Now().UnixNano(), rate.NewLimiter(cmp.Or(rate.Limit(config.MaxRate), rate.Inf), rateBatchSize)
-	newSource := func(ctx context.Context, span storage.Span) Source {
+	newSource := func(ctx context.Context, spans []storage.Span) Source {
 		var value []byte
 		var recordCount int
-		return func(start []byte, visit func(key, value []byte) error) error {
-			return sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, span.Start), End: span.End}, func(r *record) error {
-				if recordCount++; recordCount%rateBatchSize == 0 {
-					if err := limiter.WaitN(ctx, rateBatchSize); err != nil {
-						return err
+		return func(start []byte, visit func(key, value []byte) error) (err error) {
+			for index := 0; index < len(spans) && err == nil; index++ {
+				err = sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, spans[index].Start), End: spans[index].End}, func(r *record) error {
+					if recordCount++; recordCount%rateBatchSize == 0 {
+						if err := limiter.WaitN(ctx, rateBatchSize); err != nil {
+							return err
+						}
 					}
-				}
-				value = r.appendValue(value[:0], 1, now)
-				return visit(r.key, value)
-			})
+					value = r.appendValue(value[:0], 1, now)
+					return visit(r.key, value)
+				})
+			}
+			return err
 		}
 	}
 	return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error {
-		for _, span := range part.incompleteSpans {
-			if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, span), LoadedCount: count}); err != nil {
-				return fmt.Errorf("import from %s: %w", keys.Format(span.Start), err)
-			}
+		if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, part.incompleteSpans), Run: run, LoadedCount: count}); err != nil {
+			return fmt.Errorf("import from %s: %w", keys.Format(part.span.Start), err)
 		}
 		return nil
 	})

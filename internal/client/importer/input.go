@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -114,6 +115,7 @@ func (p *inputParser) parseBlocks() (err error) {
 func (p *inputParser) appendRecords(records []byte, parser *lineParser, b block) ([]byte, error) {
 	defer func() { p.unusedBuffers <- b.lines[:0] }()
 	var recordCount int64
+	var digest inputDigest
 	for line := range bytes.Lines(b.lines) {
 		// Concatenated files have a byte order mark each.
 		if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff"))); len(line) > 0 {
@@ -121,12 +123,15 @@ func (p *inputParser) appendRecords(records []byte, parser *lineParser, b block)
 			if err != nil {
 				return nil, p.reportBadLine(b.origin, err)
 			}
+			parsed.origin = origin{}
+			digest.add(sha256.Sum256(parsed.appendEncoding(records[len(records):])))
 			parsed.origin = b.origin
 			records, recordCount = parsed.appendEncoding(records), recordCount+1
 		}
 		b.lineNumber++
 	}
 	p.count.Add(recordCount)
+	p.sorted.addDigest(digest)
 	return records, nil
 }
 

@@ -6,13 +6,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
-const retryDelay = 50 * time.Millisecond
+const (
+	retryDelay = 50 * time.Millisecond
+	// maxMoveDuration is above the controller's timeout for the move of a full range.
+	maxMoveDuration = time.Hour
+)
+
+var (
+	errFenced      = errors.New("a later restore or later imports have superseded this run; repeat the command unless another run has completed it")
+	errRangeMoving = errors.New("the range takes no import meanwhile")
+)
 
 // Network is how a [Loader] reaches a cluster and its clock. It is safe for concurrent use.
 type Network interface {
@@ -62,22 +74,40 @@ func isUnanswered(err error) bool {
 // Loader loads sorted records directly into the stores. It is safe for concurrent use.
 type Loader struct {
 	Network
-	// Timeout is how long the cluster may fail every attempt.
+	// Timeout is how long the cluster may fail every attempt. The move of a range does not count.
 	Timeout time.Duration
 	// MinUploadBytes of records, before their encoding, are worth a file and a flush of the memtables.
 	// MaxUploadBytes of pages is the most that a failure repeats. 0 selects the default.
 	MinUploadBytes, MaxUploadBytes int
+
+	outages outageTracker
 }
 
 func (l *Loader) getMinUploadBytes() int { return cmp.Or(l.MinUploadBytes, 8<<20) }
 func (l *Loader) getMaxUploadBytes() int { return cmp.Or(l.MaxUploadBytes, 128<<20) }
 
-// RaiseVersions makes the ranges of the user keys in [start, end) issue only versions above lastVersion.
-func (l *Loader) RaiseVersions(ctx context.Context, start, end []byte, lastVersion uint64) error {
+// UpdateRanges applies update, which has neither records nor files, to the ranges of the user keys in [start, end).
+func (l *Loader) UpdateRanges(ctx context.Context, start, end []byte, update *wire.Import) error {
 	return l.VisitRanges(ctx, start, end, func(target *wire.ImportTarget) error {
-		_, err := l.sendImport(target, &wire.Import{MaxVersion: lastVersion})
+		if err := checkTarget(target, update.Run); err != nil {
+			return err
+		}
+		_, err := l.sendImport(target, update.CloneVT())
 		return err
 	})
+}
+
+// checkTarget returns an error unless run, which may be nil, can change the range of target now.
+func checkTarget(target *wire.ImportTarget, run *wire.ImportRun) error {
+	if importhistory.IsFenced(target.ImportHistory, run) {
+		return errFenced
+	}
+	// A snapshot in transit would lack the files, and the move would end the generation anyway.
+	if slices.ContainsFunc(target.Range.Replicas, func(member *wire.Replica) bool { return member.Role != wire.ReplicaRole_REPLICA_ROLE_VOTER }) {
+		_, err := convertReply(target.Stores[0], rpc.NewError(wire.Code_CODE_UNAVAILABLE, "range %d is being moved", target.Range.RangeId))
+		return fmt.Errorf("%w: %w", err, errRangeMoving)
+	}
+	return nil
 }
 
 // VisitRanges calls visit with what each range has of the stored keys in [start, end), until that fails.
@@ -99,14 +129,16 @@ func (l *Loader) VisitRanges(ctx context.Context, start, end []byte, visit func(
 
 // retry repeats attempt until it has failed for l.Timeout without advancing *resumeKey.
 func (l *Loader) retry(ctx context.Context, resumeKey *[]byte, attempt func() error) error {
-	var deadline time.Time
+	var deadline, moveDeadline time.Time
 	for failedKey := *resumeKey; ; l.Sleep(retryDelay) {
 		err := attempt()
 		if !isRetryable(err) {
 			return err
 		}
 		if deadline.IsZero() || !bytes.Equal(failedKey, *resumeKey) {
-			deadline, failedKey = l.Now().Add(l.Timeout), *resumeKey
+			deadline, moveDeadline, failedKey = l.Now().Add(l.Timeout), l.Now().Add(maxMoveDuration), *resumeKey
+		} else if errors.Is(err, errRangeMoving) && l.Now().Before(moveDeadline) {
+			deadline = l.Now().Add(l.Timeout)
 		}
 		if l.Now().After(deadline) {
 			return fmt.Errorf("every attempt has failed for %v: %w", l.Timeout, err)

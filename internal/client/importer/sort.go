@@ -49,6 +49,14 @@ type sortedRuns struct {
 
 	mutex  sync.Mutex
 	levels [][]*run
+	// digest is that of all records, without their origins.
+	digest inputDigest
+}
+
+func (s *sortedRuns) addDigest(digest inputDigest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.digest.add(digest)
 }
 
 // addRun sorts and stores encoded records, of which there is at least one.
@@ -158,6 +166,23 @@ func (s *sortedRuns) visitSpan(span storage.Span, visit func(*record) error) err
 		current.decode(encoded)
 		return visit(&current)
 	})
+}
+
+var errStopVisit = errors.New("the visitor needs no more records")
+
+// seekKeys calls visit with the first key, and then with the first key at or after each result. It returns
+// the key for which visit has returned nil, or nil at the end of the records.
+func (s *sortedRuns) seekKeys(visit func(key []byte) (next []byte, err error)) (key []byte, err error) {
+	for rest := storage.AllKeys; rest.Start != nil && err == nil; rest.Start, err = visit(key) {
+		err = s.visitSpan(rest, func(first *record) error {
+			key = bytes.Clone(first.key)
+			return errStopVisit
+		})
+		if !errors.Is(err, errStopVisit) {
+			return nil, err
+		}
+	}
+	return key, err
 }
 
 func (s *sortedRuns) close() { closeRuns(slices.Concat(s.levels...)) }

@@ -7,18 +7,24 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 const (
 	// maxEntryBytes of records, and one more of any size, fit in a frame.
 	maxEntryBytes       = rpc.MaxAdminFrameBytes - 64<<10
 	progressRecordCount = 1024
+	// maxSendDelay ends a part of which a slow source has let nothing be sent for that long. It is far
+	// below the time after which a store deletes an idle upload.
+	maxSendDelay = 5 * time.Second
 )
 
 // Source calls visit with ascending storage keys and their stored values, from start or earlier, and
@@ -29,6 +35,8 @@ type Source func(start []byte, visit func(key, value []byte) error) error
 // Stream is the argument of [Loader.Load].
 type Stream struct {
 	Source Source
+	// Run, unless it is nil, keeps the stream from creating a key that the same import has loaded before.
+	Run *wire.ImportRun
 	// Without KeepsVersions, a value's version says how far it lies at least above all earlier versions
 	// of its range. It is never 0.
 	KeepsVersions bool
@@ -64,6 +72,8 @@ type streamLoader struct {
 	// The current part is either records, as in wire.Import, or upload.
 	records []byte
 	upload  *upload
+	// sendDeadline is maxSendDelay after the start of the part, or after its last chunk.
+	sendDeadline time.Time
 	// sentCount is what Stream.LoadedCount has of the records that are not durable yet.
 	sentCount int
 	// uploadBytes halves with each failed upload, so that one succeeds between frequent failures.
@@ -72,7 +82,7 @@ type streamLoader struct {
 	fencedRangeID uint64
 }
 
-func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err error) {
+func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) error {
 	if bytes.Compare(key, s.previousKey) <= 0 {
 		return fmt.Errorf("the key %s does not sort after %s", keys.Format(key), keys.Format(s.previousKey))
 	}
@@ -83,7 +93,7 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err er
 		if err := s.finishPart(); err != nil {
 			return err
 		}
-		if s.target, err = s.prepareImport(ctx, &wire.PrepareImport{Key: key}, s.target); err != nil {
+		if err := s.startPart(ctx, key); err != nil || s.target == nil {
 			return err
 		}
 	}
@@ -91,7 +101,7 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err er
 		if s.upload.recordCount%progressRecordCount == 0 {
 			s.reportSent(s.upload.recordCount)
 		}
-		return s.upload.addRecord(key, value)
+		return s.uploadRecord(key, value)
 	}
 	s.records = protowire.AppendBytes(protowire.AppendBytes(s.records, key), value)
 	if len(s.records) >= s.getMinUploadBytes() && bytes.Compare(key, s.target.GapEnd) < 0 {
@@ -100,7 +110,36 @@ func (s *streamLoader) addRecord(ctx context.Context, key, value []byte) (err er
 	return nil
 }
 
+// startPart sets the target for key. If key has been loaded before, it skips that span and sets none.
+func (s *streamLoader) startPart(ctx context.Context, key []byte) (err error) {
+	if s.target, err = s.prepareImport(ctx, &wire.PrepareImport{Key: key}, s.target); err != nil {
+		return err
+	}
+	if err := checkTarget(s.target, s.Run); err != nil {
+		return err
+	}
+	s.sendDeadline = s.Now().Add(maxSendDelay)
+	if loaded := importhistory.ListLoaded(s.Run, s.target.ImportHistory).FindNext(key); loaded.Contains(key) {
+		s.resumeKey, s.target = loaded.End, nil
+	} else if !loaded.IsEmpty() {
+		s.target.GapEnd = storage.GetMinKey(s.target.GapEnd, loaded.Start)
+	}
+	return nil
+}
+
+func (s *streamLoader) uploadRecord(key, value []byte) error {
+	chunkCount := s.upload.chunkCount
+	err := s.upload.addRecord(key, value)
+	if s.upload.chunkCount > chunkCount {
+		s.sendDeadline = s.Now().Add(maxSendDelay)
+	}
+	return err
+}
+
 func (s *streamLoader) isInPart(key []byte) bool {
+	if s.Now().After(s.sendDeadline) {
+		return false
+	}
 	if s.upload != nil {
 		return s.upload.byteCount < s.uploadBytes && bytes.Compare(key, s.target.GapEnd) < 0
 	}
@@ -108,9 +147,16 @@ func (s *streamLoader) isInPart(key []byte) bool {
 }
 
 func (s *streamLoader) startUpload() error {
+	for _, member := range s.target.Range.Replicas {
+		isReached := slices.ContainsFunc(s.target.Stores, func(store *wire.Member) bool { return store.Id == member.Store.Id })
+		if !isReached && !s.tryOmitFollower(member.Store.Id, s.Now()) {
+			_, err := convertReply(member.Store, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "its leader does not reach it"))
+			return err
+		}
+	}
 	s.upload = newUpload(s.Loader, s.target, s.KeepsVersions)
 	for key, value := range listRecords(s.records) {
-		if err := s.upload.addRecord(key, value); err != nil {
+		if err := s.uploadRecord(key, value); err != nil {
 			return err
 		}
 	}
@@ -126,6 +172,7 @@ func (s *streamLoader) finishPart() error {
 	if err != nil {
 		return err
 	}
+	load.Run, load.StartKey = s.Run, s.resumeKey
 	if _, err := s.sendImport(s.target, load); err != nil {
 		return err
 	}
@@ -148,7 +195,8 @@ func (s *streamLoader) sendRecords() (err error) {
 		if recordCount++; end-start < maxEntryBytes && end < len(s.records) {
 			continue
 		}
-		if _, err := s.sendImport(s.target, &wire.Import{Records: s.records[start:end], KeepsVersions: s.KeepsVersions}); err != nil {
+		load := &wire.Import{Records: s.records[start:end], KeepsVersions: s.KeepsVersions, Run: s.Run, StartKey: s.resumeKey}
+		if _, err := s.sendImport(s.target, load); err != nil {
 			return err
 		}
 		s.recordProgress(key, recordCount)
@@ -176,6 +224,7 @@ func (s *streamLoader) discardPart(cause error) {
 		s.fencedRangeID = 0
 	}
 	if s.upload != nil {
+		s.upload.abort()
 		s.uploadBytes = max(s.uploadBytes/2, s.getMinUploadBytes())
 	}
 	s.reportSent(0)

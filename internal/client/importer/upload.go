@@ -19,7 +19,7 @@ const (
 
 // upload encodes records as pages, once, and sends them to every replica of a range.
 type upload struct {
-	network  Network
+	loader   *Loader
 	rangeID  uint64
 	replicas []*uploadReplica
 	encoder  lsm.ChunkEncoder
@@ -31,6 +31,7 @@ type upload struct {
 	chunkCount             uint64
 	byteCount, recordCount int
 	lastKey, valueBuffer   []byte
+	isFinished             bool
 }
 
 // uploadReplica is a store that has failed no chunk so far.
@@ -39,10 +40,10 @@ type uploadReplica struct {
 	unanswered []func() *wire.Message
 }
 
-func newUpload(network Network, target *wire.ImportTarget, keepsVersions bool) *upload {
-	files := &wire.ImportedFiles{UploadId: network.NewUploadID(), MinVersion: math.MaxUint64}
+func newUpload(loader *Loader, target *wire.ImportTarget, keepsVersions bool) *upload {
+	files := &wire.ImportedFiles{UploadId: loader.NewUploadID(), MinVersion: math.MaxUint64}
 	u := &upload{
-		network: network, rangeID: target.Range.RangeId, encoder: lsm.NewChunkEncoder(chunkBytes),
+		loader: loader, rangeID: target.Range.RangeId, encoder: lsm.NewChunkEncoder(chunkBytes),
 		load: &wire.Import{Generation: target.Range.Generation, KeepsVersions: keepsVersions, Files: files},
 	}
 	if !keepsVersions {
@@ -69,28 +70,48 @@ func (u *upload) addRecord(key, value []byte) error {
 // finish returns the request that installs the upload, once that is durable on the remaining replicas.
 func (u *upload) finish() (*wire.Import, error) {
 	u.sendChunk(u.encoder.Finish(), true)
-	err := u.awaitReplies(0)
+	if err := u.awaitReplies(0); err != nil {
+		return nil, err
+	}
 	for _, replica := range u.replicas {
 		u.load.Files.StoreIds = append(u.load.Files.StoreIds, replica.store.Id)
+		u.loader.outages.recordSuccess(replica.store.Id)
 	}
-	return u.load, err
+	u.isFinished = true
+	return u.load, nil
+}
+
+// abort frees the memory and the files of the upload on all stores, unless an entry may name it.
+func (u *upload) abort() {
+	if u.isFinished {
+		return
+	}
+	request := u.newRequest(&wire.UploadChunk{UploadId: u.load.Files.UploadId, IsAbort: true})
+	for _, replica := range u.replicas {
+		u.loader.StartCall(replica.store, request) // A store that misses it lets the upload expire.
+	}
+}
+
+func (u *upload) newRequest(chunk *wire.UploadChunk) *wire.StoreRequest {
+	return &wire.StoreRequest{RangeId: u.rangeID, Operation: &wire.StoreRequest_UploadChunk{UploadChunk: chunk}}
 }
 
 func (u *upload) sendChunk(data []byte, isLast bool) {
 	chunk := &wire.UploadChunk{UploadId: u.load.Files.UploadId, Generation: u.load.Generation, Index: u.chunkCount, Data: data, IsLast: isLast}
-	request := &wire.StoreRequest{RangeId: u.rangeID, Operation: &wire.StoreRequest_UploadChunk{UploadChunk: chunk}}
+	request := u.newRequest(chunk)
 	for _, replica := range u.replicas {
-		replica.unanswered = append(replica.unanswered, u.network.StartCall(replica.store, request))
+		replica.unanswered = append(replica.unanswered, u.loader.StartCall(replica.store, request))
 	}
 	u.chunkCount, u.byteCount = u.chunkCount+1, u.byteCount+len(data)
 }
 
 // awaitReplies waits until each replica has at most maxCount unanswered chunks. The upload continues
-// without a follower that does not answer, which then needs a snapshot of the whole range. So a
+// without a follower that stays unreachable, which then needs a snapshot of the whole range. So a
 // refusal, such as that of a full disk, fails the upload instead.
 func (u *upload) awaitReplies(maxCount int) error {
 	for index, replica := range slices.Backward(u.replicas) {
-		if err := replica.awaitReplies(maxCount); isUnanswered(err) && index > 0 {
+		waitStart := u.loader.Now()
+		if err := replica.awaitReplies(maxCount); isUnanswered(err) && index > 0 && u.loader.tryOmitFollower(replica.store.Id, waitStart) {
 			u.replicas = slices.Delete(u.replicas, index, index+1)
 		} else if err != nil {
 			return err

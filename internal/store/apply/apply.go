@@ -10,6 +10,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // Outcome is the effect of one log entry. Every replica computes the same one.
@@ -18,7 +19,7 @@ type Outcome struct {
 	State *wire.RangeState
 	// IsRejected means that the entry changed only the applied position.
 	IsRejected bool
-	// IsImportRefused means that a condition of wire.ImportedFiles did not hold.
+	// IsImportRefused means that the run is fenced, or that a condition of wire.ImportedFiles did not hold.
 	IsImportRefused bool
 	// Results has one element per write, if they were requested and the entry is not rejected.
 	Results []*wire.WriteResult
@@ -38,7 +39,7 @@ func (b *Batch) Apply(
 		return Outcome{}, b.err
 	}
 	outcome := Outcome{
-		State:      &wire.RangeState{Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion},
+		State:      &wire.RangeState{Range: current.Range, AppliedPosition: uint64(position), LastVersion: current.LastVersion, ImportHistory: current.ImportHistory},
 		IsRejected: isRejected(current.Range, command),
 	}
 	b.states[current.Range.RangeId] = outcome.State
@@ -51,7 +52,7 @@ func (b *Batch) Apply(
 	case command.GetChange() != nil:
 		outcome.Children, err = b.applyChange(outcome.State, command.Change, absorbed)
 	case command.GetImport() != nil:
-		err = b.applyImportedRecords(outcome.State, command.Import)
+		outcome.IsImportRefused, err = b.applyImportedRecords(outcome.State, command.Import)
 	case len(command.GetWrites()) > 0:
 		outcome.Results, err = b.applyWrites(outcome.State, command, returnsResults)
 	}
@@ -87,14 +88,17 @@ func (b *Batch) applyChange(state *wire.RangeState, change *wire.Change, absorbe
 			return nil, fmt.Errorf("the merge requires a frozen local replica of range %d", right.RangeId)
 		}
 		state.LastVersion = max(state.LastVersion, absorbed.LastVersion)
+		state.ImportHistory = importhistory.Merge(state.ImportHistory, absorbed.ImportHistory)
 		b.deleteRange(right.RangeId, math.MaxUint32)
 	}
-	state.Range = change.Range
+	history := state.ImportHistory
+	state.Range, state.ImportHistory = change.Range, importhistory.Restrict(history, GetSpans(change.Range))
 	err := b.putRange(state)
 
 	var children []*wire.RangeState
 	for _, d := range change.Children {
 		child := &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition), LastVersion: state.LastVersion}
+		child.ImportHistory = importhistory.Restrict(history, GetSpans(d))
 		children = append(children, child)
 		err = errors.Join(err, b.putRange(child))
 	}

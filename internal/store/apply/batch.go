@@ -81,7 +81,7 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 
 func (b *Batch) putRange(state *wire.RangeState) error {
 	b.states[state.Range.RangeId] = state
-	return putDescriptorRecord(&b.changes, state.Range)
+	return putDescriptorRecord(&b.changes, state)
 }
 
 func (b *Batch) deleteRange(rangeID uint64, tombstone uint32) {

@@ -11,6 +11,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/fields"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // ErrUploadMissing means that an entry installs files which this store has not staged. Only a snapshot
@@ -31,9 +32,30 @@ func VisitImportedRecords(records []byte, visit func(key, value []byte)) error {
 	return nil
 }
 
-// applyImportedRecords creates the keys of load that do not exist, and advances state.LastVersion. It
-// must be the only entry of its range in the batch. In an empty span it costs one seek for all keys.
-func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) error {
+// applyImportedRecords creates the keys of load unless its run is fenced. It must be the only entry of its
+// range in the batch.
+func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) (isRefused bool, err error) {
+	if importhistory.IsFenced(state.ImportHistory, load.Run) {
+		return true, nil
+	}
+	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
+		return false, err
+	}
+	recordImport(state, load)
+	return false, b.putRange(state)
+}
+
+func recordImport(state *wire.RangeState, load *wire.Import) {
+	var span storage.Span
+	if len(load.LastKey) > 0 {
+		span = getInclusiveSpan(load.StartKey, load.LastKey)
+	}
+	state.ImportHistory = importhistory.AddEntry(state.ImportHistory, load, span)
+}
+
+// createImportedKeys creates the keys of load that neither exist nor have been loaded before, and advances
+// state.LastVersion. In an empty span it costs one seek for all keys.
+func (b *Batch) createImportedKeys(state *wire.RangeState, load *wire.Import) error {
 	baseVersion := state.LastVersion
 	if load.KeepsVersions {
 		baseVersion = 0
@@ -52,11 +74,12 @@ func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) 
 	existingKey, _ := existing.Seek(firstKey)
 
 	var write wire.Write
+	loaded := importhistory.ListLoaded(load.Run, state.ImportHistory)
 	err = VisitImportedRecords(load.Records, func(key, value []byte) {
 		if existingKey != nil && bytes.Compare(existingKey, key) < 0 {
 			existingKey, _ = existing.Seek(key)
 		}
-		if !bytes.Equal(existingKey, key) {
+		if !bytes.Equal(existingKey, key) && !loaded.Contains(key) {
 			version := baseVersion + keys.GetVersion(value)
 			state.LastVersion = max(state.LastVersion, version)
 			write.Key, write.Body = key, keys.AppendWithVersion(write.Body[:0], value, version)
@@ -68,10 +91,14 @@ func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) 
 
 // applyImportedFiles installs an upload unless a condition fails, durably and without waiting for the
 // batch's commit. It must be the only entry of the batch.
-//
-// The new state does not depend on the conditions. So if the commit fails and the entry is applied
-// again, it finds its own keys, and still has the same effect as on the other replicas.
 func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command) (isRefused bool, err error) {
+	// If the commit has failed after the installation, the conditions would now find the entry's own keys.
+	if stored, err := b.machine.readStoredState(state.Range.RangeId); err != nil {
+		return false, err
+	} else if stored.AppliedPosition == state.AppliedPosition {
+		state.Range, state.LastVersion, state.ImportHistory = stored.Range, stored.LastVersion, stored.ImportHistory
+		return false, nil
+	}
 	load := command.Import
 	hasNewVersions := load.KeepsVersions || load.Files.MinVersion > state.LastVersion
 	state.Range, state.LastVersion = command.Change.Range, max(state.LastVersion, load.MaxVersion)
@@ -80,11 +107,22 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 	if err != nil {
 		return false, err
 	}
+	isNew := !importhistory.IsFenced(state.ImportHistory, load.Run) && !importhistory.ListLoaded(load.Run, state.ImportHistory).Overlaps(span)
 	// A refusal needs no files. A replay may repeat it after they have been deleted.
-	if isRefused = !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
+	if isRefused = !isNew || !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
+		recordImport(state, load)
 		err = b.machine.installUpload(load.Files.UploadId, state)
 	}
 	return isRefused, errors.Join(err, b.putRange(state))
+}
+
+func (m *StateMachine) readStoredState(rangeID uint64) (*wire.RangeState, error) {
+	reader, err := m.NewReader(localSpan)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return reader.readRangeState(rangeID)
 }
 
 // installUpload adds the files of an upload and stores state, in one durable step.
@@ -95,7 +133,7 @@ func (m *StateMachine) installUpload(uploadID uint64, state *wire.RangeState) er
 	}
 	var records storage.Batch
 	putAppliedRecord(&records, state)
-	if err := putDescriptorRecord(&records, state.Range); err != nil {
+	if err := putDescriptorRecord(&records, state); err != nil {
 		return err
 	}
 	// The files sort below the memtables, whose deletions would hide their keys. And after a crash the

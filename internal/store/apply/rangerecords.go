@@ -8,25 +8,47 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
 // A RangeState is stored as two records, because every batch rewrites the applied position and
 // the version counter, while the much larger descriptor rarely changes.
 
-const appliedRecordBytes = 16
+const (
+	appliedRecordBytes = 16
+	// importHistoryField precedes the fields of a stored descriptor, if the range has an import history.
+	importHistoryField = 1000
+)
 
 func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
 	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
 	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), binary.BigEndian.AppendUint64(value, state.LastVersion))
 }
 
-func putDescriptorRecord(batch *storage.Batch, d *wire.Descriptor) error {
-	value, err := d.MarshalVT()
-	if err == nil {
-		batch.Set(encodeLocalKey(kindDescriptor, d.RangeId), value)
+func putDescriptorRecord(batch *storage.Batch, state *wire.RangeState) error {
+	descriptor, descriptorErr := state.Range.MarshalVT()
+	history, historyErr := state.ImportHistory.MarshalVT()
+	if err := errors.Join(descriptorErr, historyErr); err != nil {
+		return err
 	}
-	return err
+	var value []byte
+	if state.ImportHistory != nil {
+		value = appendBytesField(nil, importHistoryField, history)
+	}
+	batch.Set(encodeLocalKey(kindDescriptor, state.Range.RangeId), append(value, descriptor...))
+	return nil
+}
+
+// decodeDescriptorRecord sets the descriptor and the import history of state.
+func decodeDescriptorRecord(state *wire.RangeState, value []byte) error {
+	if fields := (keys.FieldReader{Rest: value}); fields.ReadNext() && fields.Number == importHistoryField {
+		value, state.ImportHistory = fields.Rest, &wire.ImportHistory{}
+		if err := state.ImportHistory.UnmarshalVT(fields.Data); err != nil {
+			return err
+		}
+	}
+	return state.Range.UnmarshalVT(value)
 }
 
 // deleteRangeRecords deletes the state of a range and, unless it is 0, records tombstone. The
@@ -56,7 +78,7 @@ func (r *Reader) readRangeState(rangeID uint64) (*wire.RangeState, error) {
 		AppliedPosition: binary.BigEndian.Uint64(applied),
 		LastVersion:     binary.BigEndian.Uint64(applied[8:]),
 	}
-	if err := state.Range.UnmarshalVT(descriptor); err != nil {
+	if err := decodeDescriptorRecord(state, descriptor); err != nil {
 		return nil, fmt.Errorf("decode the descriptor of range %d: %w", rangeID, err)
 	}
 	return state, nil

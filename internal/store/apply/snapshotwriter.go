@@ -137,7 +137,7 @@ func (w *SnapshotWriter) ingest(replaced []*wire.Descriptor) error {
 			deleteRangeRecords(&records, old.RangeId, math.MaxUint32)
 		}
 	}
-	if err := putDescriptorRecord(&records, d); err != nil {
+	if err := putDescriptorRecord(&records, w.state); err != nil {
 		return err
 	}
 	if err := w.flushDependencies(replaced); err != nil {

@@ -8,6 +8,8 @@
 package staging
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	// maxQueuedChunks is above the window of an importer.
 	maxQueuedChunks = 32
 )
+
+var errAborted = errors.New("the importer has aborted the upload")
 
 // Host is the store of a Receiver.
 type Host interface {
@@ -59,7 +63,9 @@ type upload struct {
 	// hasLastChunk is set before the store promises to keep the files.
 	hasLastChunk bool
 	isWriting    bool
-	idleTime     time.Duration
+	// isAborted is set while the deletion waits for a worker that is writing.
+	isAborted bool
+	idleTime  time.Duration
 }
 
 type receivedChunk struct {
@@ -81,6 +87,10 @@ func NewReceiver(host Host, machine *apply.StateMachine, workers *worker.Runner,
 func (r *Receiver) HandleChunk(call rpc.IncomingCall, rangeID uint64, chunk *wire.UploadChunk) {
 	d, u := r.host.FindDescriptor(rangeID), r.findUpload(chunk.UploadId)
 	switch {
+	case chunk.IsAbort:
+		r.abortUpload(u)
+		call.Reply(&wire.Message{})
+		return
 	case d == nil || d.Generation > chunk.Generation:
 		call.Fail(wire.Code_CODE_RANGE_MISMATCH, "the store has no replica of range %d at generation %d", rangeID, chunk.Generation)
 		return
@@ -101,6 +111,16 @@ func (r *Receiver) HandleChunk(call rpc.IncomingCall, rangeID uint64, chunk *wir
 	r.activeTime = IdleTimeout
 	if u.chunkCount++; !u.isWriting {
 		r.writeQueuedChunks(u)
+	}
+}
+
+// abortUpload deletes u, which may be nil, as soon as no worker uses it.
+func (r *Receiver) abortUpload(u *upload) {
+	if u == nil {
+		return
+	}
+	if u.isAborted = true; !u.isWriting {
+		r.deleteUpload(u, errAborted)
 	}
 }
 
@@ -129,9 +149,9 @@ func (r *Receiver) writeQueuedChunks(u *upload) {
 	chunks := u.queued
 	u.queued, u.isWriting = nil, true
 	r.workers.Run(func() error { return u.writeChunks(chunks) }, func(err error) {
-		if u.isWriting = false; err != nil {
+		if u.isWriting = false; err != nil || u.isAborted {
 			u.queued = slices.Concat(chunks, u.queued)
-			r.deleteUpload(u, err)
+			r.deleteUpload(u, cmp.Or(err, errAborted))
 			return
 		}
 		for _, chunk := range chunks {

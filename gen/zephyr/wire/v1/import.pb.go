@@ -87,8 +87,9 @@ type ImportTarget struct {
 	// The stores of the replicas that the leader reaches, the leader's first.
 	Stores []*Member `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
 	// The records of read_bounds below read_end, encoded as in Import.
-	ReadRecords   []byte `protobuf:"bytes,6,opt,name=read_records,json=readRecords,proto3" json:"read_records,omitempty"`
-	ReadEnd       []byte `protobuf:"bytes,7,opt,name=read_end,json=readEnd,proto3" json:"read_end,omitempty"`
+	ReadRecords   []byte         `protobuf:"bytes,6,opt,name=read_records,json=readRecords,proto3" json:"read_records,omitempty"`
+	ReadEnd       []byte         `protobuf:"bytes,7,opt,name=read_end,json=readEnd,proto3" json:"read_end,omitempty"`
+	ImportHistory *ImportHistory `protobuf:"bytes,8,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *ImportTarget) GetReadEnd() []byte {
 	return nil
 }
 
+func (x *ImportTarget) GetImportHistory() *ImportHistory {
+	if x != nil {
+		return x.ImportHistory
+	}
+	return nil
+}
+
 // UploadChunk is one part of the files that a replica stages for an Import. It is acknowledged when it
 // is written, and the last one when all files are durable.
 type UploadChunk struct {
@@ -182,8 +190,10 @@ type UploadChunk struct {
 	// Counts from 0.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// A chunk of the storage engine.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	IsLast        bool   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast bool   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// The importer has given the upload up without naming it in an Import, so the replica deletes it.
+	IsAbort       bool `protobuf:"varint,6,opt,name=is_abort,json=isAbort,proto3" json:"is_abort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +263,13 @@ func (x *UploadChunk) GetIsLast() bool {
 	return false
 }
 
+func (x *UploadChunk) GetIsAbort() bool {
+	if x != nil {
+		return x.IsAbort
+	}
+	return false
+}
+
 // Import creates keys that do not exist, if the range has the given generation. As a request to a
 // leader it is answered with a Route once applied. An Import that has only a generation ends that generation.
 type Import struct {
@@ -265,8 +282,16 @@ type Import struct {
 	// Otherwise a version in records is relative to the range's last one.
 	KeepsVersions bool `protobuf:"varint,4,opt,name=keeps_versions,json=keepsVersions,proto3" json:"keeps_versions,omitempty"`
 	// The range's last version becomes at least this.
-	MaxVersion    uint64         `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	Files         *ImportedFiles `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
+	MaxVersion uint64         `protobuf:"varint,5,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	Files      *ImportedFiles `protobuf:"bytes,6,opt,name=files,proto3" json:"files,omitempty"`
+	// If it is set, the entry creates no key that the same import has loaded before. It records the keys
+	// from start_key to last_key as loaded.
+	Run      *ImportRun `protobuf:"bytes,7,opt,name=run,proto3" json:"run,omitempty"`
+	StartKey []byte     `protobuf:"bytes,8,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// ImportHistory.min_sequence becomes the sequence of run.
+	FencesEarlierRuns bool `protobuf:"varint,9,opt,name=fences_earlier_runs,json=fencesEarlierRuns,proto3" json:"fences_earlier_runs,omitempty"`
+	// Replaces ImportHistory.restore.
+	Restore       *RestoreMarker `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,8 +368,286 @@ func (x *Import) GetFiles() *ImportedFiles {
 	return nil
 }
 
+func (x *Import) GetRun() *ImportRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *Import) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *Import) GetFencesEarlierRuns() bool {
+	if x != nil {
+		return x.FencesEarlierRuns
+	}
+	return false
+}
+
+func (x *Import) GetRestore() *RestoreMarker {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// ImportRun identifies one execution of an import or a restore.
+type ImportRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A hash of the input. Runs with the same input_id and round are attempts at the same import.
+	InputId []byte `protobuf:"bytes,1,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	// Rises when the input is loaded again after its target was emptied.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// Above the sequences that the run's ranges knew at its start.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRun) Reset() {
+	*x = ImportRun{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRun) ProtoMessage() {}
+
+func (x *ImportRun) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRun.ProtoReflect.Descriptor instead.
+func (*ImportRun) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportRun) GetInputId() []byte {
+	if x != nil {
+		return x.InputId
+	}
+	return nil
+}
+
+func (x *ImportRun) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ImportRun) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+// ImportHistory is what a range remembers of imports and restores. None is modified once shared.
+type ImportHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By ascending sequence.
+	Spans []*LoadedSpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The entries of a run with a lower sequence are refused.
+	MinSequence   uint64         `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
+	Restore       *RestoreMarker `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportHistory) Reset() {
+	*x = ImportHistory{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportHistory) ProtoMessage() {}
+
+func (x *ImportHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportHistory.ProtoReflect.Descriptor instead.
+func (*ImportHistory) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImportHistory) GetSpans() []*LoadedSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ImportHistory) GetMinSequence() uint64 {
+	if x != nil {
+		return x.MinSequence
+	}
+	return 0
+}
+
+func (x *ImportHistory) GetRestore() *RestoreMarker {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// LoadedSpan has stored keys that an import must not create again, because a client may have deleted them.
+type LoadedSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *ImportRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadedSpan) Reset() {
+	*x = LoadedSpan{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadedSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadedSpan) ProtoMessage() {}
+
+func (x *LoadedSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadedSpan.ProtoReflect.Descriptor instead.
+func (*LoadedSpan) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoadedSpan) GetRun() *ImportRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LoadedSpan) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *LoadedSpan) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
+// RestoreMarker names the last restore that has begun to load.
+type RestoreMarker struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	InputId      []byte                 `protobuf:"bytes,1,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	BackupNumber uint32                 `protobuf:"varint,2,opt,name=backup_number,json=backupNumber,proto3" json:"backup_number,omitempty"`
+	// The last version of each range, until a client writes or all is loaded.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreMarker) Reset() {
+	*x = RestoreMarker{}
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreMarker) ProtoMessage() {}
+
+func (x *RestoreMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreMarker.ProtoReflect.Descriptor instead.
+func (*RestoreMarker) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreMarker) GetInputId() []byte {
+	if x != nil {
+		return x.InputId
+	}
+	return nil
+}
+
+func (x *RestoreMarker) GetBackupNumber() uint32 {
+	if x != nil {
+		return x.BackupNumber
+	}
+	return 0
+}
+
+func (x *RestoreMarker) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ImportedFiles names an upload. It is installed if no key exists from first_key to Import.last_key,
-// and if min_version is above the range's last version or Import.keeps_versions is set.
+// if Import.run has loaded none of those keys, and if min_version is above the range's last version or Import.keeps_versions is set.
 type ImportedFiles struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	UploadId uint64                 `protobuf:"fixed64,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -359,7 +662,7 @@ type ImportedFiles struct {
 
 func (x *ImportedFiles) Reset() {
 	*x = ImportedFiles{}
-	mi := &file_zephyr_wire_v1_import_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +674,7 @@ func (x *ImportedFiles) String() string {
 func (*ImportedFiles) ProtoMessage() {}
 
 func (x *ImportedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_import_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_import_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +687,7 @@ func (x *ImportedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportedFiles.ProtoReflect.Descriptor instead.
 func (*ImportedFiles) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ImportedFiles) GetUploadId() uint64 {
@@ -423,7 +726,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\rPrepareImport\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
 	"\vread_bounds\x18\x02 \x03(\fR\n" +
-	"readBounds\"\x85\x02\n" +
+	"readBounds\"\xcb\x02\n" +
 	"\fImportTarget\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12\x19\n" +
@@ -431,7 +734,8 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\agap_end\x18\x04 \x01(\fR\x06gapEnd\x12.\n" +
 	"\x06stores\x18\x05 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x12!\n" +
 	"\fread_records\x18\x06 \x01(\fR\vreadRecords\x12\x19\n" +
-	"\bread_end\x18\a \x01(\fR\areadEnd\"\x8d\x01\n" +
+	"\bread_end\x18\a \x01(\fR\areadEnd\x12D\n" +
+	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\"\xa8\x01\n" +
 	"\vUploadChunk\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1e\n" +
 	"\n" +
@@ -439,7 +743,8 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\xda\x01\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\x8d\x03\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -449,7 +754,29 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x0ekeeps_versions\x18\x04 \x01(\bR\rkeepsVersions\x12\x1f\n" +
 	"\vmax_version\x18\x05 \x01(\x04R\n" +
 	"maxVersion\x123\n" +
-	"\x05files\x18\x06 \x01(\v2\x1d.zephyr.wire.v1.ImportedFilesR\x05files\"\x87\x01\n" +
+	"\x05files\x18\x06 \x01(\v2\x1d.zephyr.wire.v1.ImportedFilesR\x05files\x12+\n" +
+	"\x03run\x18\a \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
+	"\tstart_key\x18\b \x01(\fR\bstartKey\x12.\n" +
+	"\x13fences_earlier_runs\x18\t \x01(\bR\x11fencesEarlierRuns\x127\n" +
+	"\arestore\x18\n" +
+	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\"X\n" +
+	"\tImportRun\x12\x19\n" +
+	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x9d\x01\n" +
+	"\rImportHistory\x120\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
+	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
+	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\"o\n" +
+	"\n" +
+	"LoadedSpan\x12+\n" +
+	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\"i\n" +
+	"\rRestoreMarker\x12\x19\n" +
+	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
+	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x87\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +
@@ -469,25 +796,35 @@ func file_zephyr_wire_v1_import_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_import_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_import_proto_goTypes = []any{
 	(*PrepareImport)(nil), // 0: zephyr.wire.v1.PrepareImport
 	(*ImportTarget)(nil),  // 1: zephyr.wire.v1.ImportTarget
 	(*UploadChunk)(nil),   // 2: zephyr.wire.v1.UploadChunk
 	(*Import)(nil),        // 3: zephyr.wire.v1.Import
-	(*ImportedFiles)(nil), // 4: zephyr.wire.v1.ImportedFiles
-	(*Descriptor)(nil),    // 5: zephyr.wire.v1.Descriptor
-	(*Member)(nil),        // 6: zephyr.wire.v1.Member
+	(*ImportRun)(nil),     // 4: zephyr.wire.v1.ImportRun
+	(*ImportHistory)(nil), // 5: zephyr.wire.v1.ImportHistory
+	(*LoadedSpan)(nil),    // 6: zephyr.wire.v1.LoadedSpan
+	(*RestoreMarker)(nil), // 7: zephyr.wire.v1.RestoreMarker
+	(*ImportedFiles)(nil), // 8: zephyr.wire.v1.ImportedFiles
+	(*Descriptor)(nil),    // 9: zephyr.wire.v1.Descriptor
+	(*Member)(nil),        // 10: zephyr.wire.v1.Member
 }
 var file_zephyr_wire_v1_import_proto_depIdxs = []int32{
-	5, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
-	6, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
-	4, // 2: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9,  // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
+	10, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
+	5,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
+	8,  // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
+	4,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
+	7,  // 5: zephyr.wire.v1.Import.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	6,  // 6: zephyr.wire.v1.ImportHistory.spans:type_name -> zephyr.wire.v1.LoadedSpan
+	7,  // 7: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	4,  // 8: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_import_proto_init() }
@@ -502,7 +839,7 @@ func file_zephyr_wire_v1_import_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_import_proto_rawDesc), len(file_zephyr_wire_v1_import_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

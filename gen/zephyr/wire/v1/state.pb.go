@@ -186,6 +186,7 @@ type RangeState struct {
 	Range           *Descriptor            `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	AppliedPosition uint64                 `protobuf:"varint,2,opt,name=applied_position,json=appliedPosition,proto3" json:"applied_position,omitempty"`
 	LastVersion     uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	ImportHistory   *ImportHistory         `protobuf:"bytes,8,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -239,6 +240,13 @@ func (x *RangeState) GetLastVersion() uint64 {
 		return x.LastVersion
 	}
 	return 0
+}
+
+func (x *RangeState) GetImportHistory() *ImportHistory {
+	if x != nil {
+		return x.ImportHistory
+	}
+	return nil
 }
 
 // SnapshotChunk is one part of a replica's keys and deduplication records.
@@ -336,12 +344,13 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
 	"\bchildren\x18\x03 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\bchildren\x126\n" +
-	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\x8c\x01\n" +
+	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\xd2\x01\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12)\n" +
 	"\x10applied_position\x18\x02 \x01(\x04R\x0fappliedPosition\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\x96\x01\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12D\n" +
+	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\"\x96\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
 	"\x0frequest_records\x18\x02 \x01(\fR\x0erequestRecords\x12\x17\n" +
@@ -370,6 +379,7 @@ var file_zephyr_wire_v1_state_proto_goTypes = []any{
 	(*Write)(nil),         // 4: zephyr.wire.v1.Write
 	(*Import)(nil),        // 5: zephyr.wire.v1.Import
 	(*Descriptor)(nil),    // 6: zephyr.wire.v1.Descriptor
+	(*ImportHistory)(nil), // 7: zephyr.wire.v1.ImportHistory
 }
 var file_zephyr_wire_v1_state_proto_depIdxs = []int32{
 	4, // 0: zephyr.wire.v1.Command.writes:type_name -> zephyr.wire.v1.Write
@@ -379,11 +389,12 @@ var file_zephyr_wire_v1_state_proto_depIdxs = []int32{
 	6, // 4: zephyr.wire.v1.Change.children:type_name -> zephyr.wire.v1.Descriptor
 	6, // 5: zephyr.wire.v1.Change.absorbed:type_name -> zephyr.wire.v1.Descriptor
 	6, // 6: zephyr.wire.v1.RangeState.range:type_name -> zephyr.wire.v1.Descriptor
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: zephyr.wire.v1.RangeState.import_history:type_name -> zephyr.wire.v1.ImportHistory
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_state_proto_init() }

@@ -1,0 +1,86 @@
+package backupclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
+)
+
+const (
+	// versionGap exceeds the versions that a range of the old cluster can have issued since the backup,
+	// so none that a client still holds can match a new object.
+	versionGap = 1 << 40
+	// The gap grows by one for each versionInterval of the backup's age, which is faster than a range issues
+	// versions. So a cluster also starts above one that was restored from the same backup earlier.
+	versionInterval = 16 * time.Nanosecond
+)
+
+// clusterState has each range of a restore's target twice: with its objects, and with its garbage records.
+type clusterState []*wire.ImportTarget
+
+func readClusterState(ctx context.Context, loader *importer.Loader) (state clusterState, err error) {
+	addRange := func(target *wire.ImportTarget) error {
+		state = append(state, target)
+		return nil
+	}
+	if err = loader.VisitRanges(ctx, userStart, userEnd, addRange); err == nil {
+		err = loader.VisitRanges(ctx, keys.GetGarbageBound(userStart), keys.GetGarbageBound(userEnd), addRange)
+	}
+	return state, err
+}
+
+func computeInputID(manifest *zephyrv1.BackupManifest) []byte {
+	return fmt.Appendf(nil, "%x/%d/%x", manifest.ClusterId, manifest.Number, manifest.StartedAt.AsTime().UnixNano())
+}
+
+func (s clusterState) isEmpty() bool {
+	return !slices.ContainsFunc(s, func(target *wire.ImportTarget) bool { return !bytes.Equal(target.GapEnd, target.SpanEnd) })
+}
+
+// findInterruptedRestore returns nil unless a range still has the version of its marker.
+func (s clusterState) findInterruptedRestore() (newest *wire.RestoreMarker) {
+	for _, target := range s {
+		if marker := target.ImportHistory.GetRestore(); marker.GetVersion() == target.LastVersion && marker.GetVersion() > newest.GetVersion() {
+			newest = marker
+		}
+	}
+	return newest
+}
+
+// chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached.
+func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, now time.Time) *wire.RestoreMarker {
+	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number}
+	if interrupted := s.findInterruptedRestore(); bytes.Equal(interrupted.GetInputId(), marker.InputId) {
+		return interrupted
+	}
+	for _, part := range manifest.Parts {
+		marker.Version = max(marker.Version, part.LastVersion)
+	}
+	for _, target := range s {
+		marker.Version = max(marker.Version, target.LastVersion)
+	}
+	marker.Version += versionGap + uint64(now.Sub(manifest.StartedAt.AsTime()).Abs()/versionInterval)
+	return marker
+}
+
+// newRun returns a run whose sequence also differs from that of any other run that has read the same state.
+func (s clusterState) newRun(inputID []byte) *wire.ImportRun {
+	var histories []*wire.ImportHistory
+	for _, target := range s {
+		histories = append(histories, target.ImportHistory)
+	}
+	run := importhistory.NewRun(inputID, histories)
+	if run.Sequence += uint64(rand.Uint32()); s.isEmpty() && len(importhistory.ListLoaded(run, histories...)) > 0 {
+		run.Round++
+	}
+	return run
+}

@@ -1,0 +1,152 @@
+package integration
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/bench/localcluster"
+	"github.com/zephyrline/zephyr/internal/client/backupclient"
+	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+var errInterrupted = errors.New("the test has interrupted the command")
+
+// interceptedNetwork calls intercept before each import request, which fails for good if that does.
+type interceptedNetwork struct {
+	importer.Network
+	intercept func(*wire.Import) error
+}
+
+func (n interceptedNetwork) StartCall(store *wire.Member, request *wire.StoreRequest) func() *wire.Message {
+	if load := request.GetImport(); load != nil {
+		if err := n.intercept(load); err != nil {
+			return func() *wire.Message { return rpc.NewError(wire.Code_CODE_PERMISSION_DENIED, "%v", err) }
+		}
+	}
+	return n.Network.StartCall(store, request)
+}
+
+func (c *testCluster) connectLoader(intercept func(*wire.Import) error) *importer.Loader {
+	loader, err := importer.Connect(c.admin, c.CertificateDirectory(), waitTimeout)
+	require.NoError(c.t, err)
+	c.t.Cleanup(loader.Close)
+	loader.Network = interceptedNetwork{loader.Network, intercept}
+	return loader
+}
+
+func (c *testCluster) runInterceptedRestore(directory string, intercept func(*wire.Import) error) error {
+	options := backupclient.RestoreOptions{Admin: c.admin, Loader: c.connectLoader(intercept), Progress: io.Discard}
+	_, err := backupclient.Restore(newContext(c.t), repository.Directory(directory), options)
+	return err
+}
+
+// interruptAtLastObject fails the entry with the last object of threeObjects.
+func interruptAtLastObject(load *wire.Import) error {
+	if strings.Contains(string(load.Records), "clips\x00z") {
+		return errInterrupted
+	}
+	return nil
+}
+
+const threeObjects = `{"bucket":"clips","key":"a"}
+{"bucket":"clips","key":"b"}
+{"bucket":"clips","key":"z"}`
+
+func (c *testCluster) requireKeys(expected ...string) {
+	c.t.Helper()
+	var listed []string
+	for item, err := range c.dialClient().ListAll(newContext(c.t), client.ListRequest{Bucket: backupBucket}) {
+		require.NoError(c.t, err)
+		listed = append(listed, item.Object.Key)
+	}
+	require.Equal(c.t, expected, listed)
+}
+
+func (c *testCluster) deleteKeys(keys ...string) {
+	for _, key := range keys {
+		c.runClientCommand("delete", backupBucket+"/"+key).requireSuccess(c.t)
+	}
+}
+
+func TestRepeatedImportKeepsTheWritesOfClients(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects)
+	cluster.splitRange(backupBucket, "m")
+	config := importer.Config{Admin: cluster.admin, Loader: cluster.connectLoader(interruptAtLastObject), TemporaryDirectory: t.TempDir(), Progress: io.Discard}
+	_, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(threeObjects)}})
+	require.ErrorContains(t, err, errInterrupted.Error())
+	cluster.deleteKeys("a")
+	cluster.putObject("aa")
+	require.Contains(t, cluster.runClientCommand("import", path).requireSuccess(t), "had loaded 2\n1 of those have been deleted or replaced")
+	cluster.requireKeys("aa", "b", "z")
+
+	cluster.deleteKeys("aa", "b")
+	cluster.runClientCommand("import", writeInput(t, "\n"+threeObjects)).requireSuccess(t)
+	cluster.requireKeys("z")
+
+	cluster.deleteKeys("z")
+	cluster.runClientCommand("import", path).requireSuccess(t)
+	cluster.requireKeys("a", "b", "z")
+}
+
+func TestRepeatedRestores(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, localcluster.Options{Caches: 1}), t.TempDir()
+	url := "file://" + directory
+	source.runClientCommand("import", writeInput(t, threeObjects)).requireSuccess(t)
+	source.runClientCommand("backup", "--to", url).requireSuccess(t)
+
+	var lastVersion uint64
+	for name, isStalled := range map[string]func(*wire.Import) bool{
+		"a run stalls before its first change": func(*wire.Import) bool { return true },
+		"a run stalls before its first object": func(load *wire.Import) bool { return len(load.Records) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := startCluster(t, localcluster.Options{Caches: 1})
+			stalled, resumed, result := make(chan struct{}), make(chan struct{}), make(chan error)
+			stall := sync.OnceFunc(func() { close(stalled); <-resumed })
+			go func() {
+				result <- target.runInterceptedRestore(directory, func(load *wire.Import) error {
+					if isStalled(load) {
+						stall()
+					}
+					return nil
+				})
+			}()
+			select {
+			case <-stalled:
+			case err := <-result:
+				require.FailNow(t, "the restore has ended before its stall", err)
+			}
+			target.runClientCommand("restore", "--from", url).requireSuccess(t)
+			target.deleteKeys("a")
+			close(resumed)
+			require.Error(t, <-result)
+			target.requireKeys("b", "z")
+
+			version := target.putObject("a").Version
+			require.Greater(t, version, lastVersion, "another cluster from the same backup has issued this version")
+			lastVersion = version
+		})
+	}
+
+	t.Run("a newer backup follows an interruption", func(t *testing.T) {
+		target := startCluster(t, localcluster.Options{Caches: 1})
+		target.splitRange(backupBucket, "m")
+		require.ErrorContains(t, target.runInterceptedRestore(directory, interruptAtLastObject), errInterrupted.Error())
+		source.runClientCommand("backup", "--to", url).requireSuccess(t)
+		target.deleteKeys("a")
+		target.runClientCommand("restore", "--from", url, "--number", "2").requireFailure(t, 1, "interrupted restore of backup 1")
+		require.Contains(t, target.runClientCommand("restore", "--from", url).requireSuccess(t), "restored backup 1")
+		target.requireKeys("b", "z")
+	})
+}
