@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -32,10 +33,10 @@ type copier struct {
 
 // copyDatabase leaves the database in options.Directory unchanged. It has no write-ahead log, so
 // after a crash it is a valid older state, from which the Raft log replays.
-func copyDatabase(openEngine storage.OpenFunc, options storage.Options, targetDirectory string) (err error) {
+func copyDatabase(openEngine storage.OpenFunc, options storage.Options, targetFS vfs.FS, targetDirectory string) (err error) {
 	c, start := &copier{logger: options.Logger.With("directory", options.Directory)}, time.Now()
 	targetOptions := options
-	targetOptions.Directory, targetOptions.Metrics = targetDirectory, nil
+	targetOptions.FS, targetOptions.Directory, targetOptions.Metrics = targetFS, targetDirectory, nil
 	if c.target, err = openEngine(targetOptions); err != nil {
 		return err
 	}

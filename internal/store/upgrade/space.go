@@ -9,16 +9,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// spareBytes leaves space for the Raft log and the first flush after the conversion.
-const spareBytes = 64 << 20
+const (
+	// spareBytes leaves space for the Raft log and the first flush after the conversion.
+	spareBytes = 64 << 20
+	// marginDivisor covers the file system's metadata, and other file sizes in a store with less memory.
+	marginDivisor = 32
+)
 
 // CheckSpace returns an error if a store's data directory needs a conversion for which its disk lacks
 // the space. It changes nothing, and must precede member.OpenIdentity, after which the earlier release
 // refuses the directory.
 //
-// The converted state is usually about 60% of the original, but the check asks for all of it.
+// The converted state may be much smaller or larger than the original, because the two formats compress
+// and pad differently. So the check converts all records, and discards the result.
 func CheckSpace(fs vfs.FS, dataDirectory string) error {
 	names, err := fs.List(dataDirectory)
 	if errors.Is(err, os.ErrNotExist) {
@@ -45,12 +51,15 @@ func checkStateSpace(fs vfs.FS, directory string) error {
 	if err != nil {
 		return nil //nolint:nilerr // Some file systems do not report their space. The conversion then waits for it.
 	}
-	originalBytes, originalErr := measureFiles(fs, directory)
+	convertedBytes, convertedErr := measureConversion(fs, directory)
+	if errors.Is(convertedErr, storage.ErrCorrupt) {
+		convertedErr = nil // The conversion ends at the same record, and the store then rebuilds its replicas.
+	}
 	interruptedBytes, interruptedErr := measureFiles(fs, directory+convertedSuffix)
-	if err := errors.Join(originalErr, interruptedErr); err != nil {
+	if err := errors.Join(convertedErr, interruptedErr); err != nil {
 		return err
 	}
-	neededBytes, availableBytes := originalBytes+spareBytes, usage.AvailBytes+interruptedBytes
+	neededBytes, availableBytes := convertedBytes+convertedBytes/marginDivisor+spareBytes, usage.AvailBytes+interruptedBytes
 	if availableBytes >= neededBytes {
 		return nil
 	}

@@ -50,7 +50,7 @@ func convert(openEngine storage.OpenFunc, options storage.Options) error {
 		if err := fs.RemoveAll(converted); err != nil {
 			return err
 		}
-		if err := copyDatabase(openEngine, options, converted); err != nil {
+		if err := copyDatabase(openEngine, options, fs, converted); err != nil {
 			return errors.Join(err, fs.RemoveAll(converted))
 		}
 		if err := syncParent(fs, directory); err != nil {

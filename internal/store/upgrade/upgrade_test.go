@@ -161,3 +161,24 @@ func TestCheckSpaceSaysHowMuchIsMissing(t *testing.T) {
 	require.NoError(t, runUpgrade(fs))
 	require.NoError(t, CheckSpace(limitedFS{fs, 0}, "/data"))
 }
+
+// Each record fills just over half of a block of the current format, and so takes a whole one.
+func TestCheckSpaceCoversAConversionThatGrows(t *testing.T) {
+	fs, random, value := vfs.NewCrashableMem(), rand.NewChaCha8([32]byte{}), make([]byte, 2100)
+	db, err := pebble.Open(stateDirectory, &pebble.Options{FS: fs, DisableWAL: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)}})
+	require.NoError(t, err)
+	for index := range 5000 {
+		_, _ = random.Read(value) // It cannot fail.
+		require.NoError(t, db.Set(fmt.Appendf(nil, "bucket\x00%04d", index), value, pebble.NoSync))
+	}
+	require.NoError(t, db.Flush())
+	require.NoError(t, db.Close())
+	converted := fs.CrashClone(vfs.CrashCloneCfg{})
+	options := newOptions(converted)
+	options.IsDeterministic = false // for files of the real size
+	require.NoError(t, Convert(lsm.Open, options))
+	convertedBytes, err := measureFiles(converted, stateDirectory)
+	require.NoError(t, err)
+	require.ErrorContains(t, CheckSpace(limitedFS{fs, convertedBytes + spareBytes - 1}, "/data"), "nothing was changed")
+	require.NoError(t, CheckSpace(limitedFS{fs, convertedBytes*11/10 + spareBytes}, "/data"))
+}
