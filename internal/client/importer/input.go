@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
@@ -67,7 +65,10 @@ func parseInputs(ctx context.Context, inputs []Input, sorted *sortedRuns, count 
 }
 
 func (p *inputParser) readBlocks(ctx context.Context, inputIndex int) error {
-	input := transform.NewReader(p.inputs[inputIndex].Reader, unicode.BOMOverride(transform.Nop))
+	input, err := decodeInput(p.inputs[inputIndex].Reader)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.inputs[inputIndex].Name, err)
+	}
 	next := origin{inputIndex: uint64(inputIndex), lineNumber: 1}
 	for buffer, isLast := <-p.unusedBuffers, false; !isLast; {
 		readBytes, err := io.ReadFull(input, buffer[len(buffer):cap(buffer)])

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -28,6 +29,8 @@ type lineParser struct {
 	parsed  record
 	// text is the memory for a string with escapes.
 	text []byte
+	// These count the fields of a line that have two spellings. The decoder finds other repetitions.
+	modifiedAtCount, userMetadataCount int
 }
 
 func newLineParser() *lineParser {
@@ -39,6 +42,7 @@ func (p *lineParser) parseLine(line []byte) (*record, error) {
 	put := &p.put
 	put.Bucket, put.Key, put.Size, put.Checksum, put.Location = "", "", 0, put.Checksum[:0], put.Location[:0]
 	clear(put.UserMetadata)
+	p.modifiedAtCount, p.userMetadataCount = 0, 0
 	p.parsed.modifiedAt, p.line = noModifiedAt, *bytes.NewBuffer(line)
 	p.decoder.Reset(&p.line)
 
@@ -91,8 +95,14 @@ func (p *lineParser) readField(name []byte) (err error) {
 	case "location":
 		p.put.Location, err = p.readBase64("location", p.put.Location)
 	case "modified_at", "modifiedAt":
+		if p.modifiedAtCount++; p.modifiedAtCount > 1 {
+			return errors.New("the line has both modified_at and modifiedAt")
+		}
 		p.parsed.modifiedAt, err = p.readModifiedAt()
 	case "user_metadata", "userMetadata":
+		if p.userMetadataCount++; p.userMetadataCount > 1 {
+			return errors.New("the line has both user_metadata and userMetadata")
+		}
 		if p.decoder.PeekKind() == 'n' {
 			return p.decoder.SkipValue()
 		}
@@ -133,14 +143,16 @@ func (p *lineParser) readSize() (uint64, error) {
 	if err != nil || value[0] == 'n' {
 		return 0, err
 	}
-	digits := bytes.Trim(value, `"`)
+	digits := []byte(value)
+	if value[0] == '"' {
+		p.text, _ = jsontext.AppendUnquote(p.text[:0], value) // The decoder has validated it.
+		digits = p.text
+	}
 	if size, err := strconv.ParseUint(string(digits), 10, 64); err == nil {
 		return size, nil
 	}
-	if number, _, err := big.ParseFloat(string(digits), 10, 256, big.ToNearestEven); err == nil && number.IsInt() {
-		if size, accuracy := number.Uint64(); accuracy == big.Exact {
-			return size, nil
-		}
+	if size := (&wrapperspb.UInt64Value{}); protojson.Unmarshal(value, size) == nil && jsontext.Value(digits).IsValid() {
+		return size.Value, nil
 	}
 	return 0, fmt.Errorf("size is %.40s, expected an integer from 0 to 2^64-1", value)
 }

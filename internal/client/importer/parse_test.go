@@ -1,11 +1,14 @@
 package importer
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -48,17 +51,22 @@ func TestBadLineNamesItsCause(t *testing.T) {
 		`{`:                          "expected one whole object per line",
 		`{"bucket":"b","key":"k"},`:  `"," follows the object`,
 		`{"bucket":"b","key":5}`:     "key is 5, expected a string",
-		`{"bucket":"b","key":"caf` + "\xe9" + `"}`:     "invalid UTF-8",
-		`{"bucket":"b","key":"\ud800"}`:                "invalid surrogate pair",
-		start + `"key":"k"}`:                           "duplicate object member name",
-		start + `"size":-1}`:                           "size is -1",
-		start + `"size":1.5}`:                          "size is 1.5",
-		start + `"size":1e999999999}`:                  "size is 1e999999999",
-		start + `"size":"18446744073709551616"}`:       "expected an integer from 0",
-		start + `"checksum":"a b"}`:                    `checksum is "a b", expected base64`,
-		start + `"user_metadata":{"n":null}}`:          `"n" in user_metadata is null`,
-		start + `"modified_at":"2024-05-06 07:08:09"}`: "expected an RFC 3339 time",
-		start + `"modified_at":1715000000}`:            "modified_at is 1715000000, expected a string",
+		`{"bucket":"b","key":"caf` + "\xe9" + `"}`:      "invalid UTF-8",
+		`{"bucket":"b","key":"\ud800"}`:                 "invalid surrogate pair",
+		start + `"key":"k"}`:                            "duplicate object member name",
+		start + `"size":"1p4"}`:                         `size is "1p4"`,
+		start + `"size":"1,024"}`:                       `size is "1,024"`,
+		start + `"size":"1 024"}`:                       `size is "1 024"`,
+		start + `"modified_at":null,"modifiedAt":null}`: "both modified_at and modifiedAt",
+		start + `"userMetadata":{},"user_metadata":{}}`: "both user_metadata and userMetadata",
+		start + `"size":-1}`:                            "size is -1",
+		start + `"size":1.5}`:                           "size is 1.5",
+		start + `"size":1e999999999}`:                   "size is 1e999999999",
+		start + `"size":"18446744073709551616"}`:        "expected an integer from 0",
+		start + `"checksum":"a b"}`:                     `checksum is "a b", expected base64`,
+		start + `"user_metadata":{"n":null}}`:           `"n" in user_metadata is null`,
+		start + `"modified_at":"2024-05-06 07:08:09"}`:  "expected an RFC 3339 time",
+		start + `"modified_at":1715000000}`:             "modified_at is 1715000000, expected a string",
 	} {
 		_, err := newLineParser().parseLine([]byte(line))
 		require.ErrorContains(t, err, expected, line)
@@ -100,4 +108,23 @@ func TestByteOrderMarksAndBlankLinesAreSkipped(t *testing.T) {
 	_, _, count, err := parseTexts(t, line+"\n \n"+line, "", wide)
 	require.NoError(t, err)
 	require.EqualValues(t, 3, count)
+}
+
+func TestInvalidUTF16IsRefusedWithItsLine(t *testing.T) {
+	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
+		encodeLine := func(key ...uint16) string {
+			units := slices.Concat(utf16.Encode([]rune("\ufeff"+`{"bucket":"b","key":"`)), key, []uint16{'"', '}', '\n'})
+			line, err := binary.Append(nil, order, units)
+			require.NoError(t, err)
+			return string(line)
+		}
+		valid := strings.Repeat(encodeLine(0xfffd, 0xd83d, 0xde00, 'a'), 5000)
+		sorted, _, _, err := parseTexts(t, valid)
+		require.NoError(t, err)
+		require.Equal(t, keys.Encode("b", "\ufffd\U0001f600a"), sorted.divide(1, 1)[0].Start)
+		for _, invalid := range []string{encodeLine(0xd83d, 'a'), encodeLine(0xde00), "x"} {
+			_, _, _, err = parseTexts(t, valid+invalid)
+			require.ErrorContains(t, err, "line 5001: ")
+		}
+	}
 }
