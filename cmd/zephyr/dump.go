@@ -70,9 +70,11 @@ func dumpIdentity(output io.Writer, path string) error {
 	return err
 }
 
-// dumpState prints the manifest and the ranges, and then reads every record.
+// dumpState prints the manifest and the ranges, and then reads every record. It also verifies each table
+// file, because a scan reads no filter and no page that newer records hide.
 func (d dumper) dumpState(directory string) (err error) {
-	if err := lsm.DumpManifest(d.output, vfs.Default, directory); err != nil {
+	tableNames, err := lsm.DumpManifest(d.output, vfs.Default, directory)
+	if err != nil {
 		return err
 	}
 	options := storage.Options{FS: vfs.Default, Directory: directory, IsReadOnly: true}
@@ -102,6 +104,9 @@ func (d dumper) dumpState(directory string) (err error) {
 		return printErr == nil
 	})
 	fmt.Fprintf(d.output, "%d records\n", recordCount)
+	for _, name := range tableNames {
+		err = errors.Join(err, tablefile.Dump(io.Discard, vfs.Default, filepath.Join(directory, name), nil))
+	}
 	return errors.Join(err, printErr)
 }
 

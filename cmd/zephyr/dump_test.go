@@ -44,6 +44,14 @@ func TestDumpPrintsFilesAndReportsDamage(t *testing.T) {
 	requireDump(lastTable, 0, `"bucket\x00key" ab`)
 	requireDump(filepath.Join(directory, "LOCK"), 2, "is not an IDENTITY file")
 	requireDump(directory, 1, "has no manifest")
+	content, err := os.ReadFile(lastTable)
+	require.NoError(t, err)
+	for offset := 20; offset < len(content); offset += 4 << 10 { // in each block
+		content[offset] ^= 1
+		require.NoError(t, os.WriteFile(lastTable, content, 0o600))
+		requireDump(state, 1, "corrupt")
+		content[offset] ^= 1
+	}
 	require.NoError(t, os.Truncate(lastTable, 100))
 	requireDump(state, 1, "corrupt")
 }

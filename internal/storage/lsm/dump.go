@@ -3,6 +3,7 @@ package lsm
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,19 +12,20 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
-// DumpManifest prints the runs, extents and staged files of the engine in directory. It changes nothing.
-func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
+// DumpManifest prints the runs, extents and staged files of the engine in directory, and returns the names
+// of their table files. It changes nothing.
+func DumpManifest(w io.Writer, fs vfs.FS, directory string) (tableNames []string, _ error) {
 	names, err := fs.List(directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	name, exists := findManifest(names)
 	if !exists {
-		return fmt.Errorf("%w: %s has no manifest", storage.ErrNotExist, directory)
+		return nil, fmt.Errorf("%w: %s has no manifest", storage.ErrNotExist, directory)
 	}
 	content, err := readManifest(fs, directory, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "manifest %s, next file %d\n", name, content.nextFileNumber)
@@ -34,6 +36,7 @@ func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
 			fmt.Fprintf(&text, "delta run %d\n", r.id)
 		}
 		for _, e := range r.extents {
+			tableNames = append(tableNames, table.FormatName(e.file.Number))
 			part := "part of"
 			if e.isWhole {
 				part = "all of"
@@ -48,14 +51,16 @@ func DumpManifest(w io.Writer, fs vfs.FS, directory string) error {
 		}
 		list, err := readFile(fs, fs.PathJoin(directory, name))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		label, files := decodeFileList(list)
 		fmt.Fprintf(&text, "file list %s, label %x\n", name, label)
 		for _, f := range files {
+			tableNames = append(tableNames, table.FormatName(f.Number))
 			fmt.Fprintf(&text, "  [%q, %q]: %s (%d bytes, %d records)\n", f.FirstKey, f.LastKey, table.FormatName(f.Number), f.GetSize(), f.RecordCount)
 		}
 	}
 	_, err = io.WriteString(w, text.String())
-	return err
+	slices.Sort(tableNames)
+	return slices.Compact(tableNames), err
 }

@@ -433,7 +433,8 @@ func TestDumpManifestListsEveryExtent(t *testing.T) {
 	e.putKeys(listIndexes(0, 3))
 	require.NoError(t, e.Compact(userKeys))
 	var text strings.Builder
-	require.NoError(t, DumpManifest(&text, fs, testDirectory))
+	_, err := DumpManifest(&text, fs, testDirectory)
+	require.NoError(t, err)
 	lines := strings.Split(text.String(), "\n")
 	require.True(t, slices.Contains(lines, "base"), text.String())
 	require.Contains(t, text.String(), `["key00000000", "key00000002\x00"): all of`)

@@ -47,7 +47,9 @@ func TestPersistedIngestionSurvivesCrashesUntilItIsInstalled(t *testing.T) {
 
 	fs = fs.CrashClone(vfs.CrashCloneCfg{})
 	var dump strings.Builder
-	require.NoError(t, DumpManifest(&dump, fs, testDirectory))
+	tableNames, dumpErr := DumpManifest(&dump, fs, testDirectory)
+	require.NoError(t, dumpErr)
+	require.NotEmpty(t, tableNames)
 	require.Contains(t, dump.String(), string(formatKey(persistedKeyCount-1)))
 	e := mustOpen(t, fs)
 	require.NoError(t, e.Commit(storage.Batch{Writes: []storage.Write{{Key: []byte("other"), Value: bytes.Repeat([]byte{1}, 10)}}}))
