@@ -105,7 +105,7 @@ func TestRepeatedRestores(t *testing.T) {
 	source.runClientCommand("import", writeInput(t, threeObjects)).requireSuccess(t)
 	source.runClientCommand("backup", "--to", url).requireSuccess(t)
 
-	var lastVersion uint64
+	lastVersion := uint64(100 << 40) // The source would reach this after 100 recoveries.
 	for name, isStalled := range map[string]func(*wire.Import) bool{
 		"a run stalls before its first change": func(*wire.Import) bool { return true },
 		"a run stalls before its first object": func(load *wire.Import) bool { return len(load.Records) > 0 },
@@ -134,7 +134,7 @@ func TestRepeatedRestores(t *testing.T) {
 			target.requireKeys("b", "z")
 
 			version := target.putObject("a").Version
-			require.Greater(t, version, lastVersion, "another cluster from the same backup has issued this version")
+			require.Greater(t, version, lastVersion, "another cluster has issued this version")
 			lastVersion = version
 		})
 	}

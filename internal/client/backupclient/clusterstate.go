@@ -17,8 +17,8 @@ import (
 
 const (
 	// versionGap exceeds the versions that a range of the old cluster can have issued since the backup,
-	// so none that a client still holds can match a new object.
-	versionGap = 1 << 40
+	// so none that a client still holds can match a new object. Each "zephyr recover" skips 2^40.
+	versionGap = 1 << 48
 	// The gap grows by one for each versionInterval of the backup's age, which is faster than a range issues
 	// versions. So a cluster also starts above one that was restored from the same backup earlier.
 	versionInterval = 16 * time.Nanosecond
