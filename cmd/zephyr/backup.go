@@ -115,7 +115,8 @@ func newSalvageCommand() *cobra.Command {
 "zephyr restore". No other node is needed, and DATA_DIR is only read.
 
 If the URL has a backup of the same cluster, each key comes from whichever is newer.
-So repeat the command for each surviving disk, one at a time and in any order.` + backupURLHelp,
+So repeat the command for each surviving disk, one at a time and in any order. It lists
+the spans that are missing or may lack writes, for which restore needs --allow-partial.` + backupURLHelp,
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().String("to", "", "`URL` of the backups")
@@ -132,7 +133,7 @@ So repeat the command for each surviving disk, one at a time and in any order.` 
 			return err
 		}
 		defer workingCopy.Close()
-		disk, err := salvage.Open(salvage.Config{
+		disk, err := salvage.Open(command.Context(), salvage.Config{
 			FS: vfs.Default, Directory: workingCopy.Directory, ClusterID: workingCopy.ClusterID, MemoryBytes: salvageMemoryBytes,
 			OpenRepository: repository.Open, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
 		})
@@ -175,6 +176,9 @@ func printBackupSummary(command *cobra.Command, verb string, summary *backupclie
 	}
 	for _, span := range summary.MissingSpans {
 		fmt.Fprintln(writer, "missing:", span)
+	}
+	for _, span := range summary.IncompleteSpans {
+		fmt.Fprintln(writer, "missing: possibly some writes from", span)
 	}
 	return nil
 }

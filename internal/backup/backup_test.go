@@ -94,7 +94,7 @@ func (f *fixture) runJobIn(files repository.Repository, mode backup.Mode, bounda
 	f.random.Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
 	for _, request := range requests {
 		if key, _ := backup.DecodeBound(request.StartBound); slices.Contains(skippedKeys, string(key)) {
-			job.Skip(request, request.EndBound)
+			job.Skip(request, backup.UnavailableError{EndBound: request.EndBound})
 			continue
 		}
 		for request != nil {

@@ -69,7 +69,7 @@ func (e *Export) newPart(state *wire.RangeState) *zephyrv1.BackupPart {
 // isUnchanged reports whether the previous part has the same state as part, in intact files.
 func (e *Export) isUnchanged(part *zephyrv1.BackupPart) bool {
 	previous := e.Request.Previous
-	return previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position &&
+	return previous != nil && previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position && previous.GetIncompleteUntil() == nil &&
 		bytes.Equal(previous.StartBound, part.StartBound) && bytes.Equal(previous.EndBound, part.EndBound) &&
 		(previous.Base == nil || e.fingerprints != nil) && (previous.Delta == nil || e.previousDelta != nil)
 }

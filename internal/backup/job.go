@@ -25,7 +25,11 @@ const maxJoinedBytes = 64 << 10
 
 // UnavailableError means that a source cannot supply the keys of a request below EndBound, so that only
 // a partial backup is possible.
-type UnavailableError struct{ EndBound []byte }
+type UnavailableError struct {
+	EndBound []byte
+	// IncompleteUntil, unless it is nil, shows that the previous backup lacks writes which the source had.
+	IncompleteUntil *zephyrv1.RangePosition
+}
 
 func (UnavailableError) Error() string { return "the keys cannot be read" }
 
@@ -172,14 +176,14 @@ func CheckClusterID(expectedID, clusterID uint64) error {
 	return nil
 }
 
-// Skip keeps what the previous backup has of the keys of request below endBound. It returns the request
-// for the remaining keys, or nil, and requires the mode Partial.
-func (j *Job) Skip(request *zephyrv1.ExportPartRequest, endBound []byte) *zephyrv1.ExportPartRequest {
-	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(endBound, request.EndBound)}
+// Skip keeps what the previous backup has of the keys of request below cause.EndBound. It returns the
+// request for the remaining keys, or nil, and requires the mode Partial.
+func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) *zephyrv1.ExportPartRequest {
+	skipped := storage.Span{Start: request.StartBound, End: storage.GetMinKey(cause.EndBound, request.EndBound)}
 	for _, previous := range j.selectPrevious(skipped) {
 		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
-		part.StartBound, part.EndBound = span.Start, span.End
+		part.StartBound, part.EndBound, part.IncompleteUntil = span.Start, span.End, cmp.Or(cause.IncompleteUntil, part.IncompleteUntil)
 		j.manifest.Parts = append(j.manifest.Parts, part)
 	}
-	return j.newRequest(storage.Span{Start: endBound, End: request.EndBound})
+	return j.newRequest(storage.Span{Start: cause.EndBound, End: request.EndBound})
 }

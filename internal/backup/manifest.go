@@ -104,6 +104,20 @@ func ListGaps(parts []*zephyrv1.BackupPart) (gaps []storage.Span) {
 	return gaps
 }
 
+// ListIncompleteSpans returns the bounds of each run of adjacent incomplete parts.
+func ListIncompleteSpans(parts []*zephyrv1.BackupPart) (spans []storage.Span) {
+	for _, part := range parts {
+		switch last := len(spans) - 1; {
+		case part.IncompleteUntil == nil:
+		case last >= 0 && bytes.Equal(spans[last].End, part.StartBound):
+			spans[last].End = part.EndBound
+		default:
+			spans = append(spans, GetBounds(part))
+		}
+	}
+	return spans
+}
+
 // CheckPresence returns an error that names the first file of manifest that is missing or has another size.
 func CheckPresence(ctx context.Context, files repository.Repository, manifest *zephyrv1.BackupManifest) error {
 	sizes, err := files.List(ctx, dataDirectory)

@@ -29,6 +29,8 @@ type Options struct {
 	IsDeterministic bool
 	// DisableMerges leaves all existing files as they are, for an engine that takes only a few flushes.
 	DisableMerges bool
+	// FailsOnExhaustion makes a flush that finds the disk full fail the engine, instead of waiting for space.
+	FailsOnExhaustion bool
 	// IsReadOnly opens the engine for reads only. That syncs what a killed process has left visible,
 	// and creates, changes and deletes no data. It fails with ErrNotExist if there is no engine.
 	IsReadOnly bool

@@ -23,6 +23,9 @@ var backupMutants = []mutant{
 	{"prune-ignores-oldest-backup", backupPackage, replace("backup/prune.go", "oldest.GetParts(), ", "")},
 	{"salvage-stops-at-commit-index", scenariosPackage, replace("store/salvage/replay.go", "len(entries) > 0; ", "len(entries) > 0 && entries[0].Position.Index() <= log.Commit; ")},
 	{"salvage-applies-uncommitted-change", scenariosPackage, replace("store/salvage/replay.go", "!r.isCommitted(change, log, entries)", "false")},
-	{"salvage-ignores-position", scenariosPackage, replace("store/salvage/salvage.go", "state.AppliedPosition < part.Position", "false")},
-	{"salvage-ignores-generation", scenariosPackage, replace("store/salvage/salvage.go", "state.Range.Generation < part.GetGeneration()", "false")},
+	{"salvage-ignores-position", scenariosPackage, replace("store/salvage/rangecopy.go", "cmp.Compare(a.Position, b.Position)", "0")},
+	{"salvage-ignores-generation", scenariosPackage, replace("store/salvage/rangecopy.go", "cmp.Compare(a.Generation, b.Generation)", "0")},
+	{"salvage-trusts-a-damaged-log", scenariosPackage, replace("store/salvage/salvage.go", "checkLog(log, summary.RecoveryPoint)", "nil")},
+	{"salvage-trusts-a-removed-replica", scenariosPackage, replace("store/salvage/replay.go", "isLeaving(newest, id.ReplicaID)", "newest == nil")},
+	{"salvage-stops-at-a-lost-entry", scenariosPackage, replace("store/salvage/salvage.go", "r.applyRemainders(ctx)", "error(nil)")},
 }

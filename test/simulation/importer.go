@@ -32,6 +32,8 @@ type Importer struct {
 	suspend func(struct{}) bool
 	resume  func() (struct{}, bool)
 	stop    func()
+	// onImportFiles, unless it is nil, is called with each request that installs an upload.
+	onImportFiles func()
 }
 
 // NewImporter returns the cluster's one importer. It uploads parts of minUploadBytes or more as files.
@@ -64,6 +66,9 @@ func (i *Importer) FindLeader(_ context.Context, key []byte) (uint64, *wire.Memb
 
 // StartCall implements importer.Network.
 func (i *Importer) StartCall(store *wire.Member, request *wire.StoreRequest) func() *wire.Message {
+	if request.GetImport().GetFiles() != nil && i.onImportFiles != nil {
+		i.onImportFiles()
+	}
 	var reply *wire.Message
 	i.stores.GetMember(store).Call(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: request}}, importCallTimeout, func(received *wire.Message) {
 		reply = received.CloneVT()

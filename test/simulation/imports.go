@@ -30,7 +30,9 @@ type importWorkload struct {
 	*Importer
 	// bodies has, by key number, the body from the first set with that key.
 	bodies    [importKeyCount][]byte
+	setCount  uint64
 	isStopped bool
+	faults    *injector
 }
 
 func formatImportedKey(number int) []byte {
@@ -38,11 +40,12 @@ func formatImportedKey(number int) []byte {
 }
 
 // startImports returns nil if the cluster has no importer.
-func startImports(c *Cluster) *importWorkload {
+func startImports(faults *injector) *importWorkload {
+	c := faults.Cluster
 	if c.importer == nil {
 		return nil
 	}
-	w := &importWorkload{Importer: c.importer}
+	w := &importWorkload{Importer: c.importer, faults: faults}
 	w.Start(func(ctx context.Context) (err error) {
 		for !w.isStopped && err == nil {
 			w.Sleep(c.Draw(simloop.Interval{Max: 100 * time.Millisecond}))
@@ -55,8 +58,12 @@ func startImports(c *Cluster) *importWorkload {
 
 func (w *importWorkload) loadRandomKeys(ctx context.Context) error {
 	c, random := w.cluster, w.process.Rand()
-	first := random.IntN(importKeyCount)
-	bodies := make([][]byte, min(pick(random, 2, 8, 8, 8, 8, 8, 8, 8, 8, 30, 100), importKeyCount-first))
+	keyCount := importKeyCount
+	if c.options.Store.MaxRangeBytes != 0 {
+		keyCount /= 30 // Nearly every key gets a range.
+	}
+	first := random.IntN(keyCount)
+	bodies := make([][]byte, min(pick(random, 2, 8, 8, 8, 8, 8, 8, 8, 8, 30, 100), keyCount-first))
 	for index := range bodies {
 		location := make([]byte, max(100, 10*len(bodies))) // The largest set has several chunks.
 		for offset := range location {
@@ -69,13 +76,43 @@ func (w *importWorkload) loadRandomKeys(ctx context.Context) error {
 	if splitKey := formatImportedKey(first + len(bodies)/2); isChosen(random, 10) && c.Ranges.Find(splitKey) != nil {
 		c.Operator.Split(c.Ranges.Find(splitKey), [][]byte{splitKey}, func(*wire.Message) {})
 	}
+	if isChosen(random, 10) {
+		w.scheduleRestart(formatImportedKey(first))
+	}
 	c.logger.Info("import", "first", first, "count", len(bodies))
-	return w.Loader.Load(ctx, importer.Stream{Source: func(_ []byte, visit func(key, value []byte) error) (err error) {
+	w.setCount++
+	run := &wire.ImportRun{InputId: fmt.Append(nil, w.setCount), Sequence: w.setCount}
+	return w.Loader.Load(ctx, importer.Stream{Run: run, Source: func(_ []byte, visit func(key, value []byte) error) (err error) {
 		for index := 0; index < len(bodies) && err == nil; index++ {
 			err = visit(formatImportedKey(first+index), keys.AppendValue(nil, 1, 0, bodies[index]))
 		}
 		return err
 	}})
+}
+
+// scheduleRestart starts a range at key, and restarts the running stores at about the time of its first
+// import entry. They then have staged files for a range that only their slow replay creates.
+func (w *importWorkload) scheduleRestart(key []byte) {
+	c := w.cluster
+	if route := c.Ranges.Find(key); route != nil {
+		c.Operator.Split(route, [][]byte{key}, func(*wire.Message) {})
+		w.Sleep(100 * time.Millisecond)
+	}
+	w.onImportFiles = func() {
+		w.onImportFiles = nil
+		c.After(c.Draw(simloop.Interval{Max: pick(c.Rand(), 3*time.Millisecond, 10*time.Millisecond)}), func() {
+			c.logger.Info("fault: restart the stores during an import")
+			for _, store := range c.GetNodes(0, RoleStore) {
+				if store.IsRunning() && !store.Process.IsPaused() && !w.faults.isStopped {
+					store.Kill()
+					store.Start()
+					process := store.Process
+					process.SetWorkDelay(simloop.Interval{Max: 100 * time.Millisecond})
+					w.faults.scheduleRepairAfter(300*time.Millisecond, func() { process.SetWorkDelay(simloop.DefaultWorkDelay) })
+				}
+			}
+		})
+	}
 }
 
 // stopAndCheck waits for the current set, and compares the leaders' records with the loaded ones.

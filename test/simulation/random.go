@@ -39,6 +39,9 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 		options.CacheIntake = batching.Stage{MaxInterval: batching.CacheIntake.MaxInterval, FullRate: 1}
 	}
 	options.Store.BackupPartBytes = int(seed % 5 * 8) // the default, or a few records
+	if seed%importSeedInterval == 0 {                 // Otherwise the controller would merge the imported ranges that the stores split.
+		options.Controller.Policy.MaxRangeBytes = options.Store.MaxRangeBytes
+	}
 	options.Log = log
 	datagramFaults := chooseDatagramFaults(rand.New(rand.NewPCG(seed, 1)), &options)
 	c := NewCluster(seed, options)
@@ -60,10 +63,10 @@ func RunSeed(seed uint64, log LogOptions) (result Result, err error) {
 	if err := c.Bootstrap(); err != nil {
 		return result, err
 	}
+	if seed%importSeedInterval == 0 {
+		c.NewImporter(minRandomUploadBytes)
+	}
 	if err = runFaultsAndRecover(c, seed%backupSeedInterval == 0); err == nil && seed%clockErrorSeedInterval == 0 {
-		if seed%importSeedInterval == 0 {
-			c.NewImporter(minRandomUploadBytes)
-		}
 		err = runClockError(c)
 	}
 	return result, errors.Join(c.History.Check(), err)
@@ -77,12 +80,13 @@ func runFaultsAndRecover(c *Cluster, takesBackups bool) error {
 	if isChosen(c.Rand(), 60) {
 		c.barriers.startProbing(30 * time.Millisecond)
 	}
-	clients, garbageCollectors, imports := newWorkload(c), startCollectors(c), startImports(c)
+	clients, garbageCollectors := newWorkload(c), startCollectors(c)
 	duration := pick(c.Rand(), 2*time.Second, 4*time.Second, 8*time.Second)
 	if isChosen(c.Rand(), 2) {
 		duration = 40 * time.Second // long enough for request records to expire
 	}
 	faults, changes := newInjector(c, duration), newChanger(c, clients.keys)
+	imports := startImports(faults)
 	if takesBackups {
 		startBackups(clients)
 	}

@@ -7,25 +7,41 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"path"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/salvage"
 )
 
-// Salvage adds to files what a power loss would now leave on the disk of a store.
+// Salvage adds to files what a power loss would now leave on the disk of a store, quarantined data included.
 func (n *Node) Salvage(files *backuptest.Repository) error {
 	image := n.SaveDisk()
-	identity, err := member.ReadIdentity(image, image.PathJoin(dataDirectory, member.IdentityFileName))
-	if err != nil {
-		return err
+	names, _ := image.List(dataDirectory) // A wiped disk has none.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if !member.IsDataDirectoryName(name) {
+			continue
+		}
+		err := salvageDirectory(image, image.PathJoin(dataDirectory, name), files)
+		// The engine does not open without its manifest.
+		isUnreadable := errors.Is(err, storage.ErrCorrupt) && (n.isDiskAltered || path.Ext(name) != "")
+		if err != nil && !errors.Is(err, salvage.ErrNoReplica) && !isUnreadable {
+			return err
+		}
 	}
-	disk, err := salvage.Open(salvage.Config{
-		FS: image, Directory: image.PathJoin(dataDirectory, fmt.Sprintf("%s%016x", member.DataDirectoryPrefix, identity.Incarnation)),
-		ClusterID: identity.ClusterId, MemoryBytes: 4 << 20, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
+	return nil
+}
+
+func salvageDirectory(image vfs.FS, directory string, files *backuptest.Repository) error {
+	disk, err := salvage.Open(context.Background(), salvage.Config{
+		FS: image, Directory: directory, MemoryBytes: 4 << 20, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return err
@@ -34,24 +50,34 @@ func (n *Node) Salvage(files *backuptest.Repository) error {
 	return errors.Join(err, disk.Close())
 }
 
-// checkSalvage salvages all stores but one, in random order. They have a majority of every range, so the
-// result must be a correct read of every key, if the history ends here. That does not hold after a disk
-// has lost data.
+// checkSalvage salvages all stores but one, or all if a disk has lost data, in random order. Their intact
+// disks have a majority of every range, so the result must be a correct read of every key, if the history
+// ends here. Only a lost entry or a missed import excuses a key, and only if the backup lists its span.
 func (w *workload) checkSalvage() error {
 	c, stores := w.cluster, w.cluster.GetNodes(0, RoleStore)
-	if c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered }) {
-		return nil
+	hasLostData := c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered })
+	files, storeCount, checkedKeys := &backuptest.Repository{}, len(stores)-1, slices.Clone(w.keys)
+	if hasLostData {
+		storeCount++
 	}
-	files := &backuptest.Repository{}
-	for _, store := range sample(c.Rand(), stores, len(stores)-1) {
-		if err := store.Salvage(files); err != nil && !errors.Is(err, salvage.ErrNoReplica) {
+	for _, store := range sample(c.Rand(), stores, storeCount) {
+		if err := store.Salvage(files); err != nil {
 			return fmt.Errorf("salvage %s: %w", store.Name, err)
 		}
+	}
+	manifest, err := backup.FindManifest(context.Background(), files, 0)
+	if err != nil {
+		return err
+	}
+	for _, span := range backup.ListIncompleteSpans(manifest.Parts) {
+		checkedKeys = slices.DeleteFunc(checkedKeys, func(key string) bool {
+			return (hasLostData || c.importer != nil) && span.Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
+		})
 	}
 	original := *c.History
 	defer func() { *c.History = original }()
 	c.History.versions = maps.Clone(original.versions)
-	if err := errors.Join(w.clients[0].recordBackup(files, w.keys, w.clients[0].newInstant()), c.History.Check()); err != nil {
+	if err := errors.Join(w.clients[0].recordBackup(files, checkedKeys, w.clients[0].newInstant()), c.History.Check()); err != nil {
 		return fmt.Errorf("the salvaged disks: %w", err)
 	}
 	return nil

@@ -363,9 +363,12 @@ type BackupPart struct {
 	// Absent if the span is empty.
 	Base *BackupFile `protobuf:"bytes,9,opt,name=base,proto3" json:"base,omitempty"`
 	// All changes since base was written. Absent if there are none.
-	Delta         *BackupFile `protobuf:"bytes,10,opt,name=delta,proto3" json:"delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Delta *BackupFile `protobuf:"bytes,10,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Set if the part is incomplete: a salvaged disk had reached this state or a later one, and the part
+	// may lack any write after its own state.
+	IncompleteUntil *RangePosition `protobuf:"bytes,12,opt,name=incomplete_until,json=incompleteUntil,proto3" json:"incomplete_until,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -475,6 +478,74 @@ func (x *BackupPart) GetDelta() *BackupFile {
 	return nil
 }
 
+func (x *BackupPart) GetIncompleteUntil() *RangePosition {
+	if x != nil {
+		return x.IncompleteUntil
+	}
+	return nil
+}
+
+// RangePosition identifies a state of a range.
+type RangePosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangePosition) Reset() {
+	*x = RangePosition{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangePosition) ProtoMessage() {}
+
+func (x *RangePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
+func (*RangePosition) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RangePosition) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *RangePosition) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RangePosition) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type BackupFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The backup that wrote the file.
@@ -491,7 +562,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +574,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +587,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -589,7 +660,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\x89\x03\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xce\x03\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -606,7 +677,14 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\rgarbage_count\x18\v \x01(\x04R\fgarbageCount\x12)\n" +
 	"\x04base\x18\t \x01(\v2\x15.zephyr.v1.BackupFileR\x04base\x12+\n" +
 	"\x05delta\x18\n" +
-	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\"\xc1\x01\n" +
+	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\x12C\n" +
+	"\x10incomplete_until\x18\f \x01(\v2\x18.zephyr.v1.RangePositionR\x0fincompleteUntil\"f\n" +
+	"\rRangePosition\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc1\x01\n" +
 	"\n" +
 	"BackupFile\x12#\n" +
 	"\rbackup_number\x18\x01 \x01(\rR\fbackupNumber\x12\x1a\n" +
@@ -627,29 +705,31 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
 	(*BackupLocation)(nil),        // 2: zephyr.v1.BackupLocation
 	(*BackupManifest)(nil),        // 3: zephyr.v1.BackupManifest
 	(*BackupPart)(nil),            // 4: zephyr.v1.BackupPart
-	(*BackupFile)(nil),            // 5: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 6: google.protobuf.Timestamp
+	(*RangePosition)(nil),         // 5: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 6: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
 	2, // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
 	4, // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
 	4, // 2: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	6, // 3: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	7, // 3: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
 	4, // 4: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	5, // 5: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	5, // 6: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	6, // 6: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	5, // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -663,7 +743,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

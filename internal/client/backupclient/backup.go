@@ -21,7 +21,7 @@ import (
 
 // Source is a running cluster, or the data directory of a stopped store.
 type Source interface {
-	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps.
+	// ListRanges returns the user ranges in key order. It may be out of date, and have gaps and overlaps.
 	ListRanges(ctx context.Context) ([]*zephyrv1.RangeStatus, error)
 	// ExportPart executes request. listed is the element of ListRanges that has its start, or nil. An
 	// error wraps backup.UnavailableError if a partial backup may go on without the keys.
@@ -60,7 +60,7 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		return nil, err
 	}
 	summary := summarize(manifest)
-	if len(summary.MissingSpans) > 0 && options.KeepCount > 0 {
+	if len(summary.listLosses()) > 0 && options.KeepCount > 0 {
 		fmt.Fprintf(options.Progress, "keeping all earlier backups, because backup %d lacks some spans\n", manifest.Number)
 		options.KeepCount = 0
 	}
@@ -88,8 +88,10 @@ func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error 
 	}
 	requestsByStore := map[string][]*zephyrv1.ExportPartRequest{}
 	r.mutex.Lock()
-	for _, request := range r.job.Plan(boundaries) {
-		leader := findRange(ranges, request).GetLeader()
+	planned := r.job.Plan(boundaries)
+	rangesByRequest := assignRanges(ranges, planned)
+	for _, request := range planned {
+		leader := rangesByRequest[request].GetLeader()
 		requestsByStore[leader] = append(requestsByStore[leader], request)
 		r.spanCount++
 	}
@@ -99,20 +101,28 @@ func (r *runner) run(ctx context.Context, ranges []*zephyrv1.RangeStatus) error 
 	for _, requests := range requestsByStore {
 		group.Go(func() error {
 			return bulkjob.ForEach(ctx, requests, backup.MaxExportsPerStore, func(ctx context.Context, request *zephyrv1.ExportPartRequest) error {
-				return r.exportSpan(ctx, request, findRange(ranges, request))
+				return r.exportSpan(ctx, request, rangesByRequest[request])
 			})
 		})
 	}
 	return group.Wait()
 }
 
-func findRange(ranges []*zephyrv1.RangeStatus, request *zephyrv1.ExportPartRequest) *zephyrv1.RangeStatus {
-	key, _ := backup.DecodeBound(request.StartBound)
-	index := sort.Search(len(ranges), func(index int) bool { return bytes.Compare(ranges[index].StartKey, key) > 0 }) - 1
-	if index < 0 || bytes.Compare(ranges[index].EndKey, key) <= 0 {
-		return nil
+// assignRanges returns the newest of ranges that has the start of each request. requests are in key order.
+func assignRanges(ranges []*zephyrv1.RangeStatus, requests []*zephyrv1.ExportPartRequest) map[*zephyrv1.ExportPartRequest]*zephyrv1.RangeStatus {
+	findIndex := func(key []byte) int {
+		bound := backup.EncodeBound(key)
+		return sort.Search(len(requests), func(index int) bool { return bytes.Compare(requests[index].StartBound, bound) >= 0 })
 	}
-	return ranges[index]
+	assigned := map[*zephyrv1.ExportPartRequest]*zephyrv1.RangeStatus{}
+	for _, listed := range ranges {
+		for _, request := range requests[findIndex(listed.StartKey):findIndex(listed.EndKey)] {
+			if listed.Generation >= assigned[request].GetGeneration() {
+				assigned[request] = listed
+			}
+		}
+	}
+	return assigned
 }
 
 // exportSpan has parts written until they cover the keys of request.
@@ -137,7 +147,7 @@ func (r *runner) recordResult(
 	defer r.mutex.Unlock()
 	switch unavailable, isUnavailable := errors.AsType[backup.UnavailableError](exportErr); {
 	case isUnavailable && r.options.Mode == backup.Partial:
-		remaining = r.job.Skip(request, unavailable.EndBound)
+		remaining = r.job.Skip(request, unavailable)
 	case exportErr != nil:
 		return nil, exportErr
 	default:

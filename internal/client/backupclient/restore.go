@@ -78,8 +78,8 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		}
 	}
 	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest)}
-	if missing := r.summary.MissingSpans; len(missing) > 0 && !options.AllowsGaps {
-		return nil, fmt.Errorf("backup %d is incomplete: it lacks %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
+	if missing := r.summary.listLosses(); len(missing) > 0 && !options.AllowsGaps {
+		return nil, fmt.Errorf("backup %d is incomplete: it lacks all or some of %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
 	}
 	if options.IsVerificationOnly {
 		return r.summary, r.verifyFiles(ctx)

@@ -3,6 +3,7 @@ package backupclient
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -24,7 +25,11 @@ type Summary struct {
 	// A partial backup lacks the keys of MissingSpans, and has those of OlderSpans from earlier backups.
 	MissingSpans []string `json:"missing_spans,omitempty"`
 	OlderSpans   []string `json:"older_spans,omitempty"`
+	// IncompleteSpans may lack writes that had reached a salvaged disk.
+	IncompleteSpans []string `json:"incomplete_spans,omitempty"`
 }
+
+func (s *Summary) listLosses() []string { return slices.Concat(s.MissingSpans, s.IncompleteSpans) }
 
 func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 	s := &Summary{
@@ -50,6 +55,9 @@ func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 	}
 	for _, gap := range backup.ListGaps(manifest.Parts) {
 		s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap))
+	}
+	for _, span := range backup.ListIncompleteSpans(manifest.Parts) {
+		s.IncompleteSpans = append(s.IncompleteSpans, backup.FormatBounds(span))
 	}
 	return s
 }

@@ -72,7 +72,7 @@ func (f *flusher) flushFrozen() {
 		switch err := f.flushTable(tables[len(tables)-1]); {
 		case err == nil:
 			isFailing = false
-		case diskerror.IsExhaustion(err):
+		case diskerror.IsExhaustion(err) && !e.options.FailsOnExhaustion:
 			if !isFailing {
 				e.getLogger().Error("a storage flush failed and will be retried", "error", err)
 			}

@@ -23,6 +23,8 @@ type Recovered struct {
 type recoveredGroups struct {
 	byID    map[GroupID]*Recovered
 	trimmer trimmer
+	// intact, unless it is nil, takes the records instead.
+	intact *Intact
 }
 
 // ContainsPosition reports whether position is that of an entry or the base.
@@ -89,6 +91,10 @@ func replayRecords(records []byte, store *storeState, groups *recoveredGroups) e
 
 func replayGroupRecord(d *fields.Reader, recordType recordType, groups *recoveredGroups) {
 	id := GroupID{RangeID: d.ReadVarint(), ReplicaID: uint32(d.ReadVarint())}
+	if groups.intact != nil {
+		groups.intact.replayGroupRecord(d, recordType, id)
+		return
+	}
 	group := groups.byID[id]
 	if group == nil {
 		group = &Recovered{}

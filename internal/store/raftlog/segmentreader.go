@@ -68,6 +68,12 @@ func (r *segmentReader) readNextFrame() (next frame, isValid bool, err error) {
 
 // containsLaterFrame reports whether a valid frame starts anywhere after offset.
 func (r *segmentReader) containsLaterFrame() (bool, error) {
+	defer func(offset int64) { r.offset = offset }(r.offset)
+	return r.seekLaterFrame()
+}
+
+// seekLaterFrame advances offset to the next valid frame, if there is one.
+func (r *segmentReader) seekLaterFrame() (bool, error) {
 	salt := binary.LittleEndian.AppendUint64(nil, r.id.salt)
 	for offset := r.offset; offset+frameHeaderBytes <= r.fileBytes; offset++ {
 		data, err := r.readBytes(offset, readWindowBytes)
@@ -81,6 +87,7 @@ func (r *segmentReader) containsLaterFrame() (bool, error) {
 		}
 		offset += int64(index)
 		if _, isValid, err := r.readFrameAt(offset); isValid || err != nil {
+			r.offset = offset
 			return isValid, err
 		}
 	}

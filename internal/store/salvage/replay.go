@@ -2,13 +2,19 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
@@ -21,101 +27,156 @@ import (
 // a follower learns only later. The others among them belong to writes whose outcome no client knows.
 type replayer struct {
 	machine *apply.StateMachine
-	groups  map[raftlog.GroupID]*raftlog.Recovered
-	// states has the newest state of each user range, by its ID.
-	states map[uint64]*wire.RangeState
-	// failures has an error for each range whose replay has ended early.
-	failures []error
+	logger  *slog.Logger
+	// groups has the logs that no range has claimed.
+	groups map[raftlog.GroupID]*raftlog.IntactGroup
+	copies map[uint64]*rangeCopy
+	// remainders has, for each log, the entries from the first that does not continue a state.
+	remainders [][]raft.Entry
 }
 
-// replayLog returns the states of the user ranges after all entries, in key order.
-func (r *replayer) replayLog() ([]*wire.RangeState, error) {
-	ranges, tombstones, err := r.machine.Load()
-	if err != nil {
-		return nil, err
-	}
-	ranges = slices.DeleteFunc(ranges, func(state *wire.RangeState) bool { return routing.IsSystem(state.Range) })
+// listCopies returns the copies in key order.
+func (r *replayer) listCopies() []*rangeCopy {
+	return slices.SortedFunc(maps.Values(r.copies), func(a, b *rangeCopy) int { return bytes.Compare(a.state.Range.StartKey, b.state.Range.StartKey) })
+}
+
+func newFirstRange() *wire.Descriptor {
+	return &wire.Descriptor{RangeId: routing.FirstUserRangeID, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Generation: 1, WitnessEpoch: 1}
+}
+
+// replayLog applies the entries that continue the ranges of summary.
+func (r *replayer) replayLog(ctx context.Context, summary apply.Summary) error {
+	ranges := slices.DeleteFunc(summary.Ranges, func(state *wire.RangeState) bool { return routing.IsSystem(state.Range) })
 	// Until its first flush, a store that has founded the cluster has nothing but its log.
-	if len(ranges) == 0 && tombstones[routing.FirstUserRangeID] == 0 && r.findLog(routing.FirstUserRangeID, routing.InitialPosition) != nil {
-		d := &wire.Descriptor{RangeId: routing.FirstUserRangeID, StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd), Generation: 1, WitnessEpoch: 1}
-		ranges = append(ranges, &wire.RangeState{Range: d, AppliedPosition: uint64(routing.InitialPosition)})
+	if _, log := r.findLog(routing.FirstUserRangeID, routing.InitialPosition); len(ranges) == 0 && summary.Tombstones != nil &&
+		summary.Tombstones[routing.FirstUserRangeID] == 0 && log != nil && log.Base == routing.InitialPosition {
+		ranges = append(ranges, &wire.RangeState{Range: newFirstRange(), AppliedPosition: uint64(routing.InitialPosition)})
 		batch := r.machine.NewBatch()
 		batch.CreateRange(ranges[0])
 		if err := batch.Commit(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	r.states = map[uint64]*wire.RangeState{}
-	r.replayRanges(ranges)
-	return slices.SortedFunc(maps.Values(r.states), func(a, b *wire.RangeState) int { return bytes.Compare(a.Range.StartKey, b.Range.StartKey) }), nil
+	return r.replayRanges(ctx, ranges, nil)
 }
 
 // replayRanges goes from right to left, so that a range is complete before its left neighbour absorbs it.
-func (r *replayer) replayRanges(ranges []*wire.RangeState) {
+// lastExact is that of their parent.
+func (r *replayer) replayRanges(ctx context.Context, ranges []*wire.RangeState, lastExact *zephyrv1.RangePosition) error {
 	for _, state := range slices.Backward(ranges) {
-		r.states[state.Range.RangeId] = state
-		if err := r.replayRange(state); err != nil {
-			r.failures = append(r.failures, err)
-		}
-	}
-}
-
-// findLog returns the log that continues from applied, or nil. The store may have had earlier replicas of the range.
-func (r *replayer) findLog(rangeID uint64, applied routing.Position) (found *raftlog.Recovered) {
-	var foundID uint32
-	for id, log := range r.groups {
-		if id.RangeID == rangeID && id.ReplicaID > foundID && log.ContainsPosition(applied) {
-			found, foundID = log, id.ReplicaID
-		}
-	}
-	return found
-}
-
-func (r *replayer) replayRange(state *wire.RangeState) error {
-	applied, rangeID := routing.Position(state.AppliedPosition), state.Range.RangeId
-	log := r.findLog(rangeID, applied)
-	if log == nil {
-		return nil
-	}
-	for entries := log.Entries[applied.Index()-log.Base.Index():]; len(entries) > 0; entries = entries[1:] {
-		command, err := replica.DecodeCommand(&wire.Command{}, entries[0])
-		if err != nil {
-			return fmt.Errorf("decode entry %s of range %d: %w", entries[0].Position, rangeID, err)
-		}
-		// A change that never commits must not raise the generation, by which the disks of several
-		// survivors are compared. The keys are the same without it.
-		if change := command.GetChange(); change != nil && !r.isCommitted(change, log, entries) {
-			command.Change = &wire.Change{BaseGeneration: change.BaseGeneration, Range: r.states[rangeID].Range}
-		}
-		if err := r.applyEntry(rangeID, entries[0].Position, command); err != nil {
+		c := &rangeCopy{state, lastExact}
+		r.copies[state.Range.RangeId] = c
+		if err := r.replayRange(ctx, c); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// isCommitted reports whether change, the first of entries, is known to be committed. The commit index
-// on disk lags, but nothing is proposed behind a change, or in a range that it creates, before it applies.
-func (r *replayer) isCommitted(change *wire.Change, log *raftlog.Recovered, entries []raft.Entry) bool {
-	return entries[0].Position.Index() <= log.Commit ||
-		slices.ContainsFunc(entries[1:], func(entry raft.Entry) bool { return len(entry.Data) > 0 }) ||
-		slices.ContainsFunc(change.Children, func(child *wire.Descriptor) bool { return r.findLog(child.RangeId, routing.InitialPosition) != nil })
+// findLog returns the newest log of a range that has the position applied, or else its newest log, or nil.
+// The store may have had earlier replicas of the range.
+func (r *replayer) findLog(rangeID uint64, applied routing.Position) (raftlog.GroupID, *raftlog.IntactGroup) {
+	var newest, matching raftlog.GroupID
+	for id, log := range r.groups {
+		if id.RangeID == rangeID && id.ReplicaID > newest.ReplicaID {
+			newest = id
+		}
+		if id.RangeID == rangeID && id.ReplicaID > matching.ReplicaID && log.FindPosition(applied.Index()) == applied {
+			matching = id
+		}
+	}
+	id := cmp.Or(matching, newest)
+	return id, r.groups[id]
 }
 
-func (r *replayer) applyEntry(rangeID uint64, position routing.Position, command *wire.Command) error {
+func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
+	id, log := r.findLog(c.state.Range.RangeId, routing.Position(c.state.AppliedPosition))
+	if log == nil {
+		return nil
+	}
+	delete(r.groups, id)
+	newest := c.state.Range
+	for entries := log.GetEntriesAfter(routing.Position(c.state.AppliedPosition)); len(entries) > 0; entries = entries[1:] {
+		command, err := replica.DecodeCommand(&wire.Command{}, entries[0])
+		if err != nil {
+			return fmt.Errorf("decode entry %s of range %d: %w", entries[0].Position, id.RangeID, err)
+		}
+		if change := command.GetChange(); change != nil {
+			// A change that never commits must not raise the generation, by which the disks of several
+			// survivors are compared. The keys are the same without it.
+			if newest = change.Range; !r.isCommitted(change, log, entries) {
+				command.Change = &wire.Change{BaseGeneration: change.BaseGeneration, Range: c.state.Range}
+			}
+		}
+		if err := r.applyEntry(ctx, c, entries[0].Position, command); ctx.Err() != nil || diskerror.IsAccessFailure(err) {
+			return cmp.Or(err, context.Cause(ctx))
+		} else if err != nil {
+			r.reportLoss(c, err)
+			r.remainders, c.state.AppliedPosition = append(r.remainders, entries), uint64(entries[len(entries)-1].Position)
+			return nil
+		}
+	}
+	if uint64(log.Base) > c.state.AppliedPosition {
+		r.reportLoss(c, fmt.Errorf("the log starts at %s", log.Base))
+		c.state.AppliedPosition = uint64(log.Base)
+	} else if isLeaving(newest, id.ReplicaID) {
+		r.reportLoss(c, errors.New("the range has left the store, or was leaving it"))
+	}
+	return nil
+}
+
+// isLeaving reports whether the range of d can acknowledge writes that the replica is never sent.
+func isLeaving(d *wire.Descriptor, replicaID uint32) bool {
+	return len(d.Replicas) > 0 && !slices.ContainsFunc(d.Replicas, func(member *wire.Replica) bool {
+		return member.Id == replicaID && member.Role != wire.ReplicaRole_REPLICA_ROLE_OUTGOING
+	})
+}
+
+func (r *replayer) reportLoss(c *rangeCopy, cause error) {
+	r.logger.Warn("a range may lack writes", "range", c.state.Range.RangeId, "after", routing.Position(c.state.AppliedPosition), "error", cause)
+	c.markIncomplete()
+}
+
+// isCommitted reports whether change, the first of entries, is known to be committed. The commit index
+// on disk lags, but nothing is proposed behind a change, or in a range that it creates, before it applies.
+func (r *replayer) isCommitted(change *wire.Change, log *raftlog.IntactGroup, entries []raft.Entry) bool {
+	return entries[0].Position.Index() <= log.Commit ||
+		slices.ContainsFunc(entries[1:], func(entry raft.Entry) bool { return len(entry.Data) > 0 }) ||
+		slices.ContainsFunc(change.Children, func(child *wire.Descriptor) bool {
+			_, childLog := r.findLog(child.RangeId, routing.InitialPosition)
+			return childLog != nil
+		})
+}
+
+func (r *replayer) applyEntry(ctx context.Context, c *rangeCopy, position routing.Position, command *wire.Command) error {
+	if position.Index() != routing.Position(c.state.AppliedPosition).Index()+1 {
+		return fmt.Errorf("the log continues at %s", position)
+	}
 	absorbedID := command.GetChange().GetAbsorbed().GetRangeId()
-	batch := r.machine.NewBatch()
-	defer batch.Abort()
-	outcome, err := batch.Apply(r.states[rangeID], position, command, r.states[absorbedID], false)
-	if err == nil {
-		err = batch.Commit()
+	absorbed := cmp.Or(r.copies[absorbedID], &rangeCopy{})
+	outcome, err := r.commitEntry(c.state, position, command, absorbed.state)
+	if errors.Is(err, apply.ErrUploadMissing) {
+		// The later entries need only the descriptor and the versions of the import.
+		r.reportLoss(c, err)
+		c.state.LastVersion = max(c.state.LastVersion, command.Import.MaxVersion)
+		outcome, err = r.commitEntry(c.state, position, &wire.Command{Change: command.Change}, nil)
 	}
 	if err != nil {
 		return err
 	}
-	if r.states[rangeID] = outcome.State; !outcome.IsRejected {
-		delete(r.states, absorbedID)
+	if c.state = outcome.State; !outcome.IsRejected {
+		c.lastExact = cmp.Or(c.lastExact, absorbed.lastExact)
+		delete(r.copies, absorbedID)
 	}
-	r.replayRanges(outcome.Children)
-	return nil
+	return r.replayRanges(ctx, outcome.Children, c.lastExact)
+}
+
+func (r *replayer) commitEntry(state *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState) (apply.Outcome, error) {
+	batch := r.machine.NewBatch()
+	defer batch.Abort()
+	outcome, err := batch.Apply(state, position, command, absorbed, false)
+	if err != nil {
+		return outcome, err
+	}
+	return outcome, batch.Commit()
 }

@@ -3,9 +3,12 @@ package salvage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -14,8 +17,8 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
-	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
@@ -41,17 +44,17 @@ type Config struct {
 
 // Disk is the state of a store after all entries of its log. It is safe for concurrent use.
 type Disk struct {
-	config  Config
-	engine  storage.Engine
-	machine *apply.StateMachine
-	ranges  []*wire.RangeState
+	config Config
+	engine storage.Engine
+	// copies are in key order.
+	copies []*rangeCopy
 }
 
 // Open replays the log.
-func Open(config Config) (*Disk, error) {
+func Open(ctx context.Context, config Config) (*Disk, error) {
 	options := storage.Options{
 		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, upgrade.StateDirectoryName), MemoryBytes: config.MemoryBytes, DisableMerges: true,
-		Logger: config.Logger,
+		FailsOnExhaustion: true, Logger: config.Logger,
 	}
 	if err := upgrade.Convert(lsm.Open, options); err != nil {
 		return nil, err
@@ -61,46 +64,114 @@ func Open(config Config) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{config: config, engine: engine}
-	if err := d.load(); err != nil {
+	if err := d.load(ctx); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
 	return d, nil
 }
 
-func (d *Disk) load() (err error) {
-	if d.machine, err = apply.New(d.engine); err != nil {
+func (d *Disk) load(ctx context.Context) error {
+	machine, summary, damage := apply.NewForSalvage(d.engine)
+	if damage != nil && !errors.Is(damage, storage.ErrCorrupt) {
+		return damage
+	}
+	log, err := raftlog.ReadIntact(d.config.FS, d.config.FS.PathJoin(d.config.Directory, "log"))
+	if err != nil {
 		return err
 	}
-	log, groups, err := raftlog.Open(d.config.FS, d.config.FS.PathJoin(d.config.Directory, "log"), raftlog.Retention{})
-	if err == nil {
-		err = log.Close()
-	}
-	if err != nil && !errors.Is(err, raftlog.ErrCorrupt) {
+	r := &replayer{machine: machine, logger: d.config.Logger, groups: log.Groups, copies: map[uint64]*rangeCopy{}}
+	if err := r.replayLog(ctx, summary); err != nil {
 		return err
 	}
-	if len(groups) == 0 {
-		d.config.Logger.Warn("the log is missing or damaged, so the writes since the last flush are lost", "error", err)
-	}
-	replay := &replayer{machine: d.machine, groups: groups}
-	if d.ranges, err = replay.replayLog(); err != nil {
-		return err
-	}
-	for _, err := range replay.failures {
-		if diskerror.IsAccessFailure(err) {
-			return err
+	if damage = cmp.Or(damage, checkLog(log, summary.RecoveryPoint)); damage != nil {
+		d.config.Logger.Warn("any range may lack writes", "error", damage)
+		if len(r.copies) == 0 {
+			if r.copies[0], err = d.newCopyOfAllKeys(); err != nil {
+				return err
+			}
 		}
-		d.config.Logger.Warn("a range lacks its writes from this entry on", "error", err)
+		for _, c := range r.copies {
+			c.markIncomplete()
+		}
+		r.addUnclaimedLogs(summary.Tombstones)
 	}
-	if len(d.ranges) == 0 {
+	if d.copies = r.listCopies(); len(d.copies) == 0 {
 		return ErrNoReplica
+	}
+	if err := r.applyRemainders(ctx); err != nil {
+		return err
+	}
+	return d.deleteDamagedGarbage()
+}
+
+// checkLog returns an error unless log has every frame that follows the state with point.
+func checkLog(log *raftlog.Intact, point apply.RecoveryPoint) error {
+	switch {
+	case point.Generation < log.GetStateGeneration():
+		return fmt.Errorf("the state has generation %d, and the log expects %d", point.Generation, log.GetStateGeneration())
+	case point.Generation == 0 && (log.HasLostFrames || len(log.CheckpointIDs) == 0):
+		return errors.New("the log is missing or damaged")
+	case point.Generation > 0 && !slices.Contains(log.CheckpointIDs, point.CheckpointID):
+		return fmt.Errorf("the log is damaged, or the state is older: it lacks frames from checkpoint %016x on", point.CheckpointID)
 	}
 	return nil
 }
 
+// newCopyOfAllKeys stands in for range records that are lost. Any other copy of a key counts as newer.
+func (d *Disk) newCopyOfAllKeys() (*rangeCopy, error) {
+	state := &wire.RangeState{Range: &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}}
+	_, err := d.visitIntactRecords(storage.Span{Start: state.Range.StartKey, End: []byte(keys.GarbageEnd)}, func(_, value []byte) bool {
+		state.LastVersion = max(state.LastVersion, keys.GetVersion(value))
+		return true
+	})
+	return &rangeCopy{state: state}, err
+}
+
+// visitIntactRecords visits the records of span that can be read, and returns the spans of the others.
+func (d *Disk) visitIntactRecords(span storage.Span, visit func(key, value []byte) bool) (damaged []storage.Span, _ error) {
+	view, err := d.engine.NewView(span)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Close()
+	for !span.IsEmpty() {
+		err := storage.VisitSpan(view, span, visit)
+		damage, isDamage := errors.AsType[*storage.SpanError](err)
+		if !isDamage || !damage.Span.Overlaps(span) {
+			return damaged, err
+		}
+		damaged, span.Start = append(damaged, damage.Span.Intersect(span)), damage.Span.End
+	}
+	return damaged, nil
+}
+
+// deleteDamagedGarbage gives up the garbage records of damaged files, so that their objects can be exported.
+func (d *Disk) deleteDamagedGarbage() error {
+	damaged, err := d.visitIntactRecords(storage.Span{Start: []byte(keys.GarbageStart), End: []byte(keys.GarbageEnd)}, func(_, _ []byte) bool { return true })
+	if err != nil || len(damaged) == 0 {
+		return err
+	}
+	for _, span := range damaged {
+		d.config.Logger.Warn("skipping the garbage records of a damaged file", "from", keys.Format(span.Start), "to", keys.Format(span.End))
+		for _, c := range d.copies {
+			if apply.GetSpan(c.state.Range).Overlaps(apply.GetOwnerSpan(span)) {
+				c.markIncomplete()
+			}
+		}
+	}
+	if err := d.engine.Commit(storage.Batch{DeletedSpans: damaged}); err != nil {
+		return err
+	}
+	return d.engine.Flush(storage.Urgent)
+}
+
 // ListRanges returns the replicas in key order.
 func (d *Disk) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _ error) {
-	for _, state := range d.ranges {
-		ranges = append(ranges, &zephyrv1.RangeStatus{Id: state.Range.RangeId, StartKey: state.Range.StartKey, EndKey: state.Range.EndKey})
+	for _, c := range d.copies {
+		descriptor := c.state.Range
+		ranges = append(ranges, &zephyrv1.RangeStatus{
+			Id: descriptor.RangeId, StartKey: descriptor.StartKey, EndKey: descriptor.EndKey, Generation: descriptor.Generation,
+		})
 	}
 	return ranges, nil
 }
@@ -115,24 +186,32 @@ func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartReque
 	if listed == nil {
 		return nil, backup.UnavailableError{EndBound: request.EndBound}
 	}
-	snapshot, err := d.machine.NewSnapshot(listed.Id)
+	c := d.copies[slices.IndexFunc(d.copies, func(c *rangeCopy) bool { return c.state.Range.RangeId == listed.Id })]
+	replacesPrevious, incompleteUntil := c.compareWith(request.Previous)
+	if !replacesPrevious {
+		return nil, backup.UnavailableError{EndBound: request.EndBound, IncompleteUntil: incompleteUntil}
+	}
+	view, err := d.engine.NewView(apply.GetSpans(c.state.Range)...)
 	if err != nil {
 		return nil, err
 	}
-	defer snapshot.Close()
-	if isOlder(snapshot.GetState(), request.Previous) {
-		return nil, backup.UnavailableError{EndBound: request.EndBound}
-	}
+	defer view.Close()
 	export := &backup.Export{Request: request, Repository: files, PartBytes: int(d.config.MemoryBytes / 8)}
 	export.Prepare(ctx)
-	err = export.Read(snapshot.GetView(), snapshot.GetState())
+	err = export.Read(view, c.state)
 	if damage, isDamage := errors.AsType[*storage.SpanError](err); isDamage {
 		return d.exportBeforeDamage(ctx, request, listed, damage)
 	} else if err != nil {
 		return nil, err
 	}
 	part, err := export.Write(ctx)
-	return &zephyrv1.ExportPartResponse{ClusterId: d.config.ClusterID, Part: part}, err
+	if err != nil {
+		return nil, err
+	}
+	if part.IncompleteUntil = incompleteUntil; c.lastExact != nil {
+		part.RangeId, part.Generation, part.Position = c.lastExact.RangeId, c.lastExact.Generation, c.lastExact.Position
+	}
+	return &zephyrv1.ExportPartResponse{ClusterId: d.config.ClusterID, Part: part}, nil
 }
 
 // exportBeforeDamage ends the part where a damaged file starts, or else gives up only that file's keys.
@@ -151,14 +230,6 @@ func (d *Disk) exportBeforeDamage(
 	}
 	d.config.Logger.Warn("skipping the keys of a damaged file", "error", damage)
 	return nil, backup.UnavailableError{EndBound: end}
-}
-
-// isOlder compares two states of the same keys. Within a range it does so like Raft compares two logs.
-func isOlder(state *wire.RangeState, part *zephyrv1.BackupPart) bool {
-	if state.Range.RangeId == part.GetRangeId() {
-		return state.AppliedPosition < part.Position
-	}
-	return state.Range.Generation < part.GetGeneration()
 }
 
 // Close releases the files.

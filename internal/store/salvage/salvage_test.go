@@ -1,25 +1,32 @@
 package salvage
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 )
 
 const keyCount, memoryBytes = 40_000, 4 << 20
@@ -56,7 +63,7 @@ func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
 	require.NoError(t, err)
 	defer workingCopy.Close()
 	files := &backuptest.Repository{}
-	disk, err := Open(Config{
+	disk, err := Open(t.Context(), Config{
 		FS: vfs.Default, Directory: workingCopy.Directory, MemoryBytes: memoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -70,4 +77,40 @@ func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, lastMissing-firstMissing, keyCount/3)
 	require.EqualValues(t, keyCount-(lastMissing-firstMissing+1), summary.ObjectCount)
+}
+
+// writeLog returns a disk whose log has more writes than the memtables of a salvage.
+func writeLog(t *testing.T) vfs.FS {
+	fs, id := vfs.NewMem(), raftlog.GroupID{RangeID: routing.FirstUserRangeID, ReplicaID: 1}
+	log, _, err := raftlog.Open(fs, "/log", raftlog.Retention{})
+	require.NoError(t, err)
+	var batch raftlog.Batch
+	batch.Reset(id, routing.InitialPosition)
+	for index := range 1000 {
+		write := &wire.Write{Key: keys.Encode("bucket", fmt.Sprint(index)), Body: make([]byte, 8000)}
+		command, err := (&wire.Command{WitnessEpoch: 1, Writes: []*wire.Write{write}}).MarshalVT()
+		require.NoError(t, err)
+		batch.Append(id, []raft.Entry{{Position: routing.InitialPosition + routing.Position(index+1), Data: append([]byte{1}, command...)}})
+	}
+	_, err = log.Write(&batch, true)
+	require.NoError(t, errors.Join(err, log.Close()))
+	return fs
+}
+
+func TestFullTemporaryDirectoryEndsTheReplay(t *testing.T) {
+	fs := errorfs.Wrap(writeLog(t), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && filepath.Ext(op.Path) == ".table" {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, err := Open(t.Context(), Config{FS: fs, Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+}
+
+func TestCancellationEndsTheReplay(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Open(ctx, Config{FS: writeLog(t), Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorIs(t, err, context.Canceled)
 }

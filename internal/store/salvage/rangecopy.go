@@ -1,0 +1,57 @@
+package salvage
+
+import (
+	"cmp"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// rangeCopy is what the disk has of one user range.
+type rangeCopy struct {
+	state *wire.RangeState
+	// lastExact is nil if the copy is complete. Otherwise it is the last state of which the copy has every write.
+	lastExact *zephyrv1.RangePosition
+}
+
+func (c *rangeCopy) getPosition() *zephyrv1.RangePosition {
+	return &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: c.state.AppliedPosition}
+}
+
+// markIncomplete records that the copy may lack writes after its current state.
+func (c *rangeCopy) markIncomplete() {
+	if c.lastExact == nil {
+		c.lastExact = c.getPosition()
+	}
+}
+
+// compareWith chooses between the copy and previous, which may be nil. The one that has every write up to
+// the later state wins. incompleteUntil is that of the winner, which is complete only if the loser is not
+// known to have later writes.
+func (c *rangeCopy) compareWith(previous *zephyrv1.BackupPart) (replacesPrevious bool, incompleteUntil *zephyrv1.RangePosition) {
+	last := c.getPosition()
+	exact, isIncomplete := cmp.Or(c.lastExact, last), c.lastExact != nil
+	replacesPrevious = true
+	if previous != nil {
+		previousExact := &zephyrv1.RangePosition{RangeId: previous.RangeId, Generation: previous.Generation, Position: previous.Position}
+		previousLast := cmp.Or(previous.IncompleteUntil, previousExact)
+		if order := cmp.Or(comparePositions(exact, previousExact), comparePositions(last, previousLast)); order < 0 || order == 0 && isIncomplete {
+			replacesPrevious, exact, isIncomplete = false, previousExact, previous.IncompleteUntil != nil
+		}
+		if comparePositions(last, previousLast) < 0 {
+			last = previousLast
+		}
+	}
+	if isIncomplete || comparePositions(exact, last) < 0 {
+		return replacesPrevious, last
+	}
+	return replacesPrevious, nil
+}
+
+// comparePositions orders two states of the same keys. Within a range it does so like Raft compares two logs.
+func comparePositions(a, b *zephyrv1.RangePosition) int {
+	if a.RangeId == b.RangeId {
+		return cmp.Compare(a.Position, b.Position)
+	}
+	return cmp.Compare(a.Generation, b.Generation)
+}

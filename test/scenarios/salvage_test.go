@@ -1,0 +1,169 @@
+package scenarios
+
+import (
+	"bytes"
+	"io"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/backuptest"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage/table"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// isSalvageComplete reports whether the salvage of stores, in the given order, restores without --allow-partial.
+func (s *scenario) isSalvageComplete(stores ...*node) bool {
+	files := &backuptest.Repository{}
+	for _, store := range stores {
+		require.NoError(s.t, store.Salvage(files))
+	}
+	manifest, err := backup.FindManifest(s.t.Context(), files, 0)
+	require.NoError(s.t, err)
+	return len(backup.ListGaps(manifest.Parts))+len(backup.ListIncompleteSpans(manifest.Parts)) == 0
+}
+
+// damageLogFrame flips a bit in the first frame of the log of store that contains text.
+func (s *scenario) damageLogFrame(store *node, text []byte) {
+	for _, filePath := range store.ListFiles() {
+		if path.Ext(filePath) != ".v1" {
+			continue
+		}
+		file, err := store.SaveDisk().Open(filePath)
+		require.NoError(s.t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(s.t, err)
+		if offset := bytes.Index(content, text); offset >= 0 {
+			store.DamageFile(filePath, simulation.FlipBit(float64(offset+1)/float64(len(content))))
+			return
+		}
+	}
+	require.FailNow(s.t, "no frame contains the text")
+}
+
+// waitForCheckpoints lets every store flush its state and release its older log.
+func (s *scenario) waitForCheckpoints() { s.RunFor(2*time.Minute + settleDelay) }
+
+func TestSalvageHasTheWritesAfterAMissedImport(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, _, unstaged := s.getReplicas(leftKey)
+	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
+	s.holdSnapshotChunks(unstaged)
+	s.waitForImport(s.startImport(asFiles))
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.RunFor(settleDelay)
+	s.requireSalvaged(expected, unstaged)
+	require.False(t, s.isSalvageComplete(unstaged))
+
+	for _, key := range importedKeys {
+		expected[key] = importedSize
+	}
+	for _, stores := range [][]*node{{leader, unstaged}, {unstaged, leader}} {
+		s.requireSalvaged(expected, stores...)
+		require.True(t, s.isSalvageComplete(stores...))
+	}
+}
+
+func TestSalvageHasTheWritesAroundADamagedFrame(t *testing.T) {
+	const lostKey = "lost"
+	for name, damagedKey := range map[string]string{"a write": lostKey, "a split": splitKey} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			_, survivor, lagging := s.getReplicas(leftKey)
+			expected := map[string]simulation.Value{"early": s.putValue("early"), lostKey: s.putValue(lostKey)}
+			s.RunFor(settleDelay)
+			s.splitRange(splitKey)
+			s.RunFor(settleDelay)
+			lagging.Kill()
+			expected[leftKey], expected[rightKey] = s.putValue(leftKey), s.putValue(rightKey)
+			survivor.Kill()
+			s.damageLogFrame(survivor, encodeKey(damagedKey))
+			delete(expected, damagedKey)
+			s.requireSalvaged(expected, survivor)
+			require.False(t, s.isSalvageComplete(survivor))
+			require.False(t, s.isSalvageComplete(survivor, lagging))
+			require.False(t, s.isSalvageComplete(lagging, survivor))
+		})
+	}
+}
+
+func TestSalvageOfAnOlderStateHasTheWritesOfTheLog(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, survivor, _ := s.getReplicas(leftKey)
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.writeUnrecorded(firstImportedKey, false)
+	s.waitForCheckpoints()
+	older := survivor.SaveDisk()
+	s.putValue(rightKey)
+	s.waitForCheckpoints()
+	expected[rightKey] = s.putValue(rightKey)
+	s.writeUnrecorded(firstImportedKey, true)
+	s.RunFor(settleDelay)
+	survivor.Kill()
+	require.True(t, s.isSalvageComplete(survivor))
+	for _, filePath := range survivor.ListFiles() {
+		if path.Base(filePath) == "state" {
+			survivor.DamageFile(filePath, simulation.RollBackFile(older))
+		}
+	}
+	s.requireSalvaged(expected, survivor)
+	require.False(t, s.isSalvageComplete(survivor))
+}
+
+// readKeyPrefix returns the first two bytes of the last key of a table file.
+func readKeyPrefix(t *testing.T, fs vfs.FS, filePath string) (prefix string) {
+	require.NoError(t, table.Dump(io.Discard, fs, filePath, func(key, _ []byte, _ bool) error {
+		prefix = string(key[:2])
+		return nil
+	}))
+	return prefix
+}
+
+func TestDamagedFileWithoutObjectsCostsSalvageNoObject(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, survivor, _ := s.getReplicas(leftKey)
+	const replacedKey = "replaced"
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), replacedKey: 0}
+	for range 2 {
+		s.applyWrites(replacedKey, []*wire.Write{{Key: encodeKey(replacedKey), EnqueuePrevious: true}})
+	}
+	s.waitForImport(s.startImport(asFiles)) // It flushes the memtables.
+	for _, key := range importedKeys {
+		expected[key] = importedSize
+	}
+	expected[rightKey] = s.putValue(rightKey)
+	s.RunFor(settleDelay)
+	survivor.Kill()
+	intact, damagedPrefixes := survivor.SaveDisk(), []string{}
+	for _, filePath := range survivor.ListFiles() {
+		if path.Ext(filePath) != ".table" {
+			continue
+		}
+		if prefix := readKeyPrefix(t, intact, filePath); !bytes.HasPrefix(encodeKey(""), []byte(prefix)) {
+			t.Logf("damaging the records with the prefix %q", prefix)
+			damagedPrefixes = append(damagedPrefixes, prefix)
+			survivor.DamageFile(filePath, simulation.TruncateFile(0.1))
+			s.requireSalvaged(expected, survivor)
+			survivor.DamageFile(filePath, simulation.RollBackFile(intact))
+		}
+	}
+	require.Subset(t, damagedPrefixes, []string{"\x00a", "\x00q", keys.GarbageStart})
+}
+
+func TestSalvageListsAReplicaThatHasLeftItsStore(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, follower, removed := s.getReplicas(leftKey)
+	s.putValue(leftKey)
+	s.finishChange(s.startMove(leftKey, leader, follower, s.getSpareStores(leftKey)[0]))
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.RunFor(settleDelay)
+	require.False(t, s.isSalvageComplete(removed))
+	require.True(t, s.isSalvageComplete(leader, removed))
+	s.requireSalvaged(expected, leader, removed)
+}
