@@ -26,7 +26,7 @@ var importMutants = []mutant{
 	{"import-refusal-needs-files", scenariosPackage, replace("store/apply/import.go", "; !isRefused {",
 		"; !isRefused || b.machine.FindUpload(load.Files.UploadId) == nil {")},
 	{"import-skips-missing-files", scenariosPackage, replace("store/apply/import.go", "return ErrUploadMissing", "return nil")},
-	{"import-staged-on-minority", scenariosPackage, replace("store/import.go", "slices.Contains(load.Files.StoreIds, member.Store.Id)", "true")},
+	{"import-staged-on-minority", scenariosPackage, replace("store/import.go", "slices.Contains(load.Files.StoreIds, member.Store.Id)", "!slices.Contains(load.Files.StoreIds, 0)")},
 	{"import-files-end-with-boot", scenariosPackage, replace("store/apply/statemachine.go", "m.loadUploads()", "")},
 	{"import-files-deleted-during-replay", simulationPackage, replace("store/staging/receiver.go", "case d == nil && r.host.IsReplaying():", "")},
 	{"import-files-expire", scenariosPackage, replace("store/staging/receiver.go", "case u.hasLastChunk:", "case false:")},

@@ -89,6 +89,9 @@ func (d *Disk) load(ctx context.Context) error {
 			if r.copies[0], err = d.newCopyOfAllKeys(); err != nil {
 				return err
 			}
+			if r.copies[0].state.LastVersion == 0 && len(r.groups) == 0 {
+				return ErrNoReplica
+			}
 		}
 		for _, c := range r.copies {
 			c.markIncomplete()

@@ -114,3 +114,8 @@ func TestCancellationEndsTheReplay(t *testing.T) {
 	_, err := Open(ctx, Config{FS: writeLog(t), Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
 	require.ErrorIs(t, err, context.Canceled)
 }
+
+func TestEmptyDiskHasNoReplica(t *testing.T) {
+	_, err := Open(t.Context(), Config{FS: vfs.NewMem(), Directory: "/", MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorIs(t, err, ErrNoReplica)
+}
