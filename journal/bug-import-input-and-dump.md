@@ -1,0 +1,12 @@
+# Import changed its input, and dump missed damage
+
+**Found by** an independent model-run test of the data tools.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A lone surrogate in UTF-16 input became U+FFFD in a key. | The library's decoder substitutes it, and has no strict mode. | The line is refused. | `TestInvalidUTF16IsRefusedWithItsLine` |
+| `"size":"1p4"` became 16. | `big.ParseFloat` takes binary exponents. | Such a size is parsed as the API does. | `TestBadLineNamesItsCause` |
+| A line had both `modified_at` and `modifiedAt`, and one was dropped. | The decoder compares names literally. | Both spellings of a field on one line are refused. | `TestBadLineNamesItsCause` |
+| `dump` of a state directory passed with a flipped bit. | A scan reads no filter and no hidden page. | It also verifies each table file, and so reads the data twice. | `TestDumpPrintsFilesAndReportsDamage` |
+
+One observation is no bug. If one key's garbage records fill several parts, a backup can have a record that was acknowledged while it ran, and lack a later one. A collector must accept repeated entries anyway, and no version is both live and garbage.

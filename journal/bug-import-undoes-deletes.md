@@ -1,0 +1,17 @@
+# A stalled or repeated import or restore undid deletes
+
+**Found by** two independent model-run tests, of backups and of their leads. The repetition was a documented limit.
+
+**Symptom.** A paused command woke after its repetition had succeeded, and created objects that clients had deleted since. The garbage queue listed their live locations. Repeating an interrupted import did the same, and after a client's put it could not be completed.
+
+**Cause.** The command checked the cluster once, and each entry then created every absent key.
+
+**Fix.** Each entry names its input by a hash, and records the span that it has loaded in the range's state. Applying an entry skips what the same input has loaded before. The record follows splits, merges, snapshots and `recover`. It also tells an interrupted import from a bucket that was never empty, so the repetition accepts clients' objects. A restore also fences all earlier runs, which may have another backup, and then checks the cluster again.
+
+**Rejected.** A run number alone stops the stalled command and not the repetition. Requiring the restore's version counter in each entry would let one stray put end a restore of hours for good.
+
+**Limits.** An import into buckets that are entirely empty is a new import and loads everything, because emptying them is how an operator starts again. A changed input is another import. A range remembers 256 KiB of spans, about 2,000 imports. It refuses a stalled run that is older than those, but a repetition that starts only then loads like a first run.
+
+**Cost.** One SHA-256 hash per line, and a field in the stored descriptor record of disk format 3.
+
+**Tests.** `TestRepeatedImportCreatesNoDeletedKey`, `TestMergeKeepsTheImportHistoryOfTheRightRange`, `TestFencedRunLoadsNothing`, `TestRepeatedImportKeepsTheWritesOfClients`, `TestRepeatedRestores` and six mutants.
