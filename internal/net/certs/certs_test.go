@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -177,4 +178,34 @@ func TestErrorsNameTheCause(t *testing.T) {
 	}
 	_, err := Load(directory, RoleNode)
 	require.ErrorContains(t, err, `has role "client", expected "node"`)
+}
+
+func TestRejectedCertificateIsReportedOnceItBecomesValid(t *testing.T) {
+	directory := t.TempDir()
+	var certificate, key []byte
+	// Each bubble starts at the same time, so the clock of this issuer is ahead of the next one's.
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, CreateAuthority(directory))
+		require.NoError(t, Issue(directory, RoleClient))
+		time.Sleep(maxClockSkew + time.Minute)
+		authority, err := tls.LoadX509KeyPair(getPaths(directory, authorityName))
+		require.NoError(t, err)
+		template, err := newLeafTemplate(RoleClient, nil)
+		require.NoError(t, err)
+		certificate, key, err = createKeyPair(template, &authority)
+		require.NoError(t, err)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		credentials := loadCredentials(t, directory, RoleClient)
+		certificatePath, keyPath := getPaths(directory, RoleClient)
+		require.NoError(t, os.WriteFile(certificatePath, certificate, 0o600))
+		require.NoError(t, os.WriteFile(keyPath, key, 0o600))
+		require.Error(t, credentials.Reload())
+		require.False(t, credentials.HasChangedFiles())
+
+		time.Sleep(2 * time.Minute)
+		require.True(t, credentials.HasChangedFiles())
+		require.NoError(t, credentials.Reload())
+		require.False(t, credentials.HasChangedFiles())
+	})
 }

@@ -31,9 +31,10 @@ type Credentials struct {
 	host    string
 	current atomic.Pointer[keyMaterial]
 
-	// reloadMutex guards lastFiles, which is what the last reload has read, valid or not.
-	reloadMutex sync.Mutex
-	lastFiles   files
+	// reloadMutex guards lastFiles, which is what the last reload has read, and hasRejectedFiles.
+	reloadMutex      sync.Mutex
+	lastFiles        files
+	hasRejectedFiles bool
 }
 
 // Load reads ca.crt, ROLE.crt and ROLE.key from directory. It fails for a certificate that a peer
@@ -65,17 +66,22 @@ func (c *Credentials) Reload() (err error) {
 		return err
 	}
 	material, err := c.lastFiles.parse(c.role, c.host)
-	if err == nil {
+	if c.hasRejectedFiles = err != nil; err == nil {
 		c.current.Store(material)
 	}
 	return err
 }
 
-// HasChangedFiles reports whether the files differ from those that the last reload has read.
+// HasChangedFiles reports whether the files differ from those that the last reload has read, or
+// have become valid since it rejected them, as a certificate does at the start of its validity period.
 func (c *Credentials) HasChangedFiles() bool {
 	c.reloadMutex.Lock()
 	defer c.reloadMutex.Unlock()
 	current, _ := readFiles(c.directory, c.role) // An unreadable file counts as empty.
+	if current == c.lastFiles && c.hasRejectedFiles {
+		_, err := current.parse(c.role, c.host)
+		return err == nil
+	}
 	return current != c.lastFiles
 }
 
