@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -91,12 +93,22 @@ func (c *Client) AckGarbage(ctx context.Context, request AckGarbageRequest) erro
 	for index, entry := range request.Entries {
 		versions[index] = &zephyrv1.ObjectVersion{Bucket: entry.Bucket, Key: entry.Object.Key, Version: entry.Object.Version}
 	}
+	if err := keys.ValidateAcknowledgements(versions); err != nil {
+		return &Error{Code: CodeInvalidArgument, Message: err.Error()}
+	}
+	removedCount := 0
 	for batch := range keys.BatchAcknowledgements(versions) {
 		call := ackGarbageMethod.allocateCall()
 		call.request = zephyrv1.AckGarbageRequest{Entries: batch, Account: request.Account}
 		if _, err := ackGarbageMethod.execute(ctx, c, call); err != nil {
+			// CodeResourceExhausted promises that nothing changed.
+			if failure, _ := errors.AsType[*Error](err); removedCount > 0 && failure.Code == CodeResourceExhausted {
+				failure.Code = CodeUnavailable
+				failure.Message = fmt.Sprintf("the first %d entries are acknowledged, and the next were shed: %s", removedCount, failure.Message)
+			}
 			return err
 		}
+		removedCount += len(batch)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -19,13 +20,24 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 		w.answerEmptyWrite(r)
 		return
 	}
+	// The request is admitted as a whole, or its first writes would fill the limit and shed the others in
+	// every attempt. Each write then releases its share.
+	account, totalCost, totalBytes := keys.HashAccount(body.Account, body.Entries[0].Bucket), 0, 0
+	for _, entry := range body.Entries {
+		totalCost, totalBytes = totalCost+admission.GetWriteCost(len(entry.Key)), totalBytes+operationBytes+len(entry.Key)
+	}
+	if !w.admitRequest(&r, account, totalCost, totalBytes-operationBytes) {
+		return
+	}
 	r.client = &replyCombiner{replier: r.client, pendingCount: len(body.Entries)}
 	for _, entry := range body.Entries {
-		if ack := w.admitWrite(r, body.Account, entry.Bucket, entry.Key, 0, false); ack != nil {
-			e := &ack.encoded
-			*e = wire.Write{Key: e.Key, Account: e.Account, IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true}
-			ack.startAttempt()
+		r.reservedBytes = operationBytes + len(entry.Key)
+		ack := w.newWrite(r, body.Account, entry.Bucket, entry.Key, account, admission.GetWriteCost(len(entry.Key)))
+		e := &ack.encoded
+		*e = wire.Write{
+			Key: e.Key, Account: keys.HashAccount(body.Account, entry.Bucket), IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true,
 		}
+		ack.startAttempt()
 	}
 }
 

@@ -67,6 +67,11 @@ func (w *worker) admitWrite(r request, accountName, bucket, key string, bodyByte
 	if !w.admitRequest(&r, account, cost, dataBytes) {
 		return nil
 	}
+	return w.newWrite(r, accountName, bucket, key, account, cost)
+}
+
+// newWrite returns the write of a request that holds cost for account.
+func (w *worker) newWrite(r request, accountName, bucket, key string, account uint32, cost int) *write {
 	admitted := w.writePool.take()
 	admitted.initialize(w, admitted, r, account, cost)
 	admitted.encoded.Key, admitted.encoded.Account = keys.Append(admitted.storage[:0], bucket, key), account

@@ -57,7 +57,12 @@ func ValidateAckGarbage(request *zephyrv1.AckGarbageRequest) error {
 	if count := len(request.GetEntries()); count > MaxListKeys {
 		return fmt.Errorf("entries has %d elements; the limit is %d", count, MaxListKeys)
 	}
-	for index, entry := range request.GetEntries() {
+	return cmp.Or(ValidateAcknowledgements(request.GetEntries()), validateText("account", request.GetAccount(), MaxAccountBytes))
+}
+
+// ValidateAcknowledgements returns an error that names the first invalid one of any number of entries.
+func ValidateAcknowledgements(entries []*zephyrv1.ObjectVersion) error {
+	for index, entry := range entries {
 		if err := cmp.Or(ValidateBucket(entry.GetBucket()), ValidateKey(entry.GetKey())); err != nil {
 			return fmt.Errorf("entries[%d].%w", index, err)
 		}
@@ -65,5 +70,5 @@ func ValidateAckGarbage(request *zephyrv1.AckGarbageRequest) error {
 			return fmt.Errorf("entries[%d].version is 0; versions start at 1", index)
 		}
 	}
-	return validateText("account", request.GetAccount(), MaxAccountBytes)
+	return nil
 }
