@@ -37,7 +37,9 @@ type Config struct {
 	Role string
 	// MaxBatchDelay is the longest that a request waits for concurrent ones to share a network
 	// write with. The default is 12 ms, which only a busy cache reaches: the wait grows
-	// with the latency of reads. A sequential caller never waits. A negative value disables the wait.
+	// with the latency of reads. A sequential caller never waits. Separately, a client slows its sending
+	// by up to 250 ms while gets take over 20 ms longer than usual, or at first over 40 ms. A negative
+	// value disables both waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished calls at which new ones fail with
 	// ErrResourceExhausted. The default is 65,536.

@@ -11,6 +11,10 @@ import (
 // maxUnsentBytes is the output at which a connection accepts no new operations.
 const maxUnsentBytes = 16 << 20
 
+// largeWriteBytes exceeds a datagram. The reply to such a write takes the stream, and so shows that the
+// stream works while a ping waits behind a backlog.
+const largeWriteBytes = 1500
+
 // cacheConn is the connection to one cache, with the attempts in flight on it.
 type cacheConn struct {
 	loop    event.Loop
@@ -29,7 +33,9 @@ type cacheConn struct {
 
 	batch batch
 
+	// congestion gets no samples unless mayHold is set.
 	congestion rpc.CongestionEstimator
+	mayHold    bool
 	// held lists the attempts that wait because of congestion. It is empty while inFlightCount is 0.
 	held []*Operation
 	// lastSentAt is the iteration of the latest write, which further attempts can still join.
@@ -52,10 +58,10 @@ type attemptState struct {
 	isGet, mayBeLost, isHedge bool
 }
 
-func newCacheConn(loop event.Loop, address string, onReply func(*attemptState, *wire.Message)) *cacheConn {
+func newCacheConn(loop event.Loop, address string, mayHold bool, onReply func(*attemptState, *wire.Message)) *cacheConn {
 	peer := rpc.NewPeer(loop, address)
 	return &cacheConn{
-		loop: loop, peer: peer, onReply: onReply, health: rpc.NewHealthTracker(peer, &hedgePolicy),
+		loop: loop, peer: peer, onReply: onReply, mayHold: mayHold, health: rpc.NewHealthTracker(peer, &hedgePolicy),
 		writeLatency: rpc.NewLatencyEstimator(&hedgePolicy), listLatency: rpc.NewLatencyEstimator(&hedgePolicy),
 	}
 }
@@ -135,9 +141,9 @@ func (c *cacheConn) callPeer(o *Operation) {
 		c.loop.Post(func() { c.onReply(canceled, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the operation was canceled")) })
 		return
 	}
-	// A page fits no datagram, and a long attempt would notice a loss late.
+	// A page or a large write fits no datagram, and a long attempt would notice a loss late.
 	_, isPage := o.receiver.(listReceiver)
-	c.startAttempt(o, !isPage && !o.hasLongAttempts && c.peer.TryDatagrams())
+	c.startAttempt(o, !isPage && o.windowBytes < largeWriteBytes && !o.hasLongAttempts && c.peer.TryDatagrams())
 }
 
 func (c *cacheConn) startAttempt(o *Operation, mayBeLost bool) *attempt {
@@ -161,7 +167,7 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	}
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
-		if a.isGet {
+		if a.isGet && c.mayHold {
 			c.congestion.RecordReply(reply, a.sentAt, c.loop.Now())
 		}
 		if a.operation != nil {

@@ -41,7 +41,7 @@ type Config struct {
 	// Rediscover, if set, returns a replacement for CacheAddresses, or an error. It may block.
 	Rediscover func() ([]string, error)
 	// MaxBatchDelay is the longest that a request waits for others to share a write with.
-	// A negative value disables the wait.
+	// Congestion can add up to rpc.MaxSendInterval. A negative value disables both waits.
 	MaxBatchDelay time.Duration
 	// MaxOutstanding is the number of unfinished operations at which new ones fail with
 	// RESOURCE_EXHAUSTED.
@@ -67,8 +67,10 @@ type Client struct {
 	getRank        int
 	// outstandingCount counts the operations that are held, in flight, or waiting for a window or a retry.
 	outstandingCount int
-	longestAttempt   time.Duration
-	isClosed         bool
+	// canceledCount counts those of them that are canceled, and only wait for the end of an attempt or a delay.
+	canceledCount  int
+	longestAttempt time.Duration
+	isClosed       bool
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
 	freeGets []*getAllocation
 
@@ -96,7 +98,7 @@ func New(loop event.Loop, config Config) *Client {
 	}
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
 	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
-		return newCacheConn(loop, address, c.handleReply)
+		return newCacheConn(loop, address, config.MaxBatchDelay >= 0, c.handleReply)
 	})
 	c.watcher = startRoutingWatcher(loop, c.router, config.Rediscover, cmp.Or(config.Logger, slog.Default()))
 	return c
@@ -139,7 +141,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 	switch {
 	case c.isClosed:
 		return c.rejectOperation(o, newClosedError())
-	case c.outstandingCount >= c.maxOutstanding:
+	case c.outstandingCount-c.canceledCount >= c.maxOutstanding:
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
@@ -149,6 +151,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
 	}
 	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
+	o.client = c
 	c.outstandingCount++
 	c.hedgeCheck.ScheduleAfter(hedgeCheckInterval)
 	if c.tryEnterWindow(o) {
@@ -171,8 +174,16 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 	return o
 }
 
+// removeOutstanding stops counting o.
+func (c *Client) removeOutstanding(o *Operation) {
+	o.client = nil
+	if c.outstandingCount--; o.isCanceled {
+		c.canceledCount--
+	}
+}
+
 func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wire.Error) {
-	c.outstandingCount--
+	c.removeOutstanding(o)
 	c.leaveWindow(o)
 	o.complete(reply, failure)
 	c.recycleOperation(o)
@@ -200,6 +211,9 @@ func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	case failure == nil:
 		c.finishOperation(o, nil, newError(wire.Code_CODE_UNAVAILABLE,
 			"%s answered %T with %T", cache.peer.Address(), o.message.Body, reply.Body))
+	case failure.Code == wire.Code_CODE_FAILED_PRECONDITION: // It has passed the log like any other write.
+		c.recordSuccess(ended)
+		c.finishOperation(o, nil, failure)
 	case !isRetryable(failure.Code):
 		c.finishOperation(o, nil, failure)
 	case c.isClosed:

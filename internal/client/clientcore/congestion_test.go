@@ -80,3 +80,18 @@ func TestRetriesOfASparseClientAreAFractionOfItsRequests(t *testing.T) {
 	f.waitForResults(1000 + getCount)
 	require.Less(t, len(f.received), getCount*6/5)
 }
+
+// No get should be held, so all 200 should arrive separately. journal/bug-go-client-delays.md has the attempts.
+func TestKnownBugDistantCacheCountsAsCongestedAtFirst(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
+	f.runSparseGets()
+	require.Less(t, f.runSparseGets(), 200, "the bug is gone: require 200, and update the README")
+}
+
+func TestNegativeMaxBatchDelayHoldsNothingUnderCongestion(t *testing.T) {
+	f := newFixture(t, Config{MaxBatchDelay: -1})
+	f.runSparseGets()
+	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
+	require.Equal(t, 200, f.runSparseGets())
+}

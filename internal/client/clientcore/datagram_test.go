@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"testing"
 	"time"
@@ -149,7 +150,7 @@ func TestCallThatWasNeverADatagramProvesNoLoss(t *testing.T) {
 	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
 	f.respond = func(string) *wire.Message {
 		if f.received[len(f.received)-1].message.GetList() == nil {
-			return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "scripted")
+			return rpc.NewError(wire.Code_CODE_INVALID_ARGUMENT, "scripted")
 		}
 		return nil
 	}
@@ -174,7 +175,9 @@ func TestProvenLossIsRepairedBeyondTheBudget(t *testing.T) {
 			for range callCount {
 				f.startPut(1, 0) // One key has one cache.
 			}
-			f.world.RunFor(80 * time.Millisecond)
+			// The first check follows MinDelay, and each further one doubles the hedges.
+			checkCount := math.Ceil(math.Log2(callCount/(warmRetryTokens-1) + 1))
+			f.world.RunFor(hedgePolicy.MinDelay + time.Duration(checkCount)*hedgeCheckInterval + 20*oneWayLatency)
 			require.Equal(t, callCount, f.successCount)
 		})
 	}
@@ -200,4 +203,30 @@ func TestRepeatedWriteIsNeverReportedAsShed(t *testing.T) {
 	f.startPut(2, 0)
 	f.waitForResults(2)
 	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, f.failures[1].Code, "no attempt was repeated")
+}
+
+// A firewall that has lost its state drops an established stream, and passes datagrams and new connections.
+func TestDatagramsDoNotHideADeadStream(t *testing.T) {
+	f := newDatagramFixture(t, simloop.DatagramFaults{})
+	f.startGet("videos", 0)
+	f.waitForResults(1)
+	hasReconnected := false
+	f.client.router.getCache("d").peer.OnDisconnect = func(error) { hasReconnected = true }
+	f.world.SetFilter(func(packet *simloop.Packet) bool { return packet.Message.MayBeLost || hasReconnected })
+
+	f.client.List(&zephyrv1.ListRequest{Bucket: "videos"}, 0, recordResult[wire.ListReply](f))
+	f.runLoad(300, 20*time.Millisecond, func(index int) { f.startGet("videos", index) })
+	f.waitForResults(302)
+	require.Empty(t, f.failures)
+}
+
+func TestHedgeThatFailsItsConditionCountsAsUseful(t *testing.T) {
+	const callCount = 20 * idleRetryTokens
+	f := newDatagramFixture(t, simloop.DatagramFaults{LossProbability: 1})
+	f.failAttempts(wire.Code_CODE_FAILED_PRECONDITION)
+	for index := range callCount {
+		f.startPut(index, 0)
+	}
+	f.world.RunFor(maxAttemptTimeout / 2)
+	require.Len(t, f.failures, callCount)
 }

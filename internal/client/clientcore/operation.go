@@ -14,6 +14,8 @@ import (
 
 // Operation is a request with all its attempts.
 type Operation struct {
+	// client is set while the operation is outstanding.
+	client   *Client
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
@@ -43,7 +45,11 @@ type Operation struct {
 // Cancel prevents further attempts and the callback. The client no longer reads the request.
 // A write that was already sent may still be applied. Cancel must not be called once the callback
 // has started, or twice, because the client reuses a finished operation.
-func (o *Operation) Cancel() { o.isCanceled = true }
+func (o *Operation) Cancel() {
+	if o.isCanceled = true; o.client != nil {
+		o.client.canceledCount++
+	}
+}
 
 func (o *Operation) isWrite() bool {
 	_, isWrite := o.receiver.(writeReceiver)

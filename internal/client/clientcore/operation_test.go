@@ -214,3 +214,15 @@ func TestLongestAttemptExcludesBackoffAndCoversSilence(t *testing.T) {
 	f.waitForResults(32)
 	require.GreaterOrEqual(t, f.client.TakeLongestAttempt(), 199*time.Millisecond)
 }
+
+func TestCanceledOperationDoesNotCountAgainstMaxOutstanding(t *testing.T) {
+	f := newFixture(t, Config{MaxOutstanding: 1})
+	for round := range 2 {
+		f.startPut(0, 0).Cancel()
+		f.startGet("clips", 1)
+		f.startGet("clips", 2)
+		f.world.RunFor(time.Second)
+		require.Equal(t, round+1, f.successCount)
+		require.Len(t, f.failures, round+1)
+	}
+}

@@ -21,6 +21,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
 		require.Less(t, counts.getRatio(counts.movedAttempts), 0.2) // A ninth has to move.
+		require.Greater(t, counts.getRatio(counts.movedAttempts), 0.1)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
 		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
 	}

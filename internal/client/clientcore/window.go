@@ -102,6 +102,6 @@ func (c *Client) tryEndWait(o *Operation) bool {
 	default:
 		return false
 	}
-	c.outstandingCount--
+	c.removeOutstanding(o)
 	return true
 }

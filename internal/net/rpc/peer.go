@@ -60,6 +60,9 @@ type Peer struct {
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
 	isPinging bool
+	// Datagrams can arrive while the stream is dead. Each one after streamCheckAt, unless that is 0, causes
+	// a ping, and pingSilence is how long the stream has delivered nothing since.
+	streamCheckAt, pingSilence time.Duration
 	// extraDelay extends pingDelay and unresponsiveDelay. It is 0 on a new connection.
 	extraDelay time.Duration
 	// silentConnectionCount counts the connections closed for silence since the last message.
@@ -142,6 +145,9 @@ func (p *Peer) startCall(request *wire.Message, delay, timeout, gracePeriod time
 	}
 	request.CallId = p.calls.add(p.loop.Now()+timeout+gracePeriod, done)
 	request.TimeoutMilliseconds = uint32(max(1, timeout.Milliseconds()))
+	if !request.MayBeLost && p.streamCheckAt == 0 {
+		p.streamCheckAt = p.loop.Now() + unresponsiveDelay
+	}
 	p.conn.SendWithin(request, delay)
 	p.sweeper.ScheduleAfter(sweepInterval)
 }
@@ -172,7 +178,7 @@ func (p *Peer) sendPing() {
 		ping := &wire.Message{Body: &wire.Message_Ping{Ping: &wire.Ping{}}}
 		sentAt := p.loop.Now()
 		p.Call(ping, 2*p.getReconnectDelay(), func(reply *wire.Message) {
-			p.isPinging = false
+			p.isPinging, p.pingSilence = false, 0
 			if reply.GetError() == nil {
 				p.raiseExtraDelay(pingRoundTripFactor * (p.loop.Now() - sentAt))
 			}
@@ -195,7 +201,10 @@ func (p *Peer) sweepCalls() {
 	}
 	p.sweeper.ScheduleAfter(sweepInterval)
 	p.silence += sweepInterval
-	if p.silence >= p.getReconnectDelay() {
+	if p.isPinging {
+		p.pingSilence += sweepInterval
+	}
+	if max(p.silence, p.pingSilence) >= p.getReconnectDelay() {
 		p.silentConnectionCount++
 		p.conn.Close()
 		p.disconnect(errSilent)
@@ -205,6 +214,7 @@ func (p *Peer) sweepCalls() {
 		p.sendPing()
 	}
 	for _, expired := range p.calls.findExpired(p.loop.Now()) {
+		p.streamCheckAt = p.loop.Now() // A call with MayBeLost may have taken the stream too.
 		p.finishCall(expired.id, NewError(wire.Code_CODE_DEADLINE_EXCEEDED, "no reply from %s before the deadline", p.address))
 	}
 }
@@ -227,7 +237,7 @@ func (p *Peer) disconnect(err error) {
 func (p *Peer) detachConnection(err error) (failCalls func()) {
 	calls := p.calls.removeAll()
 	p.conn, p.silence = nil, 0
-	p.extraDelay = 0
+	p.extraDelay, p.streamCheckAt = 0, 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
 	failure := p.newConnectionError().GetError()
 	return func() {
@@ -251,6 +261,11 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
 	}
 	p.lastError, p.silence, p.silentConnectionCount = nil, 0, 0
+	if !message.MayBeLost {
+		p.streamCheckAt, p.pingSilence = 0, 0
+	} else if p.streamCheckAt != 0 && p.loop.Now() >= p.streamCheckAt {
+		p.sendPing()
+	}
 	if message.CallId != 0 {
 		p.finishCall(message.CallId, message)
 	} else if p.OnMessage != nil {
