@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"encoding/binary"
 	"net"
 	"time"
 
@@ -34,9 +35,8 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 		return nil, nil, err
 	}
 	for ctx.Err() == nil {
-		if lease, err := b.Open(handshakeBytes, func() { Interrupt(tcp) }); err == nil {
-			// A queue full of silent connections must not take a StallTimeout for each.
-			lease.RecordActivity(time.Now().Add(-getInitialSilence(tcp)))
+		if lease, err := b.Open(GetSourceAddress(tcp), handshakeBytes, func() { Interrupt(tcp) }); err == nil {
+			lease.beginHandshake(inspectSocket(tcp))
 			return tcp, lease, nil
 		}
 		select {
@@ -47,6 +47,17 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 	}
 	_ = tcp.Close()
 	return nil, nil, net.ErrClosed
+}
+
+// beginHandshake counts the connection's age, which it has spent in the kernel's queue, as a stall unless it
+// was probably waiting for the node. A queue full of stalled connections must not take a StallTimeout for each.
+func (l *Lease) beginHandshake(age time.Duration, hasFirstRecord bool) {
+	b := l.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if l.hasFirstRecord = hasFirstRecord; !hasFirstRecord || l.source.stallCount >= b.config.MaxConnectionCount {
+		l.RecordActivity(time.Now().Add(-age))
+	}
 }
 
 // getEvictionDelay returns the time after which a connection can first have stalled for long enough.
@@ -63,6 +74,7 @@ func (b *Budget) getEvictionDelay() time.Duration {
 func (l *Lease) FinishHandshake() {
 	b := l.budget
 	b.mutex.Lock()
+	l.source.stallCount = 0
 	now := time.Since(b.origin)
 	if timeout := 2 * (now - time.Duration(l.activeAt.Load())); timeout > b.extendedTimeout || now >= b.extensionEnd {
 		b.extendedTimeout, b.extensionEnd = timeout, now+timeout
@@ -86,14 +98,23 @@ func LimitUnsentOutput(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes) // Without it the budget still holds.
 }
 
-// getInitialSilence returns the age of a connection that has received nothing, and otherwise 0.
-func getInitialSilence(tcp *net.TCPConn) (silence time.Duration) {
+// inspectSocket returns the age of a connection that has been neither read nor written, and whether its
+// input is more than a proper prefix of a TLS handshake record.
+func inspectSocket(tcp *net.TCPConn) (age time.Duration, hasFirstRecord bool) {
+	const handshakeRecordType = 22
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_received == 0 {
-				silence = time.Duration(info.Last_data_recv) * time.Millisecond
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			if err != nil {
+				return
 			}
+			var header [5]byte // The type, the version and the length.
+			requiredBytes := uint64(len(header))
+			if _, _, _ = unix.Recvfrom(int(fd), header[:], unix.MSG_PEEK); header[0] == handshakeRecordType {
+				requiredBytes += uint64(binary.BigEndian.Uint16(header[3:]))
+			}
+			age, hasFirstRecord = time.Duration(info.Last_data_sent)*time.Millisecond, info.Bytes_received >= requiredBytes
 		})
 	}
-	return silence
+	return age, hasFirstRecord
 }

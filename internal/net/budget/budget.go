@@ -11,6 +11,7 @@ package budget
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Config struct {
 	// ProtectedCount connections are never displaced for being idle. If every connection takes longer
 	// than StallTimeout, some therefore still finish.
 	ProtectedCount int
+	// DisplacesSurplus lets a new connection displace an active one of the source that has the most.
+	DisplacesSurplus bool
 }
 
 // Budget is the memory and the number of connections that its leases share.
@@ -46,7 +49,8 @@ type Budget struct {
 
 	mutex sync.Mutex
 	// leases holds the open leases, including evicted ones whose owner has yet to close them.
-	leases map[*Lease]struct{}
+	leases  map[*Lease]struct{}
+	sources map[netip.Addr]*source
 	// These sum over the leases that are neither evicted nor closed.
 	connectionCount, protectedCount, fixedBytes int
 	// extendedTimeout replaces a shorter StallTimeout until extensionEnd. See [Lease.FinishHandshake].
@@ -55,26 +59,35 @@ type Budget struct {
 
 // New returns a budget without leases.
 func New(config Config) *Budget {
-	return &Budget{config: config, origin: time.Now().Add(-time.Hour), leases: map[*Lease]struct{}{}, leaseClosed: make(chan struct{}, 1)}
+	return &Budget{
+		config: config, origin: time.Now().Add(-time.Hour), leaseClosed: make(chan struct{}, 1),
+		leases: map[*Lease]struct{}{}, sources: map[netip.Addr]*source{},
+	}
 }
 
-// Open admits a connection that needs fixedBytes for as long as it is open. If the budget has no
-// space, it evicts the connections that have stalled longest, and fails if there are none. Fixed
-// bytes may take three quarters of the capacity, which leaves the rest to requests.
+// Open admits a connection from address that needs fixedBytes for as long as it is open. If the budget has
+// no space, it evicts the connections that have stalled longest, or else as DisplacesSurplus permits, and
+// fails if there are none. Fixed bytes may take three quarters of the capacity, which leaves the rest to requests.
 //
 // evict must close the connection, and soon the lease. It must neither block nor call the budget.
-func (b *Budget) Open(fixedBytes int, evict func()) (*Lease, error) {
+func (b *Budget) Open(address netip.Addr, fixedBytes int, evict func()) (*Lease, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.connectionCount >= b.config.MaxConnectionCount || b.fixedBytes+fixedBytes > b.config.CapacityBytes/4*3 {
 		victim, delay := b.findLongestStalled()
-		if victim == nil || delay > 0 {
+		if delay > 0 {
+			victim = nil
+		}
+		if victim == nil && b.config.DisplacesSurplus {
+			victim = b.findSurplusConnection(address)
+		}
+		if victim == nil {
 			b.refusalCount.Add(1)
 			return nil, fmt.Errorf("the node has reached its limit with %d active connections", b.connectionCount)
 		}
 		b.evict(victim)
 	}
-	l := &Lease{budget: b, fixedBytes: fixedBytes, evict: evict, isProtected: b.protectedCount < b.config.ProtectedCount}
+	l := &Lease{budget: b, source: b.getSource(address), fixedBytes: fixedBytes, evict: evict, isProtected: b.protectedCount < b.config.ProtectedCount}
 	l.RecordActivity(time.Now())
 	b.leases[l] = struct{}{}
 	b.countLease(l, 1)
@@ -181,7 +194,9 @@ func (b *Budget) findLongestStalled() (victim *Lease, delay time.Duration) {
 }
 
 func (b *Budget) evict(l *Lease) {
-	l.isEvicted = true
+	if l.isEvicted = true; l.hasFirstRecord {
+		l.source.stallCount++
+	}
 	b.countLease(l, -1)
 	b.evictionCount.Add(1)
 	l.evict()
@@ -190,6 +205,11 @@ func (b *Budget) evict(l *Lease) {
 func (b *Budget) countLease(l *Lease, sign int) {
 	b.connectionCount += sign
 	b.fixedBytes += sign * l.fixedBytes
+	if l.source.connectionCount += sign; l.source.connectionCount > 0 {
+		b.sources[l.source.address] = l.source
+	} else {
+		delete(b.sources, l.source.address)
+	}
 	if l.isProtected {
 		b.protectedCount += sign
 	}

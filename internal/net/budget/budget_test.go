@@ -3,6 +3,7 @@ package budget
 import (
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -31,7 +32,7 @@ func runWithBudget(t *testing.T, config Config, test func(f *fixture)) {
 }
 
 func (f *fixture) open(name string, fixedBytes int) *Lease {
-	lease, err := f.Open(fixedBytes, func() { f.evicted <- name })
+	lease, err := f.Open(netip.Addr{}, fixedBytes, func() { f.evicted <- name })
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() {
 		lease.Release(int(lease.requestBytes.Load()))
@@ -122,7 +123,7 @@ func TestNewConnectionDisplacesTheLongestStalled(t *testing.T) {
 		f.open("older", 0)
 		time.Sleep(time.Millisecond)
 		f.open("newer", 0)
-		_, err := f.Open(0, nil)
+		_, err := f.Open(netip.Addr{}, 0, nil)
 		require.ErrorContains(f.t, err, "limit with 5 active connections")
 
 		time.Sleep(time.Second)
@@ -130,7 +131,7 @@ func TestNewConnectionDisplacesTheLongestStalled(t *testing.T) {
 		f.open("first", 0)
 		f.open("second", 0)
 		f.requireEvictionsAfter(0, "older", "newer")
-		_, err = f.Open(0, nil)
+		_, err = f.Open(netip.Addr{}, 0, nil)
 		require.Error(f.t, err)
 	})
 }
@@ -142,7 +143,7 @@ func TestSlowHandshakeExtendsTheTimeoutForAWhile(t *testing.T) {
 		slow.FinishHandshake()
 		f.open("next", 0)
 		time.Sleep(3 * time.Second)
-		_, err := f.Open(0, nil)
+		_, err := f.Open(netip.Addr{}, 0, nil)
 		require.Error(f.t, err)
 		time.Sleep(time.Second)
 		f.open("last", 0)
@@ -153,7 +154,7 @@ func TestSlowHandshakeExtendsTheTimeoutForAWhile(t *testing.T) {
 func TestConnectionsLeaveMemoryForRequests(t *testing.T) {
 	runWithBudget(t, Config{MaxConnectionCount: 100}, func(f *fixture) {
 		lease := f.open("large", testCapacityBytes/4*3)
-		_, err := f.Open(1, nil)
+		_, err := f.Open(netip.Addr{}, 1, nil)
 		require.Error(f.t, err)
 		require.True(f.t, lease.TryReserve(pageBytes))
 	})
@@ -187,7 +188,7 @@ func TestAcceptContinuesWhenALeaseCloses(t *testing.T) {
 	require.NoError(t, err)
 	defer dialed.Close()
 	b := New(Config{CapacityBytes: testCapacityBytes, MaxConnectionCount: 1, StallTimeout: time.Hour})
-	firstLease, err := b.Open(1, func() {})
+	firstLease, err := b.Open(netip.Addr{}, 1, func() {})
 	require.NoError(t, err)
 	go func() {
 		for b.GetUsage().RefusalCount == 0 {

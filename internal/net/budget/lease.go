@@ -18,11 +18,12 @@ const (
 // Lease is one connection's part of a budget. A nil *Lease has no limit.
 type Lease struct {
 	budget      *Budget
+	source      *source
 	fixedBytes  int
 	evict       func()
 	isProtected bool
-	// isEvicted is guarded by budget.mutex.
-	isEvicted bool
+	// These are guarded by budget.mutex. hasFirstRecord is set by Accept.
+	isEvicted, hasFirstRecord bool
 
 	requestBytes, bufferBytes atomic.Int64
 	// These are durations since budget.origin. blockedAt is 0 unless the connection is blocked.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +51,7 @@ type clientState struct {
 }
 
 // admit applies the limits to c, which its loop has not adopted yet.
-func (l *Limits) admit(c *conn, accepted socket) (err error) {
+func (l *Limits) admit(c *conn, accepted socket, source netip.Addr) (err error) {
 	switch {
 	case l.Clients == nil:
 	case c.role == event.RoleNode || c.role == event.RoleAny && c.peerAddress != "": // Only nodes advertise an address.
@@ -58,7 +59,7 @@ func (l *Limits) admit(c *conn, accepted socket) (err error) {
 	default:
 		c.decoder.policy = rpc.GetFramePolicy(c.role, l.ServesClients)
 		budget.LimitUnsentOutput(int(accepted))
-		c.lease, err = l.Clients.Open(clientConnectionBytes, func() { c.set.loop.Post(c.evict) })
+		c.lease, err = l.Clients.Open(source, clientConnectionBytes, func() { c.set.loop.Post(c.evict) })
 	}
 	return err
 }

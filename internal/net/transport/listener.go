@@ -135,7 +135,7 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopI
 	if c.role != event.RoleClient || l.limits.ServesClients {
 		lease.FinishHandshake()
 	}
-	if refusal := l.limits.admit(c, result.socket); refusal != nil {
+	if refusal := l.limits.admit(c, result.socket, budget.GetSourceAddress(tcp)); refusal != nil {
 		l.logWarning(loop, "refused a connection", "remote", tcp.RemoteAddr().String(), "error", refusal)
 		result.refuse(rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "%v", refusal))
 	} else if !loop.inbox.push(func() { c.attach(result) }) {

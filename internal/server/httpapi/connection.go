@@ -124,7 +124,8 @@ func (c *connection) establish(clients *budget.Budget) {
 		return
 	}
 	var lease *budget.Lease
-	if lease, c.refusal = clients.Open(connectionBytes, func() { budget.Interrupt(c.TCPConn) }); c.refusal == nil {
+	source := budget.GetSourceAddress(c.TCPConn)
+	if lease, c.refusal = clients.Open(source, connectionBytes, func() { budget.Interrupt(c.TCPConn) }); c.refusal == nil {
 		c.lease.FinishHandshake()
 		c.lease, c.isEstablished, c.pendingInputBytes = lease, true, 0
 	}

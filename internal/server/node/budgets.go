@@ -89,6 +89,7 @@ func (n *Node) applyBudgets() error {
 		httpHandshakes:   budget.NewForHandshakes(byteCounts.httpHandshakes, descriptorCounts.httpHandshakes),
 		clients: budget.New(budget.Config{
 			CapacityBytes: byteCounts.clients, MaxConnectionCount: descriptorCounts.clients, StallTimeout: clientStallTimeout,
+			DisplacesSurplus: true,
 		}),
 	}
 	n.listener.SetLimits(transport.Limits{

@@ -1,0 +1,95 @@
+package budget
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var firstAddress, secondAddress = netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")
+
+func (f *fixture) openFrom(address netip.Addr) (*Lease, error) {
+	var lease *Lease
+	f.t.Cleanup(func() { lease.Close() })
+	lease, err := f.Open(address, 0, func() { f.evicted <- address.String() })
+	return lease, err
+}
+
+func TestSourceWithMostConnectionsLocksNobodyOut(t *testing.T) {
+	const connectionCount = 2 * guaranteedConnectionCount
+	runWithBudget(t, Config{MaxConnectionCount: connectionCount, DisplacesSurplus: true}, func(f *fixture) {
+		var leases []*Lease
+		for range connectionCount + 1 {
+			lease, err := f.openFrom(firstAddress)
+			require.NoError(f.t, err)
+			leases = append(leases, lease)
+		}
+		f.requireEvictionsAfter(0, firstAddress.String())
+
+		for _, lease := range leases {
+			lease.Reserve(1)
+		}
+		_, err := f.openFrom(firstAddress)
+		require.Error(f.t, err, "a source has ended one of its own requests")
+		for range guaranteedConnectionCount {
+			_, err = f.openFrom(secondAddress)
+			require.NoError(f.t, err)
+			f.requireEvictionsAfter(0, firstAddress.String())
+		}
+		_, err = f.openFrom(secondAddress)
+		require.Error(f.t, err)
+	})
+}
+
+func TestQueueTimeCountsForASourceWhoseHandshakesAllStall(t *testing.T) {
+	const slotCount = 4
+	runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
+		acceptFrom := func(address netip.Addr) *Lease {
+			lease, err := f.openFrom(address)
+			require.NoError(f.t, err)
+			lease.beginHandshake(time.Second, true)
+			return lease
+		}
+		for range 2 * slotCount {
+			acceptFrom(firstAddress)
+			time.Sleep(time.Second)
+		}
+		other := acceptFrom(secondAddress)
+		for range 100 {
+			acceptFrom(firstAddress)
+		}
+		require.False(f.t, other.isEvicted)
+
+		acceptFrom(firstAddress).FinishHandshake()
+		require.Equal(f.t, time.Since(f.origin), acceptFrom(firstAddress).getStallStart())
+	})
+}
+
+func TestQueueTimeCountsUntilTheFirstRecordIsComplete(t *testing.T) {
+	const record, queueTime = "\x16\x03\x01\x00\x02ab", 100 * time.Millisecond
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	handshakes := NewForHandshakes(testCapacityBytes, 3)
+	for _, length := range []int{0, 1, len(record) - 1, len(record)} {
+		dialed, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer dialed.Close()
+		_, err = dialed.Write([]byte(record[:length]))
+		require.NoError(t, err)
+		time.Sleep(queueTime)
+		acceptedAt := time.Since(handshakes.origin)
+		tcp, lease, err := handshakes.Accept(t.Context(), listener)
+		require.NoError(t, err)
+		defer tcp.Close()
+		if length < len(record) {
+			require.Greater(t, time.Since(handshakes.origin)-lease.getStallStart(), queueTime/2, "%d bytes", length)
+		} else {
+			require.GreaterOrEqual(t, lease.getStallStart(), acceptedAt)
+		}
+		lease.Close()
+	}
+}
