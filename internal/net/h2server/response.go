@@ -53,8 +53,28 @@ func (w *responseWriter) Flush() {
 	if !w.hasSentHeaders {
 		w.conn.mutex.Lock()
 		defer w.conn.mutex.Unlock()
-		w.sendHeaders()
+		if w.hasGRPCStatus() {
+			w.finish()
+		} else {
+			w.sendHeaders()
+		}
 	}
+}
+
+// hasGRPCStatus reports whether the handler has set the status that ends a gRPC response.
+func (w *responseWriter) hasGRPCStatus() bool {
+	return w.header["Grpc-Status"] != nil || w.header[http.TrailerPrefix+"Grpc-Status"] != nil
+}
+
+// mergeTrailers selects gRPC's Trailers-Only form, for which net/http has no API. A client applies its
+// retry policy only to an error in that form.
+func (w *responseWriter) mergeTrailers() {
+	merged := make(http.Header, len(w.header))
+	for key, values := range w.header {
+		merged[strings.TrimPrefix(key, http.TrailerPrefix)] = values
+	}
+	delete(merged, "Trailer")
+	w.header, w.endsWithHeaders = merged, true
 }
 
 func (*responseWriter) SupportsTrailers() bool { return true }
@@ -144,6 +164,9 @@ func (w *responseWriter) addFields(fields []unary.Field, areTrailers bool) bool 
 // finish ends the response and closes the stream, so that the client can open another at once. The last
 // frame does not wait for space, because there is one for each sendHeaders, which does.
 func (w *responseWriter) finish(trailers ...unary.Field) {
+	if !w.hasSentHeaders && w.hasGRPCStatus() {
+		w.mergeTrailers()
+	}
 	switch w.sendHeaders(); {
 	case w.failure != nil || w.endsWithHeaders:
 	case w.addFields(trailers, true):

@@ -26,9 +26,10 @@ const (
 
 // NewServer returns a server that offers each call to direct before server.Handler, and whose requests
 // count against the budget clients. It must serve a result of NewListener, with or without TLS around it.
-// A connection moves to clients once it has shown a certificate, or without TLS at once.
-func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budget) *h1server.Server {
-	server.Handler = limitRequests(server.Handler)
+// A connection moves to clients once it has shown a certificate, or without TLS at once. A request for
+// one of probePaths is never refused.
+func NewServer(server *http.Server, direct *DirectHandler, clients *budget.Budget, probePaths ...string) *h1server.Server {
+	server.Handler = limitRequests(server.Handler, probePaths)
 	h2server.Install(server, direct)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, unwrapConnection(conn))

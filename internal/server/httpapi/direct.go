@@ -85,10 +85,10 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 	defer c.finish(conn)
 	c.response.Headers = append(c.response.Headers, h.Headers...)
 	var result message
-	err := c.readBody(conn, request)
+	encoded, err := c.readMessage(conn, request, format)
 	if err == nil {
 		c.backendCall.reservation, c.backendCall.timeout = &c.reservation, timeout
-		result, err = method(ctx, service{h.Backend, &c.backendCall}, format, c.input.Bytes())
+		result, err = method(ctx, service{h.Backend, &c.backendCall}, format, encoded)
 	}
 	format.encodeResponse(&c.response, result, err)
 	// While the client reads, the other copies of the request and of the reply are garbage.
@@ -107,20 +107,25 @@ func estimateHeadBytes(request *unary.Request) int {
 	return byteCount
 }
 
-// readBody reserves the memory of request, and reads its body into c.input.
-func (c *directCall) readBody(conn *connection, request *unary.Request) error {
+// readMessage reserves the memory of request, and returns its encoded message, which aliases c.input.
+func (c *directCall) readMessage(conn *connection, request *unary.Request, format *protocol) (encoded []byte, err error) {
 	if !c.reservation.tryGrow(estimateHeadBytes(request)) {
-		return newMemoryError()
+		return nil, newMemoryError()
 	}
 	c.body = limitedBody{io.NopCloser(request.Body), conn, &c.reservation}
-	c.boundedBody = io.LimitedReader{R: &c.body, N: maxRequestBytes + 1}
-	_, err := c.input.ReadFrom(&c.boundedBody)
-	if _, isRefusal := errors.AsType[*connect.Error](err); err != nil && !isRefusal {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read the request: %w", err))
-	} else if c.input.Len() > maxRequestBytes {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the request exceeds the limit of %d bytes", maxRequestBytes))
+	c.boundedBody.R = &c.body
+	if err := readBoundedBody(&c.input, &c.boundedBody); err != nil {
+		return nil, err
 	}
-	return err
+	if encoded = c.input.Bytes(); format.isGRPC {
+		var isCompressed bool
+		if encoded, isCompressed, err = unwrapGRPCMessage(encoded); err != nil {
+			return nil, err
+		} else if isCompressed {
+			return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("the gRPC message is compressed, but the call has no grpc-encoding"))
+		}
+	}
+	return encoded, reserveElements(&c.reservation, encoded, format.isJSON)
 }
 
 func (c *directCall) finish(conn *connection) {

@@ -155,7 +155,7 @@ func TestDirectHandlerRefusesInvalidBodies(t *testing.T) {
 		{"application/json", `{"if_revision":3}`, "invalid_argument"},
 		{"application/json; charset=UTF-8", `{"if_version":null}`, "invalid_argument"},
 		{"application/json", "", "invalid_argument"},
-		{"application/json", "{}" + strings.Repeat(" ", maxRequestBytes), "resource_exhausted"},
+		{"application/json", "{}" + strings.Repeat(" ", maxRequestBytes), "invalid_argument"},
 		{"application/proto", "\x12\x01\xff", "invalid_argument"},
 		{"application/grpc", "", "status 3"},
 		{"application/grpc", "\x01\x00\x00\x00\x00", "status 3"},

@@ -17,10 +17,7 @@ func (s service) ListGarbage(
 		return nil, err
 	}
 	page := &zephyrv1.ListGarbageResponse{NextPageToken: reply.GetListReply().GetNextPageToken()}
-	if err := page.UnmarshalVT(reply.GetListReply().GetItems()); err != nil {
-		return nil, connect.NewError(connect.CodeInternal, err)
-	}
-	return connect.NewResponse(page), nil
+	return connect.NewResponse(setEncodedFields(page, reply.GetListReply().GetItems())), nil
 }
 
 func (s service) AckGarbage(

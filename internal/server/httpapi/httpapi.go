@@ -3,6 +3,7 @@
 package httpapi
 
 import (
+	"compress/gzip"
 	"encoding/json"
 	"math"
 	"net/http"
@@ -14,6 +15,9 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
+
+// maxReflectionBytes is far above a request of gRPC reflection, which has one name. The response repeats it.
+const maxReflectionBytes = 4 << 10
 
 // Backend answers requests. *cache.Cache implements it.
 type Backend interface {
@@ -33,11 +37,14 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	withoutCompression := connect.WithCompressMinBytes(math.MaxInt)
 	path, handler := zephyrv1connect.NewMetadataServiceHandler(service{backend: backend}, WithStrictInput(), withoutCompression,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(interceptContextErrors)))
-	mux.Handle(path, rejectOversized(handler))
+	mux.Handle(path, LimitBodies(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxRequestBytes)))
+	streamLimits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxReflectionBytes), withoutCompression,
+		connect.WithCompression(gzipEncoding,
+			func() connect.Decompressor { return new(boundedGzipReader) }, func() connect.Compressor { return gzip.NewWriter(nil) }))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, streamLimits))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, streamLimits))
 
 	mux.HandleFunc("GET /discovery", func(writer http.ResponseWriter, _ *http.Request) {
 		clusterID := backend.GetClusterID()

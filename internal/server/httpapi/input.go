@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"unicode/utf8"
 
 	"connectrpc.com/connect"
@@ -13,9 +12,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 )
-
-// maxRequestBytes is above the largest valid request in JSON, where escapes take 6 bytes for one.
-const maxRequestBytes = 256 << 10
 
 // WithStrictInput limits the size of a handler's requests, and makes it answer invalid_argument to
 // JSON that would lose a field. Connect's own codec discards unknown fields and nulls, which would
@@ -26,20 +22,6 @@ func WithStrictInput() connect.HandlerOption {
 		connect.WithCodec(strictJSONCodec{"json; charset=utf-8"}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 	)
-}
-
-// rejectOversized answers invalid_argument to a request whose declared length is over the limit.
-// Connect enforces the limit for all others, but with resource_exhausted, which invites a retry.
-func rejectOversized(next http.Handler) http.Handler {
-	errorWriter := connect.NewErrorWriter()
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.ContentLength <= maxRequestBytes {
-			next.ServeHTTP(writer, request)
-			return
-		}
-		err := fmt.Errorf("the request has %d bytes; the limit is %d", request.ContentLength, maxRequestBytes)
-		_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeInvalidArgument, err)) // fails only if the client is gone
-	})
 }
 
 // strictJSONCodec is registered under each content subtype of Connect's own JSON codec.

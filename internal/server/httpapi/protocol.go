@@ -2,11 +2,11 @@ package httpapi
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +20,10 @@ import (
 
 // grpcPrefixBytes is the compression flag and the length that precede a gRPC message.
 const grpcPrefixBytes = 5
+
+// maxGRPCMessageBytes bounds the text of an error in a header, where its encoding can triple it. nginx
+// counts a response with over 4 KiB of headers as a failure of the cache.
+const maxGRPCMessageBytes = 512
 
 // message is a request or response of MetadataService.
 type message interface {
@@ -114,12 +118,6 @@ func (p *protocol) decodeRequest(body []byte, request message) error {
 	if p.isJSON {
 		return strictJSONCodec{}.Unmarshal(body, request)
 	}
-	if p.isGRPC {
-		if len(body) < grpcPrefixBytes || body[0] != 0 || int(binary.BigEndian.Uint32(body[1:])) != len(body)-grpcPrefixBytes {
-			return fmt.Errorf("the body of %d bytes is not exactly one uncompressed gRPC message", len(body))
-		}
-		body = body[grpcPrefixBytes:]
-	}
 	return proto.Unmarshal(body, request)
 }
 
@@ -158,7 +156,7 @@ func (p *protocol) appendMessage(buffer []byte, result message) ([]byte, error) 
 	}
 	size := result.SizeVT()
 	if buffer = slices.Grow(buffer, grpcPrefixBytes+size); p.isGRPC {
-		buffer = binary.BigEndian.AppendUint32(append(buffer, 0), uint32(size))
+		buffer = appendGRPCPrefix(buffer, size)
 	}
 	buffer = buffer[:len(buffer)+size]
 	_, err := result.MarshalToSizedBufferVT(buffer) // It fills the end of buffer.
@@ -179,8 +177,12 @@ func appendErrorJSON(buffer []byte, failure *connect.Error) []byte {
 	return append(w.buffer, '}')
 }
 
-// encodeGRPCMessage applies gRPC's percent-encoding.
+// encodeGRPCMessage shortens text to maxGRPCMessageBytes, and applies gRPC's percent-encoding.
 func encodeGRPCMessage(text string) string {
+	if len(text) > maxGRPCMessageBytes {
+		const keptBytes = (maxGRPCMessageBytes - len("...")) / 2
+		text = strings.ToValidUTF8(text[:keptBytes]+"..."+text[len(text)-keptBytes:], "")
+	}
 	encoded := make([]byte, 0, len(text))
 	for _, character := range []byte(text) {
 		if character < ' ' || character > '~' || character == '%' {
@@ -190,4 +192,15 @@ func encodeGRPCMessage(text string) string {
 		}
 	}
 	return string(encoded)
+}
+
+// shortenGRPCMessage applies maxGRPCMessageBytes to an error that Connect has put into header.
+func shortenGRPCMessage(header http.Header) {
+	for _, name := range []string{"Grpc-Message", http.TrailerPrefix + "Grpc-Message"} {
+		for index, encoded := range header[name] {
+			if text, err := url.PathUnescape(encoded); err == nil {
+				header[name][index] = encodeGRPCMessage(text)
+			}
+		}
+	}
 }

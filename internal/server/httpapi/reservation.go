@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,7 @@ func newMemoryError() *connect.Error {
 }
 
 // limitRequests reserves the memory of each request until its response has left.
-func limitRequests(next http.Handler) http.Handler {
+func limitRequests(next http.Handler, probePaths []string) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		conn := request.Context().Value(connectionKey{}).(*connection)
@@ -42,7 +43,15 @@ func limitRequests(next http.Handler) http.Handler {
 			_, _ = conn.recordActivity()
 		}()
 
-		if byteCount := estimateRequestBytes(request); refusal == nil && reserved.tryGrow(byteCount) {
+		if refusal != nil {
+			writer.Header().Set("Connection", "close")
+		}
+		// A probe costs no more than its refusal, which would get a busy node restarted.
+		isProbe := slices.Contains(probePaths, request.URL.Path)
+		if isProbe {
+			reserved.grow(requestBytes)
+		}
+		if isProbe || refusal == nil && reserved.tryGrow(estimateRequestBytes(request)) {
 			request = request.WithContext(context.WithValue(request.Context(), reservationKey{}, reserved))
 			request.Body = &limitedBody{request.Body, conn, reserved}
 			next.ServeHTTP(limited, request)
@@ -51,7 +60,6 @@ func limitRequests(next http.Handler) http.Handler {
 			failure := newMemoryError()
 			if refusal != nil {
 				failure = newRefusal(refusal.Error())
-				writer.Header().Set("Connection", "close")
 			}
 			_ = errorWriter.Write(limited, request, failure) // fails only if the client is gone
 		}
@@ -113,6 +121,16 @@ func (r *reservation) shrink(byteCount int) { r.grow(-byteCount) }
 
 func (r *reservation) resize(byteCount int) { r.grow(byteCount - int(r.byteCount.Load())) }
 
+// detach moves all bytes of r to a new reservation.
+func (r *reservation) detach() *reservation {
+	detached := &reservation{}
+	if r != nil {
+		detached.lease = r.lease
+		detached.byteCount.Store(r.byteCount.Swap(0))
+	}
+	return detached
+}
+
 // limitedBody reserves memory for what it reads.
 type limitedBody struct {
 	io.ReadCloser
@@ -148,8 +166,9 @@ func (w *limitedWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-// Flush implements http.Flusher, which gRPC needs.
+// Flush implements http.Flusher, which gRPC needs. Connect calls it after it has set a call's status.
 func (w *limitedWriter) Flush() {
+	shortenGRPCMessage(w.Header())
 	defer w.conn.endWait(w.conn.beginWait())
 	w.isFlushed = true
 	w.ResponseWriter.(http.Flusher).Flush()

@@ -1,14 +1,17 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
@@ -42,7 +45,7 @@ func startServerWithBackends(t *testing.T, config budget.Config, connectBackend,
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	clients := budget.New(config)
-	server := NewServer(&http.Server{Handler: mux, Protocols: &protocols}, newDirectHandler(directBackend), clients)
+	server := NewServer(&http.Server{Handler: mux, Protocols: &protocols}, newDirectHandler(directBackend), clients, "/healthz")
 	limited := NewListener(listener, budget.NewForHandshakes(1<<20, 10))
 	go func() { _ = server.Serve(limited) }()
 	t.Cleanup(func() {
@@ -132,4 +135,71 @@ func TestBodyIsReservedAsItIsRead(t *testing.T) {
 	received, err := io.ReadAll(&limitedBody{source, &connection{}, &reservation{lease: lease}})
 	require.ErrorContains(t, err, "share of the node's memory")
 	require.Less(t, len(received), maxRequestBytes/4)
+}
+
+func TestProbeIsServedBeyondTheConnectionLimit(t *testing.T) {
+	address, _ := startServerWithBackends(t, budget.Config{CapacityBytes: 8 << 20}, silentBackend{}, nil)
+	response, err := http.Get("http://" + address + "/healthz")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusNotFound, response.StatusCode, "the status of the server's handler, which has no such route")
+	require.True(t, response.Close)
+}
+
+// newCallContext returns the context of a request whose memory counts against clients.
+func newCallContext(t *testing.T) (_ context.Context, clients *budget.Budget) {
+	clients = budget.New(budget.Config{CapacityBytes: 64 << 20})
+	return context.WithValue(t.Context(), reservationKey{}, &reservation{lease: clients.NewPeerLease()}), clients
+}
+
+func TestCanceledCallKeepsItsMemoryUntilTheBackendReplies(t *testing.T) {
+	ctx, clients := newCallContext(t)
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	var deliverReply func(*wire.Message)
+	backend := scriptedBackend{submit: func(done func(*wire.Message)) { deliverReply = done }}
+	_, err := service{backend: backend}.List(ctx, connect.NewRequest(&zephyrv1.ListRequest{}))
+	require.ErrorIs(t, err, context.Canceled)
+	getReservation(ctx).resize(0)
+	require.GreaterOrEqual(t, clients.GetUsage().UsedBytes, keys.MaxPageBytes)
+	deliverReply(&wire.Message{})
+	require.Eventually(t, func() bool { return clients.GetUsage().UsedBytes == 0 }, time.Minute, time.Millisecond)
+}
+
+func TestAcknowledgementReservesAWriteForEachEntry(t *testing.T) {
+	const writeBytes = 900
+	ctx, clients := newCallContext(t)
+	backend := backendFunc(func(request *wire.Message) *wire.Message {
+		require.Greater(t, clients.GetUsage().UsedBytes, keys.MaxListKeys*writeBytes)
+		return answerRequest(request)
+	})
+	request := &zephyrv1.AckGarbageRequest{Entries: make([]*zephyrv1.ObjectVersion, keys.MaxListKeys)}
+	_, err := service{backend: backend}.AckGarbage(ctx, connect.NewRequest(request))
+	require.NoError(t, err)
+}
+
+// observedWriter calls beforeWrite, in place of a wait for the client.
+type observedWriter struct {
+	*httptest.ResponseRecorder
+	beforeWrite func()
+}
+
+func (w observedWriter) Write(data []byte) (int, error) {
+	w.beforeWrite()
+	return w.ResponseRecorder.Write(data)
+}
+
+func TestRenderingEndsAndIsChargedBeforeTheClientReads(t *testing.T) {
+	ctx, clients := newCallContext(t)
+	body, hasReturned := make([]byte, 100<<10), false
+	handler := SerializeRendering(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_, err := writer.Write(body)
+		hasReturned = err == nil
+	}))
+	writer := observedWriter{httptest.NewRecorder(), func() {
+		require.True(t, hasReturned)
+		require.GreaterOrEqual(t, clients.GetUsage().UsedBytes, len(body))
+	}}
+	handler.ServeHTTP(writer, httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil))
+	require.Equal(t, len(body), writer.Body.Len())
 }

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// metadataEntryBytes is what a decoded map entry takes beyond its name and value.
-	metadataEntryBytes = 64
+	// acknowledgementBytes is the write that the backend starts for each entry of an AckGarbage.
+	acknowledgementBytes = 1 << 10
 	// A reply is held as the backend's message, and in the codec's buffer, which is up to twice as large.
 	replyCopyCount = 3
 	// typicalExpansion is by how much the items of a LIST reply grow when their objects are decompressed.
@@ -66,6 +66,12 @@ func (c *backendCall) submitAndWait(ctx context.Context, backend Backend, reques
 	case reply := <-c.replies:
 		return reply
 	case <-ctx.Done():
+		// The backend works on, so the memory stays reserved until it replies.
+		replies, reserved := c.replies, c.reservation.detach()
+		go func() {
+			<-replies
+			reserved.resize(0)
+		}()
 		c.replies, c.deliverReply = nil, nil // The late reply must not answer the next call.
 		return nil
 	}
@@ -130,7 +136,7 @@ func (s service) List(
 func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.Message, error) {
 	call := s.getCall(ctx)
 	reservation, replyBytes := call.reservation, estimateReplyBytes(request)
-	if !reservation.tryGrow(metadataEntryBytes*len(request.GetPut().GetUserMetadata()) + replyBytes) {
+	if !reservation.tryGrow(replyBytes) {
 		return nil, newMemoryError()
 	}
 	reply := call.submitAndWait(ctx, s.backend, request)
@@ -149,7 +155,7 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	return reply, nil
 }
 
-// estimateReplyBytes returns the memory that the backend may use for the reply to request.
+// estimateReplyBytes returns the memory that the backend may use to reply to request.
 func estimateReplyBytes(request *wire.Message) int {
 	if list := request.GetList(); list != nil {
 		return keys.EstimatePageBytes(list)
@@ -157,5 +163,5 @@ func estimateReplyBytes(request *wire.Message) int {
 	if request.GetListGarbage() != nil {
 		return keys.MaxPageBytes
 	}
-	return keys.MaxObjectBytes
+	return keys.MaxObjectBytes + acknowledgementBytes*min(len(request.GetAckGarbage().GetEntries()), keys.MaxListKeys)
 }

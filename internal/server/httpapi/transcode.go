@@ -26,6 +26,14 @@ const (
 	deletePreviousField = 1
 )
 
+// Field numbers of ListGarbageResponse and GarbageEntry.
+const (
+	garbageEntriesField    = 1
+	garbageBucketField     = 1
+	garbageObjectField     = 2
+	garbageReplacedAtField = 3
+)
+
 // setEncodedFields gives response fields that stay encoded, as its unknown fields. The binary codec
 // copies those, and appendResponseJSON transcodes them. Decoding objects and encoding them again would
 // cost several times as much as reading them from the store.
@@ -63,10 +71,10 @@ func appendResponseJSON(buffer []byte, response proto.Message) ([]byte, error) {
 	case *zephyrv1.ListResponse:
 		w.writeField(fields, keys.ObjectsField, `"objects":[`, "]", w.writeObject)
 		w.writeField(fields, keys.CommonPrefixesField, `"commonPrefixes":[`, "]", w.writeString)
-		if response.NextPageToken != "" {
-			w.beginElement(`"nextPageToken":`)
-			w.writeString([]byte(response.NextPageToken))
-		}
+		w.writePageToken(response.NextPageToken)
+	case *zephyrv1.ListGarbageResponse:
+		w.writeField(fields, garbageEntriesField, `"entries":[`, "]", w.writeGarbageEntry)
+		w.writePageToken(response.NextPageToken)
 	default:
 		return protojson.MarshalOptions{}.MarshalAppend(buffer, response)
 	}
@@ -108,6 +116,21 @@ func (w *jsonWriter) writeField(message []byte, number protowire.Number, opening
 	}
 }
 
+func (w *jsonWriter) writePageToken(token string) {
+	if token != "" {
+		w.beginElement(`"nextPageToken":`)
+		w.writeString([]byte(token))
+	}
+}
+
+func (w *jsonWriter) writeGarbageEntry(entry []byte) {
+	w.buffer = append(w.buffer, '{')
+	w.writeField(entry, garbageBucketField, `"bucket":`, "", w.writeString)
+	w.writeField(entry, garbageObjectField, `"object":`, "", w.writeObject)
+	w.writeField(entry, garbageReplacedAtField, `"replacedAt":`, "", w.writeTimestamp)
+	w.buffer = append(w.buffer, '}')
+}
+
 func (w *jsonWriter) writeObject(object []byte) {
 	w.buffer = append(w.buffer, '{')
 	for reader := (keys.FieldReader{Rest: object}); reader.ReadNext(); {
@@ -124,7 +147,8 @@ func (w *jsonWriter) writeObject(object []byte) {
 		case keys.LocationField:
 			w.writeBytes(`"location":"`, reader.Data)
 		case keys.ModifiedAtField:
-			w.writeTimestamp(`"modifiedAt":"`, reader.Data)
+			w.beginElement(`"modifiedAt":`)
+			w.writeTimestamp(reader.Data)
 		}
 	}
 	w.writeField(object, keys.UserMetadataField, `"userMetadata":{`, "}", w.writeMapEntry)
@@ -150,11 +174,10 @@ func (w *jsonWriter) writeBytes(opening string, value []byte) {
 }
 
 // writeTimestamp writes 0, 3, 6 or 9 fractional digits, as the mapping requires.
-func (w *jsonWriter) writeTimestamp(opening string, timestamp []byte) {
+func (w *jsonWriter) writeTimestamp(timestamp []byte) {
 	decoded, isValid := keys.DecodeTimestamp(timestamp)
 	w.requireValid(isValid)
-	w.beginElement(opening)
-	w.buffer = decoded.AppendFormat(w.buffer, time.RFC3339)
+	w.buffer = decoded.AppendFormat(append(w.buffer, '"'), time.RFC3339)
 	w.buffer = w.buffer[:len(w.buffer)-len("Z")]
 	if nanoseconds := int64(decoded.Nanosecond()); nanoseconds != 0 {
 		// The leading 1 keeps the fraction's leading zeros, and becomes the decimal point.

@@ -27,7 +27,8 @@ func openCacheService(env *environment) (service, error) {
 	env.apiBackend = started
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
 	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
-	env.adminRoutes.Handle(zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput()))
+	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput())
+	env.adminRoutes.Handle(adminPath, httpapi.LimitBodies(adminHandler))
 	env.adminRoutes.Handle("GET "+statuspage.Path, statuspage.New(adminService))
 	return cacheService{started}, nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -61,12 +60,12 @@ func (n *Node) startHTTPServer() {
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		ErrorLog:          newHTTPErrorLog(n.logger),
 	}
 	n.httpServer = httpapi.NewServer(server, &httpapi.DirectHandler{
 		Backend: n.apiBackend, IsHostAllowed: n.isHostAllowed,
 		Headers: []unary.Field{{Name: strings.ToLower(adminclient.AddressHeader), Value: n.description.Address}},
-	}, n.budgets.clients)
+	}, n.budgets.clients, adminclient.HealthPath, adminclient.ReadinessPath)
 	listener := httpapi.NewListener(n.httpListener.(*net.TCPListener), n.budgets.httpHandshakes)
 	if n.credentials != nil {
 		config := n.credentials.AnonymousServerConfig()
@@ -81,7 +80,7 @@ func (n *Node) startHTTPServer() {
 }
 
 func (n *Node) registerRoutes() {
-	n.routes.HandleFunc("GET "+adminclient.MetricsPath, n.handleMetrics)
+	n.routes.Handle("GET "+adminclient.MetricsPath, httpapi.SerializeRendering(http.HandlerFunc(n.handleMetrics)))
 	n.routes.HandleFunc("GET "+adminclient.HealthPath, handleHealth)
 	n.routes.HandleFunc("GET "+adminclient.ReadinessPath, n.handleReadiness)
 

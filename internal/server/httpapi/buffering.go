@@ -1,0 +1,35 @@
+package httpapi
+
+import (
+	"bytes"
+	"net/http"
+)
+
+// SerializeRendering runs next for one request at a time, and sends each body after next has returned. It
+// is for a handler whose working memory is far above the size of its response, which is all that a request
+// is charged for.
+func SerializeRendering(next http.Handler) http.Handler {
+	semaphore := make(chan struct{}, 1)
+	render := func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+			next.ServeHTTP(writer, request)
+		case <-request.Context().Done():
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		buffered := &bufferedWriter{ResponseWriter: writer}
+		render(buffered, request)
+		getReservation(request.Context()).grow(buffered.body.Cap())
+		_, _ = writer.Write(buffered.body.Bytes()) // fails only if the client is gone
+	})
+}
+
+type bufferedWriter struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (w *bufferedWriter) Write(data []byte) (int, error) { return w.body.Write(data) }
