@@ -157,3 +157,22 @@ func TestCollectorKeepsBlobOfWriteThatWaitsInLog(t *testing.T) {
 	commit()
 	require.Equal(t, "body", f.readObject("key"))
 }
+
+func TestAbortFailsIfWriteOfExpiredClaimWaitsInLog(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	zephyr, input := f.dialZephyr(), f.crashCompletion("key", false, time.Hour)
+	var write client.PutRequest
+	for item, err := range zephyr.ListAll(ctx, client.ListRequest{Bucket: "_s3gateway_intents"}) {
+		require.NoError(t, err)
+		if fields := item.Object.UserMetadata; fields["upload-id"] == *input.UploadId {
+			write = client.PutRequest{Bucket: fields["namespace"], Key: "key", Location: item.Object.Location, Size: uint64(len("uploaded"))}
+		}
+	}
+	gateway := f.startGateway(interceptedMetadata{beforeDelete: func(request client.DeleteRequest) {
+		if request.Key == write.Key {
+			assert.Empty(t, getErrorCode(zephyr.Put(ctx, write)))
+		}
+	}})
+	require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, gateway, *input))
+	require.Equal(t, "uploaded", f.readObject("key"))
+}

@@ -1,0 +1,23 @@
+# DeleteObjects went on long after its client had gone
+
+Found by an independent model-run test of the S3 gateway.
+
+## How it showed
+
+During an outage the request had no answer for 60 s. The client then stored one of the keys again, and the abandoned request deleted it.
+
+## Cause
+
+The keys were deleted one after another, each with a new timeout of 20 s and a new `first_sent_at`.
+
+## Fix
+
+All keys share one timeout and one `first_sent_at`, so no leader accepts any of them more than 30 s after the start. Up to 64 are in flight at once, or a healthy cluster with slow disks could not finish 1,000 in time.
+
+## Cost
+
+The keys of one request are no longer deleted in order.
+
+## Tests
+
+`TestDeleteObjectsDatesAllWritesAtItsStart`.
