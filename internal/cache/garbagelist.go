@@ -36,6 +36,7 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 	selection := &wire.GarbageScan{StartKey: start, EndKey: end, MaxReplacedUnixNanoseconds: math.MaxInt64, MaxAckBytes: keys.MaxAckBytes}
 	if minAge := body.MinAge.AsDuration(); minAge > 0 {
 		selection.MaxReplacedUnixNanoseconds = w.loop.WallTime().UnixNano() - int64(minAge)
+		selection.MinAgeNanoseconds = int64(minAge)
 	}
 	l := &garbageList{body: body}
 	l.initialize(w, l, r, account, cost)

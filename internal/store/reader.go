@@ -81,6 +81,9 @@ func newReader(shared *resources, confirmer *confirmer, applier *applier, load *
 }
 
 func (r *reader) handleRequest(c call, request *wire.ReadRequest) {
+	if garbage := request.Scan.GetGarbage(); garbage.GetMinAgeNanoseconds() > 0 { // The cache's clock may be ahead.
+		garbage.MaxReplacedUnixNanoseconds = min(garbage.MaxReplacedUnixNanoseconds, r.loop.WallTime().UnixNano()-garbage.MinAgeNanoseconds)
+	}
 	item := newRead(c, request, r.replicas.getAndPrefetch(request.RangeId))
 	switch {
 	case len(request.Accounts) != len(item.getKeys()) || request.Scan != nil && len(request.Keys) > 0:

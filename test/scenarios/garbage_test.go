@@ -2,8 +2,10 @@ package scenarios
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -63,5 +65,26 @@ func TestEmptyAcknowledgementNeedsACluster(t *testing.T) {
 	require.Contains(t, s.waitForReply(s.startCall(cache, request, callTimeout)).GetError().GetMessage(), "has not found its cluster")
 	for _, store := range stores {
 		store.Start()
+	}
+}
+
+func TestMinAgeHoldsUnlessTheClocksOfCacheAndStoreAreBothAhead(t *testing.T) {
+	s := newScenario(t, frequentCheckpoints)
+	cache := s.GetNodes(0, simulation.RoleCache)[0]
+	s.enqueueObject(leftKey)
+	listGarbage := func() []byte {
+		request := &wire.Message{Body: &wire.Message_ListGarbage{ListGarbage: &zephyrv1.ListGarbageRequest{MinAge: durationpb.New(time.Hour)}}}
+		return s.requireSuccess(s.startCall(cache, request, callTimeout)).GetListReply().GetItems()
+	}
+	cache.Process.JumpWallClock(2 * time.Hour)
+	require.Empty(t, listGarbage())
+	for _, store := range s.GetNodes(0, simulation.RoleStore) {
+		store.Process.JumpWallClock(2 * time.Hour)
+	}
+	require.NotEmpty(t, listGarbage())
+	cache.Process.JumpWallClock(-2 * time.Hour)
+	require.Empty(t, listGarbage())
+	for _, store := range s.GetNodes(0, simulation.RoleStore) {
+		store.Process.JumpWallClock(-2 * time.Hour)
 	}
 }

@@ -285,9 +285,11 @@ type GarbageScan struct {
 	// Leaves out the objects that were replaced later.
 	MaxReplacedUnixNanoseconds int64 `protobuf:"varint,3,opt,name=max_replaced_unix_nanoseconds,json=maxReplacedUnixNanoseconds,proto3" json:"max_replaced_unix_nanoseconds,omitempty"`
 	// The page ends with the entry at which its decoded_bytes, the size of its acknowledgement, reach this.
-	MaxAckBytes   uint32 `protobuf:"varint,4,opt,name=max_ack_bytes,json=maxAckBytes,proto3" json:"max_ack_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxAckBytes uint32 `protobuf:"varint,4,opt,name=max_ack_bytes,json=maxAckBytes,proto3" json:"max_ack_bytes,omitempty"`
+	// Unless it is 0, the replica also leaves out the objects that are younger by its own clock.
+	MinAgeNanoseconds int64 `protobuf:"varint,5,opt,name=min_age_nanoseconds,json=minAgeNanoseconds,proto3" json:"min_age_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GarbageScan) Reset() {
@@ -344,6 +346,13 @@ func (x *GarbageScan) GetMaxReplacedUnixNanoseconds() int64 {
 func (x *GarbageScan) GetMaxAckBytes() uint32 {
 	if x != nil {
 		return x.MaxAckBytes
+	}
+	return 0
+}
+
+func (x *GarbageScan) GetMinAgeNanoseconds() int64 {
+	if x != nil {
+		return x.MinAgeNanoseconds
 	}
 	return 0
 }
@@ -838,12 +847,13 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\tdelimiter\x18\x03 \x01(\fR\tdelimiter\x12\x1b\n" +
 	"\tmax_items\x18\x04 \x01(\rR\bmaxItems\x12!\n" +
 	"\fsummary_only\x18\x05 \x01(\bR\vsummaryOnly\x125\n" +
-	"\agarbage\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\agarbage\"\xaa\x01\n" +
+	"\agarbage\x18( \x01(\v2\x1b.zephyr.wire.v1.GarbageScanR\agarbage\"\xda\x01\n" +
 	"\vGarbageScan\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12A\n" +
 	"\x1dmax_replaced_unix_nanoseconds\x18\x03 \x01(\x03R\x1amaxReplacedUnixNanoseconds\x12\"\n" +
-	"\rmax_ack_bytes\x18\x04 \x01(\rR\vmaxAckBytes\"\x97\x01\n" +
+	"\rmax_ack_bytes\x18\x04 \x01(\rR\vmaxAckBytes\x12.\n" +
+	"\x13min_age_nanoseconds\x18\x05 \x01(\x03R\x11minAgeNanoseconds\"\x97\x01\n" +
 	"\bScanPage\x12\x14\n" +
 	"\x05items\x18\x01 \x01(\fR\x05items\x12\x1d\n" +
 	"\n" +

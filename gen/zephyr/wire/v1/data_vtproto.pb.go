@@ -129,6 +129,7 @@ func (m *GarbageScan) CloneVT() *GarbageScan {
 	r := new(GarbageScan)
 	r.MaxReplacedUnixNanoseconds = m.MaxReplacedUnixNanoseconds
 	r.MaxAckBytes = m.MaxAckBytes
+	r.MinAgeNanoseconds = m.MinAgeNanoseconds
 	if rhs := m.StartKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -434,6 +435,9 @@ func (this *GarbageScan) EqualVT(that *GarbageScan) bool {
 		return false
 	}
 	if this.MaxAckBytes != that.MaxAckBytes {
+		return false
+	}
+	if this.MinAgeNanoseconds != that.MinAgeNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,6 +931,11 @@ func (m *GarbageScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinAgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAgeNanoseconds))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.MaxAckBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAckBytes))
@@ -1601,6 +1610,9 @@ func (m *GarbageScan) SizeVT() (n int) {
 	}
 	if m.MaxAckBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAckBytes))
+	}
+	if m.MinAgeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAgeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2578,6 +2590,25 @@ func (m *GarbageScan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxAckBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAgeNanoseconds", wireType)
+			}
+			m.MinAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAgeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4326,6 +4357,25 @@ func (m *GarbageScan) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxAckBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAgeNanoseconds", wireType)
+			}
+			m.MinAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAgeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
