@@ -98,3 +98,21 @@ func TestBalancedCellsStayBalancedThroughPausesInTheLoad(t *testing.T) {
 	// The first cell to report the resumed load counts as overloaded.
 	require.LessOrEqual(t, migrationCount, 2*pauseCount)
 }
+
+func TestKnownBugNoisyLoadCausesMigrations(t *testing.T) {
+	f := newLoadedFleet(t)
+	f.Filter = func(packet *simloop.Packet) bool {
+		f.replaceLoads(packet)
+		heartbeat := packet.Message.GetControl().GetHeartbeat()
+		for _, load := range heartbeat.GetStore().GetLoads() {
+			factor := 1 + 0.15*rand.New(rand.NewPCG(uint64(heartbeat.Node.Cell), uint64(f.Now()/time.Second))).NormFloat64()
+			load.ReadsPerSecond, load.WritesPerSecond = factor*load.ReadsPerSecond, factor*load.WritesPerSecond
+		}
+		return true
+	}
+	f.RunFor(90 * time.Second)
+	deadline := f.Now() + 10*time.Minute
+	for f.countMigrations(time.Second) == 0 {
+		require.Less(t, f.Now(), deadline, "the noise no longer causes migrations")
+	}
+}

@@ -1,0 +1,38 @@
+# `status` and the status page misreported outages and load
+
+## How it showed
+
+An independent model-run test in a browser found six faults:
+
+1. A cache without an earlier admin call reported one cell's outage as a total one.
+2. A range's load was blamed on cached readers instead of its writer.
+3. The header said "Healthy" while most requests were shed, and those counted as writes.
+4. Crashed witnesses and caches soon left the list of nodes that are down.
+5. An escaped boundary found another range in the lookup, and U+202E reversed text.
+6. A scatter briefly showed "no store answers", and a paused cache left "Healthy" for 16 s.
+
+## Cause
+
+1. The admin service learned the cluster only from its own calls.
+2. Buckets were ranked by requests, hits included.
+3. Only errors counted as a problem.
+4. The list was that of the members.
+5. Escaped text had no quotes, and account names had no escapes.
+6. The cells are listed at different moments, and the page waited for its request's timeout.
+
+## Fix
+
+1. The service also uses the cells and members that the controller has sent to the cache.
+2. Caches also report their busiest writers, and reads count only as far as the range's stores serve them.
+3. Shedding is a problem in the header, and shed requests are not in the rates.
+4. They stay listed until they return, for at most ten dead timeouts or until the controller changes.
+5. Text with escapes is a Go string literal, which the lookup accepts.
+6. A gap is shown if a cell lacks ranges or the gap persists. The header stops saying "Healthy" 2 s after an unanswered request.
+
+## Cost
+
+A cache's heartbeat has up to 20 accounts and buckets instead of 10.
+
+## Tests
+
+`TestFirstCallDuringAnOutageReportsAllCellsAndNames`, `TestSamplerReportsAWriterBesideBusierReaders`, `TestWriterIsNamedAmongBusierCachedReaders`, `TestShedWritesAreNotReportedAsWrites`, `TestCrashedWitnessAndCacheStayListedUntilTheyReturn`, `TestLookupAcceptsABoundaryAsItIsShown`, `TestAccountCannotReverseTheText` and `TestGapThatNoCellConfirmsIsShownOnlyIfItPersists`. The changes to the page's script and style have no test, and were not seen in a browser.
