@@ -19,7 +19,7 @@ Message = dict[str, Any]
 
 _SERVICE_PATH = "/zephyr.v1.MetadataService/"
 _RETRYABLE_CODES = frozenset({"unavailable", "deadline_exceeded", "resource_exhausted"})
-_RETRYABLE_STATUSES = frozenset({http.HTTPStatus.TOO_MANY_REQUESTS, http.HTTPStatus.SERVICE_UNAVAILABLE})
+_RETRYABLE_STATUSES = frozenset({429, 502, 503, 504})
 _ATTEMPT_TIMEOUT_SECONDS = 3.0
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 1.0
@@ -136,7 +136,7 @@ class Client:
         headers = {"Content-Type": "application/json", "Zephyr-Cluster-Id": self._get_cluster_id()}
         response, body = self._exchange_messages("POST", _SERVICE_PATH + method, json.dumps(request), headers)
         if not response.getheader("Content-Type", "").startswith("application/json"):
-            raise ZephyrError("unknown", f"HTTP {response.status}: {body[:200]!r}")
+            raise _create_status_error(response.status, body)
         message: Message = json.loads(body)
         if response.status != http.HTTPStatus.OK:
             raise ZephyrError(message.get("code", "unknown"), message.get("message", ""))
@@ -146,8 +146,7 @@ class Client:
         if self._cluster_id is None:
             response, body = self._exchange_messages("GET", "/discovery", None, {})
             if response.status != http.HTTPStatus.OK:
-                code = "unavailable" if response.status in _RETRYABLE_STATUSES else "unknown"
-                raise ZephyrError(code, f"HTTP {response.status}: {body[:200]!r}")
+                raise _create_status_error(response.status, body)
             self._cluster_id = str(json.loads(body)["cluster_id"])
         return self._cluster_id
 
@@ -169,6 +168,11 @@ def _create_connection(endpoint: str, directory: Path | None) -> http.client.HTT
     context = ssl.create_default_context(cafile=directory / "ca.crt")
     context.load_cert_chain(directory / "client.crt", directory / "client.key")
     return http.client.HTTPSConnection(endpoint, timeout=_ATTEMPT_TIMEOUT_SECONDS, context=context)
+
+
+def _create_status_error(status: int, body: bytes) -> ZephyrError:
+    """Describe a response that has no error code, such as that of a proxy."""
+    return ZephyrError("unavailable" if status in _RETRYABLE_STATUSES else "unknown", f"HTTP {status}: {body[:200]!r}")
 
 
 def _create_write_request(bucket: str, key: str, if_version: int | None) -> Message:

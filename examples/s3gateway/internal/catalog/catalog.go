@@ -120,3 +120,17 @@ func initializeOwner(ctx context.Context, metadata Metadata, directory string) (
 func withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), metadataTimeout)
 }
+
+// WriteCheckKey is the context key of an optional func() error. Its error prevents a request's write of an
+// object or a part.
+type WriteCheckKey struct{}
+
+// beginWrite returns the FirstSentAt of such a write. It precedes the check, so that no leader accepts the
+// write more than 30 s after a check that has passed.
+func beginWrite(ctx context.Context) (firstSentAt time.Time, err error) {
+	firstSentAt = time.Now()
+	if check, hasCheck := ctx.Value(WriteCheckKey{}).(func() error); hasCheck {
+		err = check()
+	}
+	return firstSentAt, err
+}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -52,8 +51,8 @@ func (u *Upload) Complete(ctx context.Context, completion Completion) error {
 	defer cancel()
 	for {
 		current, replacedVersion, err := u.validateCompletion(ctx, completion)
-		firstSentAt := time.Now()
-		if err = cmp.Or(err, pending.validateCommitDelay(firstSentAt)); err != nil {
+		firstSentAt, checkErr := beginWrite(ctx)
+		if err = cmp.Or(err, checkErr, pending.validateCommitDelay(firstSentAt)); err != nil {
 			pending.abandon(ctx)
 			return err
 		}

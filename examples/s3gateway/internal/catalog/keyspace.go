@@ -107,7 +107,9 @@ func (k keyspace) put(ctx context.Context, key string, content Content, conditio
 	for {
 		request.IfVersion, err = k.evaluateCondition(ctx, key, condition)
 		request.IfAbsent = condition != nil && request.IfVersion == nil
-		request.FirstSentAt = time.Now()
+		if err == nil {
+			request.FirstSentAt, err = beginWrite(ctx)
+		}
 		if err = cmp.Or(err, pending.validateCommitDelay(request.FirstSentAt)); err != nil {
 			pending.abandon(ctx)
 			return nil, err

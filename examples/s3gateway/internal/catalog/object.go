@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/zephyrline/zephyr/client"
 )
@@ -60,8 +60,12 @@ func (b *Bucket) UpdateAttributes(
 		if err != nil {
 			return nil, err
 		}
+		firstSentAt, err := beginWrite(ctx)
+		if err != nil {
+			return nil, err
+		}
 		result, err := b.catalog.metadata.Put(ctx, client.PutRequest{
-			Bucket: objects.namespace, Key: key, Account: objects.account, IfVersion: &current.Version,
+			Bucket: objects.namespace, Key: key, Account: objects.account, IfVersion: &current.Version, FirstSentAt: firstSentAt,
 			Size: current.Size, Location: current.Location, Checksum: current.Checksum, UserMetadata: attributes,
 		})
 		if err == nil {
@@ -77,14 +81,14 @@ func (b *Bucket) UpdateAttributes(
 func (b *Bucket) confirmObject(ctx context.Context, key string) error {
 	err := b.confirm(ctx)
 	if errors.Is(err, ErrNoSuchBucket) {
-		err = errors.Join(err, b.DeleteObject(ctx, key, nil))
+		err = errors.Join(err, b.getObjects().remove(ctx, key, nil))
 	}
 	return err
 }
 
 // DeleteObject deletes key, if condition holds. A missing key is a success.
 func (b *Bucket) DeleteObject(ctx context.Context, key string, condition Condition) error {
-	return b.getObjects().remove(ctx, key, condition)
+	return b.DeleteObjects(ctx, []Deletion{{key, condition}})[0]
 }
 
 // Deletion is one key of DeleteObjects.
@@ -98,7 +102,11 @@ type Deletion struct {
 func (b *Bucket) DeleteObjects(ctx context.Context, deletions []Deletion) []error {
 	// The 1,000 keys of a request fit in the timeout if one takes up to about a second.
 	const maxConcurrentDeletions = 64
-	startedAt, results := time.Now(), make([]error, len(deletions))
+	startedAt, err := beginWrite(ctx)
+	results := slices.Repeat([]error{err}, len(deletions))
+	if err != nil {
+		return results
+	}
 	var workers sync.WaitGroup
 	for firstIndex := range min(maxConcurrentDeletions, len(deletions)) {
 		workers.Go(func() {

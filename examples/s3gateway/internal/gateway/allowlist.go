@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -18,7 +19,11 @@ func validateRequest(ctx fiber.Ctx) error {
 	if err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
-	resource := getResourceKind(path)
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if len(key) > maxKeyBytes {
+		return s3err.GetKeyTooLongErr(int64(len(key)), maxKeyBytes)
+	}
+	resource := getResourceKind(bucket, key)
 	index := slices.IndexFunc(operations, func(candidate operation) bool {
 		return candidate.resource == resource && candidate.isSelectedBy(ctx)
 	})
@@ -36,11 +41,15 @@ func validateRequest(ctx fiber.Ctx) error {
 			return newNotImplementedError("%s does not support the header %q with this value", selected.name, name)
 		}
 	}
+	// versitygw checks the part number only after it has truncated it to 32 bits.
+	if number := fiber.Query(ctx, "partNumber", 1); number < 1 || number > maxPartCount {
+		return newInvalidArgumentError(fmt.Sprintf("partNumber is %d, expected 1 to %d", number, maxPartCount))
+	}
 	return nil
 }
 
-func getResourceKind(path string) resourceKind {
-	switch bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); {
+func getResourceKind(bucket, key string) resourceKind {
+	switch {
 	case key != "":
 		return objectResource
 	case bucket != "":

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -175,4 +176,33 @@ func TestAbortFailsIfWriteOfExpiredClaimWaitsInLog(t *testing.T) {
 	}})
 	require.Equal(t, "NoSuchUpload", abortOperation.call(ctx, gateway, *input))
 	require.Equal(t, "uploaded", f.readObject("key"))
+}
+
+func TestAbandonedRequestStartsNoWrite(t *testing.T) {
+	const intentsNamespace, halfCloseTimeout = "_s3gateway_intents", time.Second
+	f := newFixture(t)
+	for _, operation := range []uploadOperation{putOperation, completeOperation} {
+		input := f.uploadParts(operation.name, "uploaded")
+		ctx, disconnect := context.WithCancel(t.Context())
+		canResume, hasEnded := make(chan struct{}), make(chan struct{})
+		gateway := f.startGateway(interceptedMetadata{
+			beforePut: func(request *client.PutRequest) {
+				if request.Bucket == intentsNamespace {
+					disconnect()
+					<-canResume
+				}
+			},
+			beforeDelete: func(request client.DeleteRequest) {
+				if request.Bucket == intentsNamespace {
+					close(hasEnded)
+				}
+			},
+		})
+		require.Contains(t, operation.call(ctx, gateway, *input), "canceled")
+		f.putObject(operation.name, "later")
+		time.Sleep(halfCloseTimeout + 100*time.Millisecond)
+		close(canResume)
+		<-hasEnded
+		require.Equal(t, "later", f.readObject(operation.name))
+	}
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -85,4 +86,21 @@ func TestRefusedCompletionKeepsUploadUntilAbort(t *testing.T) {
 	require.Equal(t, "NoSuchUpload", getErrorCode(f.first.CompleteMultipartUpload(ctx, input)))
 	require.Equal(t, "original", f.readObject("key"))
 	require.Len(t, f.listBlobs(), 1)
+}
+
+func TestOverflowingPartNumberAndOversizedKeyAreRefused(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	completion := f.uploadParts("key", "first")
+	for _, number := range []string{"4294967297", "-4294967295"} {
+		require.Equal(t, "InvalidArgument", getErrorCode(f.first.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: f.bucket, Key: completion.Key, UploadId: completion.UploadId, PartNumber: new(int32(1)), Body: strings.NewReader("second"),
+		}, withRequestEdit(func(request *http.Request) {
+			request.URL.RawQuery = strings.Replace(request.URL.RawQuery, "partNumber=1", "partNumber="+number, 1)
+		}))))
+	}
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(ctx, completion)))
+
+	f.uploadParts(strings.Repeat("k", 1024))
+	input := &s3.CreateMultipartUploadInput{Bucket: f.bucket, Key: new(strings.Repeat("k", 1025))}
+	require.Equal(t, "KeyTooLongError", getErrorCode(f.first.CreateMultipartUpload(ctx, input)))
 }

@@ -46,8 +46,8 @@ func (f *fixture) newStreamingPut(target, payloadType string, decodedLength int)
 	return request
 }
 
-// sendRawRequest sends the headers of request, framingHeader and body, ends its half of the connection,
-// and returns the status of the response.
+// sendRawRequest sends the headers of request, framingHeader and body, and returns the status of the
+// response. After an incomplete chunked body it ends its half of the connection.
 func (f *fixture) sendRawRequest(request *http.Request, framingHeader, body string) int {
 	conn, err := net.Dial("tcp", request.Host)
 	require.NoError(f.t, err)
@@ -56,7 +56,9 @@ func (f *fixture) sendRawRequest(request *http.Request, framingHeader, body stri
 	require.NoError(f.t, request.Header.Write(&headers))
 	_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s%s\r\n\r\n%s", request.URL.RequestURI(), request.Host, &headers, framingHeader, body)
 	require.NoError(f.t, err)
-	require.NoError(f.t, conn.(*net.TCPConn).CloseWrite())
+	if strings.HasSuffix(framingHeader, "chunked") && !strings.HasSuffix(body, "\r\n0\r\n\r\n") {
+		require.NoError(f.t, conn.(*net.TCPConn).CloseWrite())
+	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
 	require.NoError(f.t, err)
 	require.NoError(f.t, response.Body.Close())

@@ -19,6 +19,7 @@ import (
 const (
 	maxConnections = 4096
 	maxRequests    = 1024
+	maxKeyBytes    = 1024
 	maxPartCount   = 10_000
 )
 
@@ -46,6 +47,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 		auth.NewIAMServiceSingle(auth.Account{Access: config.AccessKey, Secret: config.SecretKey, Role: auth.RoleAdmin}),
 		nil, nil, nil, nil, // No audit logs, event sender or metrics.
 		s3api.WithMiddleware("/", protectConnection),
+		s3api.WithMiddleware("/", controllers.WrapMiddleware(rejectAbandoned, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(validateRequest, nil, nil)),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(guardPayload, nil, nil)),
 		s3api.WithWrapListener(func(listener net.Listener) net.Listener { return &evictingListener{Listener: listener} }),
