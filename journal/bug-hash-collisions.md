@@ -24,6 +24,8 @@ assumed that "hashes do not collide", which holds for chance and not for chosen 
 - The entry table uses SipHash with a secret of the process. `hash/maphash` is faster, but its seed cannot be chosen, so
   evictions in the simulation would not replay. The witnesses keep XXH3: their buckets have a fixed size, and a
   collision there costs only a miss.
+- The same mistake was in the 32-bit hash by which accounts are shed: a customer could choose a bucket name that shares
+  another's, and have that one shed with its own flood. It is now a SipHash under the cluster ID.
 
 Old deduplication records have no key, so they cannot be hashed again. Refusing every write dated before the upgrade
 would have been safe, but a retry would not get its first result. So a cache sends both kinds of hash, and each record

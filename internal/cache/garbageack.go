@@ -22,7 +22,7 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 	}
 	// The request is admitted as a whole, or its first writes would fill the limit and shed the others in
 	// every attempt. Each write then releases its share.
-	account, totalCost, totalBytes := keys.HashAccount(body.Account, body.Entries[0].Bucket), 0, 0
+	account, totalCost, totalBytes := w.hashAccount(body.Account, body.Entries[0].Bucket), 0, 0
 	for _, entry := range body.Entries {
 		totalCost, totalBytes = totalCost+admission.GetWriteCost(len(entry.Key)), totalBytes+operationBytes+len(entry.Key)
 	}
@@ -35,7 +35,7 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 		ack := w.newWrite(r, body.Account, entry.Bucket, entry.Key, account, admission.GetWriteCost(len(entry.Key)))
 		e := &ack.encoded
 		*e = wire.Write{
-			Key: e.Key, Account: keys.HashAccount(body.Account, entry.Bucket), IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true,
+			Key: e.Key, Account: w.hashAccount(body.Account, entry.Bucket), IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true,
 		}
 		ack.startAttempt()
 	}

@@ -29,7 +29,7 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 		return
 	}
 	maxEntries := min(cmp.Or(int(body.MaxEntries), keys.MaxListKeys), keys.MaxListKeys)
-	account, cost := keys.HashAccount(body.Account, body.Bucket), listBaseCost+maxEntries/listItemsPerCost
+	account, cost := w.hashAccount(body.Account, body.Bucket), listBaseCost+maxEntries/listItemsPerCost
 	if !w.admitRequest(&r, account, cost, 2*keys.MaxPageBytes) { // The reply is a second copy.
 		return
 	}

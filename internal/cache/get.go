@@ -33,7 +33,7 @@ func (w *worker) startGet(r request, body *zephyrv1.GetRequest) {
 		w.rejectInvalid(r, err)
 		return
 	}
-	account := keys.HashAccount(body.Account, body.Bucket)
+	account := w.hashAccount(body.Account, body.Bucket)
 	if !w.admitRequest(&r, account, getCost, len(body.Key)) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/cache/entrytable"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 
@@ -197,4 +198,8 @@ func runOnWorkers(workers []*worker, task func(w *worker, finish func()), done f
 	for _, w := range workers {
 		w.loop.Post(func() { task(w, func() { workers[0].loop.Post(countWorker) }) })
 	}
+}
+
+func (w *worker) hashAccount(account, bucket string) uint32 {
+	return keys.HashAccount(w.loop.GetIdentity().ClusterID, account, bucket)
 }

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"strconv"
 
+	"github.com/dchest/siphash"
 	"github.com/zeebo/xxh3"
 )
 
@@ -50,11 +51,13 @@ func Decode(storageKey []byte) (bucket, key []byte) {
 func Hash(storageKey []byte) uint64 { return max(1, xxh3.Hash(storageKey)) }
 
 // HashAccount returns the fair-queueing identity of a request. account defaults to bucket.
-func HashAccount(account, bucket string) uint32 {
+// Accounts with one hash are shed together, so its key is clusterID, which all caches share and the
+// customers behind a front end do not know.
+func HashAccount(clusterID uint64, account, bucket string) uint32 {
 	if account == "" {
 		account = bucket
 	}
-	return uint32(xxh3.HashString(account))
+	return uint32(siphash.Hash(clusterID, 0, []byte(account)))
 }
 
 // GetPrefixEnd returns the lowest key above all keys that start with prefix. prefix must contain

@@ -3,6 +3,7 @@ package keys_test
 import (
 	"bytes"
 	"cmp"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,7 +47,7 @@ func TestSystemSpansAreAdjacentAndBelowUserKeys(t *testing.T) {
 func TestHashIsStable(t *testing.T) {
 	// The XXH3 value of the empty input. A change of algorithm would break mixed-version clusters.
 	require.Equal(t, uint64(0x2d06800538d394c2), keys.Hash(nil))
-	require.Equal(t, keys.HashAccount("clips", "other"), keys.HashAccount("", "clips"))
+	require.Equal(t, keys.HashAccount(1, "clips", "other"), keys.HashAccount(1, "", "clips"))
 }
 
 func TestFormat(t *testing.T) {
@@ -71,4 +72,17 @@ func TestValueIsEncodedObject(t *testing.T) {
 		require.Equal(t, modifiedAt, object.ModifiedAt.AsTime().UnixNano())
 		require.LessOrEqual(t, len(value)-len(body), keys.MaxValueOverheadBytes)
 	})
+}
+
+func TestCollidingAccountsCannotBeChosenWithoutTheClusterID(t *testing.T) {
+	namesByHash := map[uint32]string{}
+	for index := 0; ; index++ {
+		name := strconv.Itoa(index)
+		hash := keys.HashAccount(1, name, "")
+		if other, collides := namesByHash[hash]; collides {
+			require.NotEqual(t, keys.HashAccount(2, name, ""), keys.HashAccount(2, other, ""))
+			return
+		}
+		namesByHash[hash] = name
+	}
 }
