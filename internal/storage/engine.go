@@ -126,6 +126,8 @@ type ReadQueue interface {
 type Status struct {
 	// IsFlushImminent means that the newest memtable is nearly full, so a Flush adds little work.
 	IsFlushImminent bool
+	// UnflushedBytes is the size of the batches that only memtables have.
+	UnflushedBytes int
 	// RetainedMemTableCount counts the flushed memtables that stay allocated for views.
 	RetainedMemTableCount int
 	// DamagedSpans has the spans of the damaged files that reads and background work have found.

@@ -14,6 +14,9 @@ import (
 // maxCheckpointTicks bounds the age of unflushed state, so that deletes reach compaction.
 const maxCheckpointTicks = int(2 * time.Minute / tickInterval)
 
+// fullDiskCheckpointTicks is that bound on a full disk, where unflushed state counts as more space than it will take.
+const fullDiskCheckpointTicks = int(time.Second / tickInterval)
+
 const logMemoryCheckTicks = 10
 
 // checkpointer bounds the Raft log on disk and in memory.
@@ -23,6 +26,7 @@ const logMemoryCheckTicks = 10
 // point leaves the segment that the flushed state names on disk, and so every entry above it.
 type checkpointer struct {
 	*resources
+	disk    *diskMonitor
 	log     *logWriter
 	applier *applier
 	sender  *snapshot.Sender
@@ -69,8 +73,10 @@ func (c *checkpointer) tick() {
 // isDue prefers a moment at which the flush is of a full memtable. A small flush costs the
 // compactions as much as a large one, because it overlaps the same files.
 func (c *checkpointer) isDue() bool {
-	return c.dirtyTicks >= maxCheckpointTicks || c.log.bytesSinceCheckpoint >= c.config.CheckpointBytes ||
-		c.log.bytesSinceCheckpoint >= c.config.CheckpointBytes/2 && c.engine.GetStatus().IsFlushImminent
+	maxBytes := c.disk.getCheckpointBytes()
+	return c.dirtyTicks >= maxCheckpointTicks || c.log.bytesSinceCheckpoint >= maxBytes ||
+		c.dirtyTicks >= fullDiskCheckpointTicks && c.disk.needsFlush() ||
+		c.log.bytesSinceCheckpoint >= maxBytes/2 && c.engine.GetStatus().IsFlushImminent
 }
 
 // limitLogMemory truncates the longest logs while the total is over its limit. The replicas that

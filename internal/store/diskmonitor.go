@@ -4,33 +4,56 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/liveness"
 )
 
 const (
 	diskMonitorTicks = int(time.Second / tickInterval)
-	// diskReserveBytes is kept free for the log and for compactions. Below it the store refuses
-	// puts and snapshots, and still serves deletes and reads.
+	// Within nearReserveBytes of the reserve, the free space is measured in every tick.
+	nearReserveBytes = 1 << 30
+	// diskReserveBytes is kept free for the log and for compactions, without which no delete frees space.
 	diskReserveBytes = 512 << 20
+	// Copies of objects, in deletes and in new replicas, may use the reserve down to 1/copyReserveDivisor of it,
+	// and the snapshot for an outdated replica down to 1/snapshotReserveDivisor. The store itself never gets
+	// to 1/exhaustedReserveDivisor.
+	copyReserveDivisor, snapshotReserveDivisor, exhaustedReserveDivisor = 2, 16, 32
+	// logReserveDivisor bounds the growth of the log between two checkpoints, on a small or full disk.
+	logReserveDivisor = 4
+	// A value of just over half a block takes a whole one.
+	maxFlushExpansion = 2
+	// recordExpansion converts dedup.GetRecordSize to the most bytes on disk.
+	recordExpansion = 5
 )
 
-// diskMonitor measures the free disk space.
+// diskMonitor measures the free disk space, and decides which writes and snapshots it allows.
 type diskMonitor struct {
 	*resources
+	peers *liveness.Tracker
 
+	// capacityBytes is 0 if the file system does not report its usage.
 	capacityBytes, availableBytes uint64
-	// isFull means that availableBytes is below the reserve.
+	// shortage is nil, and isFull false, while the reserve would be intact after a flush.
+	shortage     *wire.DiskShortage
 	isFull       bool
 	isRefreshing bool
+	// hasAnyShortage is set if this store or a peer had one at the last tick.
+	hasAnyShortage bool
 }
 
-func newDiskMonitor(shared *resources) *diskMonitor {
-	m := &diskMonitor{resources: shared}
+func newDiskMonitor(shared *resources, peers *liveness.Tracker) *diskMonitor {
+	m := &diskMonitor{resources: shared, peers: peers}
 	m.refresh()
 	return m
 }
 
 func (m *diskMonitor) tick() {
-	if m.tickCount%diskMonitorTicks == 0 && !m.isRefreshing {
+	m.hasAnyShortage = m.peers.HasDiskShortage()
+	isNearReserve := m.capacityBytes > 0 && m.availableBytes < m.getReserveBytes()+nearReserveBytes
+	if (isNearReserve || m.tickCount%diskMonitorTicks == 0) && !m.isRefreshing {
 		m.refresh()
 	}
 }
@@ -50,10 +73,103 @@ func (m *diskMonitor) refresh() {
 
 func (m *diskMonitor) setUsage(usage vfs.DiskUsage) {
 	m.capacityBytes, m.availableBytes = usage.TotalBytes, usage.AvailBytes
-	if isFull := m.availableBytes < min(diskReserveBytes, m.capacityBytes/8); isFull != m.isFull {
+	if shortage := m.computeShortage(); !shortage.EqualVT(m.shortage) {
+		m.shortage, m.hasAnyShortage = shortage, true
+		m.peers.AnnounceDiskShortage(shortage)
+	}
+	if isFull := m.shortage != nil; isFull != m.isFull {
 		m.isFull = isFull
 		m.logger.Warn("the free disk space crossed the reserve", "refuses_puts", isFull, "available_bytes", m.availableBytes)
 	}
 	m.metrics.diskAvailableBytes.Set(float64(m.availableBytes))
 	m.metrics.diskCapacityBytes.Set(float64(m.capacityBytes))
+}
+
+func (m *diskMonitor) getReserveBytes() uint64 { return min(diskReserveBytes, m.getMaxReserveBytes()) }
+
+func (m *diskMonitor) getMaxReserveBytes() uint64 { return m.capacityBytes / 8 }
+
+func (m *diskMonitor) computeShortage() *wire.DiskShortage {
+	reserveBytes := m.getReserveBytes()
+	freeBytes := m.availableBytes - min(m.availableBytes, uint64(maxFlushExpansion*m.engine.GetStatus().UnflushedBytes))
+	if freeBytes >= reserveBytes {
+		return nil
+	}
+	shortage := &wire.DiskShortage{IsExhausted: m.availableBytes < reserveBytes/exhaustedReserveDivisor}
+	switch recordBytes, _ := m.machine.GetRequestSizes(); {
+	case freeBytes >= reserveBytes/copyReserveDivisor:
+		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
+	case uint64(recordExpansion*recordBytes) <= m.availableBytes:
+		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
+	default:
+		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES
+	}
+	return shortage
+}
+
+// getRangePressure returns the highest pressure among the live voters of r, because each of them stores every
+// write. It leaves out a minority of exhausted followers, which have failed like any other machine.
+func (m *diskMonitor) getRangePressure(r *localReplica) wire.DiskPressure {
+	pressure := m.shortage.GetPressure()
+	if !m.hasAnyShortage {
+		return pressure
+	}
+	var exhaustedPressure wire.DiskPressure
+	voterCount, exhaustedCount := 0, 0
+	for _, member := range r.GetDescriptor().Replicas {
+		if !routing.IsVoter(member) {
+			continue
+		}
+		voterCount++
+		if shortage := m.peers.GetDiskShortage(member.Store.Id); shortage.GetIsExhausted() || !m.peers.IsLive(member.Store.Id) {
+			exhaustedPressure, exhaustedCount = max(exhaustedPressure, shortage.GetPressure()), exhaustedCount+1
+		} else {
+			pressure = max(pressure, shortage.GetPressure())
+		}
+	}
+	if 2*exhaustedCount >= voterCount {
+		return max(pressure, exhaustedPressure)
+	}
+	return pressure
+}
+
+func hasSpaceFor(write *wire.Write, pressure wire.DiskPressure) bool {
+	switch {
+	case !write.IsDelete:
+		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
+	case admission.CopiesPrevious(write):
+		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
+	default:
+		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES || write.AcknowledgesGarbage
+	}
+}
+
+// hasSpaceForSnapshot reports whether a snapshot of d may start, or continue if hasStarted. One that replaces a
+// replica may use the reserve, because nothing else frees the objects whose deletes that replica has missed.
+func (m *diskMonitor) hasSpaceForSnapshot(d *wire.Descriptor, hasStarted bool) bool {
+	switch {
+	case !m.isFull:
+		return true
+	case len(m.replicas.findOverlapping(d)) > 0:
+		return m.availableBytes >= m.getReserveBytes()/snapshotReserveDivisor
+	default:
+		return hasStarted && m.shortage.Pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
+	}
+}
+
+// getCheckpointBytes returns the most that the log may grow between two checkpoints.
+func (m *diskMonitor) getCheckpointBytes() int {
+	switch {
+	case m.capacityBytes == 0:
+		return m.config.CheckpointBytes
+	case m.isFull:
+		return min(m.config.CheckpointBytes, int(m.getReserveBytes()/logReserveDivisor))
+	default:
+		return min(m.config.CheckpointBytes, int(m.getMaxReserveBytes()/logReserveDivisor))
+	}
+}
+
+// needsFlush reports whether the disk is full and a notable part of the reserve is set aside for a flush.
+func (m *diskMonitor) needsFlush() bool {
+	return m.isFull && uint64(m.engine.GetStatus().UnflushedBytes) > m.getReserveBytes()/exhaustedReserveDivisor
 }

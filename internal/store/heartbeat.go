@@ -53,7 +53,9 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 	}
 	s.load.totalUsage = cmp.Or(response.Total, s.load.totalUsage)
 	// The first response can predate the controller's knowledge of this store's old ID.
-	if s.hasReachedController && response.IsFullyReplicated && !s.reporter.wasReplaying && !s.hasRemovedQuarantine {
+	// On a full disk, the full replication waits for the space of the quarantined data.
+	isQuarantineNeeded := !response.IsFullyReplicated && (!response.IsFullyAvailable || !s.disk.isFull)
+	if s.hasReachedController && !isQuarantineNeeded && !s.reporter.wasReplaying && !s.hasRemovedQuarantine {
 		s.hasRemovedQuarantine = true
 		s.removeQuarantinedData()
 	}

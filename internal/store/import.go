@@ -74,8 +74,8 @@ func (s *Store) handleImport(c call, l *leadership, load *wire.Import) {
 		}
 	case len(load.Records) == 0 && load.MaxVersion == 0 && load.Run == nil:
 		l.execute(l.IncrementGeneration(c))
-	case s.disk.isFull:
-		c.Shed("the store's disk is full")
+	case s.disk.getRangePressure(l.replica) != wire.DiskPressure_DISK_PRESSURE_UNSPECIFIED:
+		c.Shed("the disk of one of the range's stores is full")
 	case l.HasBackloggedFollower():
 		c.Shed("a follower has yet to apply earlier entries")
 	default:

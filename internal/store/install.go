@@ -27,7 +27,7 @@ func (s *Store) newSnapshotSender() *snapshot.Sender {
 
 func (s *Store) newSnapshotReceiver() *snapshot.Receiver {
 	return snapshot.NewReceiver(s.loop, snapshot.ReceiverConfig{
-		Machine: s.machine, Workers: s.workers,
+		Machine: s.machine, Workers: s.workers, HasSpace: s.disk.hasSpaceForSnapshot,
 		CheckOffer: s.checkOffer, AwaitInstall: s.awaitInstall, Install: s.installSnapshot,
 		OnWriteFailure: func(err error) {
 			if datadir.IsDamage(err) { // The store would wait for a full replication that needs this snapshot.
@@ -49,8 +49,6 @@ func (s *Store) checkOffer(offered *wire.RangeState) error {
 		return fmt.Errorf("store %d accepts no range from another cell", s.self.Id)
 	case s.isRefusedLearner(offered.Range):
 		return fmt.Errorf("store %d is draining", s.self.Id)
-	case s.disk.isFull:
-		return snapshot.ErrNoCapacity
 	case errors.Is(err, errReplicaBusy):
 		return nil
 	default:

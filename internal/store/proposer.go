@@ -116,9 +116,10 @@ func (p *proposer) admitWrites(batch *writeBatch, rangeID uint64) {
 	if len(r.leader.writes.pending) == 0 {
 		batch.entryCost = entryCost
 	}
+	pressure := p.disk.getRangePressure(r)
 	// admitted shares the request's list up to the first refusal.
 	for index, write := range writes {
-		hasSpace := write.IsDelete || !p.disk.isFull
+		hasSpace := hasSpaceFor(write, pressure)
 		switch {
 		case !hasSpace || p.throttle.isThrottled(write) || !p.tryAcquire(r.leader, write.Account, batch.getCost(write, len(batch.admitted))):
 			batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_RESOURCE_EXHAUSTED, IsDiskFull: !hasSpace}

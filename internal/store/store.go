@@ -102,7 +102,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 
 	// The request path.
 	rounds := &batching.Rounds{}
-	s.disk = newDiskMonitor(s.resources)
+	s.disk = newDiskMonitor(s.resources, s.peers)
 	s.load = newLoadMonitor(s.resources, s.reporter)
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
 	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)
@@ -115,7 +115,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	// Background work.
 	s.recovery = s.newEvidenceCollector()
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
-	s.checkpoints = &checkpointer{resources: s.resources, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
+	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
 	s.expirer = newRecordExpirer(s.resources)
 	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}

@@ -36,6 +36,8 @@ type Node struct {
 	Process *simloop.Process
 	// ExtraJoinAddresses follow the stores of the node's cell in the join addresses of its next run.
 	ExtraJoinAddresses []string
+	// DiskUsage, unless it is nil, is what a store is told about its file system. Writes succeed regardless.
+	DiskUsage *vfs.DiskUsage
 
 	cluster  *Cluster
 	logger   *slog.Logger
@@ -157,7 +159,7 @@ func (n *Node) startStore() error {
 	controllerConfig, config := n.cluster.options.Controller, n.cluster.options.Store
 	controllerConfig.Logger = n.logger
 	config.Node, config.Identity, config.JoinAddresses, config.Logger = n.Node, n.identity, n.getJoinAddresses(), n.logger
-	config.FS, config.Directory, config.MemTableBytes = n.disk.getFS(), dataDirectory, MemTableBytes
+	config.FS, config.Directory, config.MemTableBytes = usageFS{n.disk.getFS(), n}, dataDirectory, MemTableBytes
 	if config.OpenEngine == nil {
 		config.OpenEngine = OpenEngine
 	}

@@ -132,7 +132,12 @@ func (e *Engine) SetLentMemory(byteCount int64) {
 func (e *Engine) GetStatus() storage.Status {
 	v := e.versions.pin()
 	defer e.versions.unpin(v)
+	unflushedBytes := 0
+	for _, t := range v.memTables {
+		unflushedBytes += t.GetSize()
+	}
 	return storage.Status{
+		UnflushedBytes:        unflushedBytes,
 		IsFlushImminent:       v.memTables[0].GetSize() >= v.memTables[0].GetCapacity()/16*15,
 		RetainedMemTableCount: max(int(e.memTables.usedCount.Load())-len(v.memTables), 0),
 		DamagedSpans:          e.damage.getSpans(),

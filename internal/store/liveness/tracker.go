@@ -70,7 +70,8 @@ type Tracker struct {
 
 	durablePositionTable
 	rosterTable
-	degradation degradationMonitor
+	diskShortage *wire.DiskShortage
+	degradation  degradationMonitor
 }
 
 // NewTracker returns a tracker without peers.

@@ -16,6 +16,8 @@ const (
 	maxIncomingSnapshots = 8
 	// idleTimeout ends a transfer whose sender has gone silent.
 	idleTimeout = 10 * time.Second
+	// noSpaceRetryDelay follows a transfer that did not fit, and leaves the space to compactions and smaller ranges.
+	noSpaceRetryDelay = 5 * time.Second
 )
 
 var (
@@ -33,6 +35,8 @@ type ReceiverConfig struct {
 	Workers *worker.Runner
 	// CheckOffer returns why the store refuses a snapshot with state, or nil. It reserves nothing.
 	CheckOffer func(state *wire.RangeState) error
+	// HasSpace reports whether the disk allows a snapshot of d to start, or to continue if hasStarted.
+	HasSpace func(d *wire.Descriptor, hasStarted bool) bool
 	// AwaitInstall calls done with nil at a moment at which Install is permitted, or else with the reason.
 	AwaitInstall func(state *wire.RangeState, done func(err error))
 	// Install takes ownership of writer, and calls done once the new replica runs.
@@ -46,6 +50,8 @@ type Receiver struct {
 	loop      event.Loop
 	config    ReceiverConfig
 	transfers []*incomingTransfer
+	// oversizedRangeIDs has the ranges that wait for noSpaceRetryDelay, oldest first.
+	oversizedRangeIDs []uint64
 }
 
 type receivePhase uint8
@@ -98,7 +104,8 @@ func (r *Receiver) HandleOffer(call rpc.IncomingCall, offer *wire.OfferSnapshot)
 		return
 	}
 	err := r.config.CheckOffer(offer.State)
-	if err == nil && (len(r.transfers) >= maxIncomingSnapshots || r.findTransfer(call.Conn) != nil) {
+	hasSpace := r.config.HasSpace(offer.State.Range, false) && !slices.Contains(r.oversizedRangeIDs, offer.State.Range.RangeId)
+	if err == nil && (!hasSpace || len(r.transfers) >= maxIncomingSnapshots || r.findTransfer(call.Conn) != nil) {
 		err = ErrNoCapacity
 	}
 	if err != nil {
@@ -140,6 +147,13 @@ func (r *Receiver) HandleChunk(call rpc.IncomingCall, chunk *wire.SnapshotChunk)
 func (r *Receiver) writeNextChunk(transfer *incomingTransfer) {
 	call, chunk := transfer.waiting[0].call, transfer.waiting[0].chunk
 	transfer.waiting = slices.Delete(transfer.waiting, 0, 1)
+	if !r.config.HasSpace(transfer.state.Range, true) {
+		r.oversizedRangeIDs = append(r.oversizedRangeIDs, transfer.state.Range.RangeId)
+		r.loop.After(noSpaceRetryDelay, func() { r.oversizedRangeIDs = r.oversizedRangeIDs[1:] })
+		refuseSnapshot(call, transfer.state, ErrNoCapacity)
+		r.discardTransfer(transfer)
+		return
+	}
 	transfer.chunkCount++
 	r.runWrite(call, transfer, func() error { return transfer.writer.Add(chunk) }, func() {
 		if chunk.IsLast {

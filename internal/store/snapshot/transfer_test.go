@@ -39,6 +39,7 @@ type fixture struct {
 	senderMachine, receiverMachine *apply.StateMachine
 
 	offerErr, installErr error
+	isDiskFull           bool
 	installed            *wire.RangeState
 	results              []bool
 }
@@ -78,6 +79,7 @@ func newFixture(t *testing.T) *fixture {
 	_, f.receiverMachine = openMachine(t)
 	f.receiver = NewReceiver(process, ReceiverConfig{
 		Machine: f.receiverMachine, Workers: worker.NewRunner(process, logger, failTest), OnWriteFailure: failTest,
+		HasSpace:     func(*wire.Descriptor, bool) bool { return !f.isDiskFull },
 		CheckOffer:   func(*wire.RangeState) error { return f.offerErr },
 		AwaitInstall: func(_ *wire.RangeState, done func(error)) { done(f.installErr) },
 		Install: func(writer *apply.SnapshotWriter, done func()) {
@@ -186,4 +188,19 @@ func TestReceiverAbortsTheTransferOfASilentSender(t *testing.T) {
 	f.senderProcess.Resume()
 	f.RunFor(time.Second)
 	require.Equal(t, []bool{false}, f.results)
+}
+
+func TestTransferThatFillsTheDiskEndsAndIsRepeatedLater(t *testing.T) {
+	f := newFixture(t)
+	f.startTransfer()
+	f.isDiskFull = true
+	f.RunFor(time.Second)
+	require.False(t, f.isReceiving())
+
+	f.isDiskFull = false
+	f.sender.Send(f, receiverID)
+	f.RunFor(noSpaceRetryDelay)
+	f.startTransfer()
+	f.RunFor(time.Second)
+	require.Equal(t, []bool{false, false, true}, f.results)
 }

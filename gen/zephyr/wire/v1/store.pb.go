@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Each value also refuses what the lower ones do.
+type DiskPressure int32
+
+const (
+	DiskPressure_DISK_PRESSURE_UNSPECIFIED  DiskPressure = 0
+	DiskPressure_DISK_PRESSURE_REFUSES_PUTS DiskPressure = 1
+	// Deletes with return_previous or enqueue_previous, which copy the object.
+	DiskPressure_DISK_PRESSURE_REFUSES_COPIES DiskPressure = 2
+	// All deletes, until deduplication records have expired.
+	DiskPressure_DISK_PRESSURE_REFUSES_DELETES DiskPressure = 3
+)
+
+// Enum value maps for DiskPressure.
+var (
+	DiskPressure_name = map[int32]string{
+		0: "DISK_PRESSURE_UNSPECIFIED",
+		1: "DISK_PRESSURE_REFUSES_PUTS",
+		2: "DISK_PRESSURE_REFUSES_COPIES",
+		3: "DISK_PRESSURE_REFUSES_DELETES",
+	}
+	DiskPressure_value = map[string]int32{
+		"DISK_PRESSURE_UNSPECIFIED":     0,
+		"DISK_PRESSURE_REFUSES_PUTS":    1,
+		"DISK_PRESSURE_REFUSES_COPIES":  2,
+		"DISK_PRESSURE_REFUSES_DELETES": 3,
+	}
+)
+
+func (x DiskPressure) Enum() *DiskPressure {
+	p := new(DiskPressure)
+	*p = x
+	return p
+}
+
+func (x DiskPressure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskPressure) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (DiskPressure) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_store_proto_enumTypes[0]
+}
+
+func (x DiskPressure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskPressure.Descriptor instead.
+func (DiskPressure) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{0}
+}
+
 // StoreBatch is what one store sends to another on one connection in one iteration of its loop.
 type StoreBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -144,6 +199,8 @@ type StoreHeartbeat struct {
 	IsDegraded bool `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	// The sender has recently sent entries, and sends a heartbeat in every tick until one says otherwise.
 	IsReplicating bool `protobuf:"varint,12,opt,name=is_replicating,json=isReplicating,proto3" json:"is_replicating,omitempty"`
+	// Unset while the sender has more free disk space than its reserve.
+	DiskShortage  *DiskShortage `protobuf:"bytes,15,opt,name=disk_shortage,json=diskShortage,proto3" json:"disk_shortage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +319,67 @@ func (x *StoreHeartbeat) GetIsReplicating() bool {
 	return false
 }
 
+func (x *StoreHeartbeat) GetDiskShortage() *DiskShortage {
+	if x != nil {
+		return x.DiskShortage
+	}
+	return nil
+}
+
+// DiskShortage tells the leaders of a store's ranges which writes it has no space for.
+type DiskShortage struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Pressure DiskPressure           `protobuf:"varint,1,opt,name=pressure,proto3,enum=zephyr.wire.v1.DiskPressure" json:"pressure,omitempty"`
+	// Something else has used up the reserve, so refusing writes would not keep the store working.
+	IsExhausted   bool `protobuf:"varint,2,opt,name=is_exhausted,json=isExhausted,proto3" json:"is_exhausted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskShortage) Reset() {
+	*x = DiskShortage{}
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskShortage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskShortage) ProtoMessage() {}
+
+func (x *DiskShortage) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskShortage.ProtoReflect.Descriptor instead.
+func (*DiskShortage) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DiskShortage) GetPressure() DiskPressure {
+	if x != nil {
+		return x.Pressure
+	}
+	return DiskPressure_DISK_PRESSURE_UNSPECIFIED
+}
+
+func (x *DiskShortage) GetIsExhausted() bool {
+	if x != nil {
+		return x.IsExhausted
+	}
+	return false
+}
+
 // RaftMessage is a raft.Message of one range, or a notice about its addressee.
 type RaftMessage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +415,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +427,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +440,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftMessage) GetRangeId() uint64 {
@@ -468,7 +586,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +598,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +611,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetPosition() uint64 {
@@ -545,7 +663,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +675,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +688,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreRequest) GetRangeId() uint64 {
@@ -927,7 +1045,7 @@ type Reconfigure struct {
 
 func (x *Reconfigure) Reset() {
 	*x = Reconfigure{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1057,7 @@ func (x *Reconfigure) String() string {
 func (*Reconfigure) ProtoMessage() {}
 
 func (x *Reconfigure) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1070,7 @@ func (x *Reconfigure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigure.ProtoReflect.Descriptor instead.
 func (*Reconfigure) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reconfigure) GetGeneration() uint64 {
@@ -1002,7 +1120,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1132,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1145,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Split) GetKeys() [][]byte {
@@ -1056,7 +1174,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1186,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1199,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Freeze) GetGeneration() uint64 {
@@ -1110,7 +1228,7 @@ type CommitMerge struct {
 
 func (x *CommitMerge) Reset() {
 	*x = CommitMerge{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1240,7 @@ func (x *CommitMerge) String() string {
 func (*CommitMerge) ProtoMessage() {}
 
 func (x *CommitMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1253,7 @@ func (x *CommitMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitMerge.ProtoReflect.Descriptor instead.
 func (*CommitMerge) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CommitMerge) GetRight() *Descriptor {
@@ -1156,7 +1274,7 @@ type Unfreeze struct {
 
 func (x *Unfreeze) Reset() {
 	*x = Unfreeze{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1286,7 @@ func (x *Unfreeze) String() string {
 func (*Unfreeze) ProtoMessage() {}
 
 func (x *Unfreeze) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1299,7 @@ func (x *Unfreeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unfreeze.ProtoReflect.Descriptor instead.
 func (*Unfreeze) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unfreeze) GetEvidence() *Descriptor {
@@ -1203,7 +1321,7 @@ type RemoveReplica struct {
 
 func (x *RemoveReplica) Reset() {
 	*x = RemoveReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1333,7 @@ func (x *RemoveReplica) String() string {
 func (*RemoveReplica) ProtoMessage() {}
 
 func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1346,7 @@ func (x *RemoveReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveReplica.ProtoReflect.Descriptor instead.
 func (*RemoveReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveReplica) GetEvidence() *Descriptor {
@@ -1247,7 +1365,7 @@ type Verify struct {
 
 func (x *Verify) Reset() {
 	*x = Verify{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1377,7 @@ func (x *Verify) String() string {
 func (*Verify) ProtoMessage() {}
 
 func (x *Verify) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1390,7 @@ func (x *Verify) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verify.ProtoReflect.Descriptor instead.
 func (*Verify) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 // Recover turns the receiver's replica, without consensus, into a new range with a new ID on the
@@ -1297,7 +1415,7 @@ type Recover struct {
 
 func (x *Recover) Reset() {
 	*x = Recover{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1427,7 @@ func (x *Recover) String() string {
 func (*Recover) ProtoMessage() {}
 
 func (x *Recover) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1440,7 @@ func (x *Recover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recover.ProtoReflect.Descriptor instead.
 func (*Recover) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recover) GetStores() []*Member {
@@ -1385,7 +1503,7 @@ type InspectReplica struct {
 
 func (x *InspectReplica) Reset() {
 	*x = InspectReplica{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1515,7 @@ func (x *InspectReplica) String() string {
 func (*InspectReplica) ProtoMessage() {}
 
 func (x *InspectReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1528,7 @@ func (x *InspectReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplica.ProtoReflect.Descriptor instead.
 func (*InspectReplica) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectReplica) GetMinGeneration() uint64 {
@@ -1430,7 +1548,7 @@ type GetChecksum struct {
 
 func (x *GetChecksum) Reset() {
 	*x = GetChecksum{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1560,7 @@ func (x *GetChecksum) String() string {
 func (*GetChecksum) ProtoMessage() {}
 
 func (x *GetChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1573,7 @@ func (x *GetChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksum.ProtoReflect.Descriptor instead.
 func (*GetChecksum) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetChecksum) GetPosition() uint64 {
@@ -1477,7 +1595,7 @@ type OfferSnapshot struct {
 
 func (x *OfferSnapshot) Reset() {
 	*x = OfferSnapshot{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1607,7 @@ func (x *OfferSnapshot) String() string {
 func (*OfferSnapshot) ProtoMessage() {}
 
 func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1620,7 @@ func (x *OfferSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferSnapshot.ProtoReflect.Descriptor instead.
 func (*OfferSnapshot) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OfferSnapshot) GetToStoreId() uint32 {
@@ -1535,7 +1653,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1665,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1678,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 type ProbeResponse struct {
@@ -1578,7 +1696,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1708,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1721,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1659,7 +1777,7 @@ type Bootstrap struct {
 
 func (x *Bootstrap) Reset() {
 	*x = Bootstrap{}
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1789,7 @@ func (x *Bootstrap) String() string {
 func (*Bootstrap) ProtoMessage() {}
 
 func (x *Bootstrap) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_store_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1802,7 @@ func (x *Bootstrap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bootstrap.ProtoReflect.Descriptor instead.
 func (*Bootstrap) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bootstrap) GetClusterId() uint64 {
@@ -1736,7 +1854,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xca\x04\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x8d\x05\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -1753,7 +1871,11 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	" \x01(\x12R\x16receiverLagNanoseconds\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
 	"isDegraded\x12%\n" +
-	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\"\xef\x04\n" +
+	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\x12A\n" +
+	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\"k\n" +
+	"\fDiskShortage\x128\n" +
+	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
+	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xef\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1865,7 +1987,12 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12.\n" +
 	"\x06stores\x18\x03 \x03(\v2\x16.zephyr.wire.v1.MemberR\x06stores\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12%\n" +
-	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddressesB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddresses*\x92\x01\n" +
+	"\fDiskPressure\x12\x1d\n" +
+	"\x19DISK_PRESSURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aDISK_PRESSURE_REFUSES_PUTS\x10\x01\x12 \n" +
+	"\x1cDISK_PRESSURE_REFUSES_COPIES\x10\x02\x12!\n" +
+	"\x1dDISK_PRESSURE_REFUSES_DELETES\x10\x03B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_store_proto_rawDescOnce sync.Once
@@ -1879,87 +2006,92 @@ func file_zephyr_wire_v1_store_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_store_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_zephyr_wire_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_zephyr_wire_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_zephyr_wire_v1_store_proto_goTypes = []any{
-	(*StoreBatch)(nil),           // 0: zephyr.wire.v1.StoreBatch
-	(*StoreHeartbeat)(nil),       // 1: zephyr.wire.v1.StoreHeartbeat
-	(*RaftMessage)(nil),          // 2: zephyr.wire.v1.RaftMessage
-	(*RaftEntry)(nil),            // 3: zephyr.wire.v1.RaftEntry
-	(*StoreRequest)(nil),         // 4: zephyr.wire.v1.StoreRequest
-	(*Reconfigure)(nil),          // 5: zephyr.wire.v1.Reconfigure
-	(*Split)(nil),                // 6: zephyr.wire.v1.Split
-	(*Freeze)(nil),               // 7: zephyr.wire.v1.Freeze
-	(*CommitMerge)(nil),          // 8: zephyr.wire.v1.CommitMerge
-	(*Unfreeze)(nil),             // 9: zephyr.wire.v1.Unfreeze
-	(*RemoveReplica)(nil),        // 10: zephyr.wire.v1.RemoveReplica
-	(*Verify)(nil),               // 11: zephyr.wire.v1.Verify
-	(*Recover)(nil),              // 12: zephyr.wire.v1.Recover
-	(*InspectReplica)(nil),       // 13: zephyr.wire.v1.InspectReplica
-	(*GetChecksum)(nil),          // 14: zephyr.wire.v1.GetChecksum
-	(*OfferSnapshot)(nil),        // 15: zephyr.wire.v1.OfferSnapshot
-	(*Probe)(nil),                // 16: zephyr.wire.v1.Probe
-	(*ProbeResponse)(nil),        // 17: zephyr.wire.v1.ProbeResponse
-	(*Bootstrap)(nil),            // 18: zephyr.wire.v1.Bootstrap
-	(*Member)(nil),               // 19: zephyr.wire.v1.Member
-	(*DurableLogPosition)(nil),   // 20: zephyr.wire.v1.DurableLogPosition
-	(*Roster)(nil),               // 21: zephyr.wire.v1.Roster
-	(*Descriptor)(nil),           // 22: zephyr.wire.v1.Descriptor
-	(*v1.ExportPartRequest)(nil), // 23: zephyr.v1.ExportPartRequest
-	(*SnapshotChunk)(nil),        // 24: zephyr.wire.v1.SnapshotChunk
-	(*DeclareLost)(nil),          // 25: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil),    // 26: zephyr.wire.v1.GetRecoveryStatus
-	(*PrepareImport)(nil),        // 27: zephyr.wire.v1.PrepareImport
-	(*UploadChunk)(nil),          // 28: zephyr.wire.v1.UploadChunk
-	(*Import)(nil),               // 29: zephyr.wire.v1.Import
-	(*Describe)(nil),             // 30: zephyr.wire.v1.Describe
-	(*RangeState)(nil),           // 31: zephyr.wire.v1.RangeState
+	(DiskPressure)(0),            // 0: zephyr.wire.v1.DiskPressure
+	(*StoreBatch)(nil),           // 1: zephyr.wire.v1.StoreBatch
+	(*StoreHeartbeat)(nil),       // 2: zephyr.wire.v1.StoreHeartbeat
+	(*DiskShortage)(nil),         // 3: zephyr.wire.v1.DiskShortage
+	(*RaftMessage)(nil),          // 4: zephyr.wire.v1.RaftMessage
+	(*RaftEntry)(nil),            // 5: zephyr.wire.v1.RaftEntry
+	(*StoreRequest)(nil),         // 6: zephyr.wire.v1.StoreRequest
+	(*Reconfigure)(nil),          // 7: zephyr.wire.v1.Reconfigure
+	(*Split)(nil),                // 8: zephyr.wire.v1.Split
+	(*Freeze)(nil),               // 9: zephyr.wire.v1.Freeze
+	(*CommitMerge)(nil),          // 10: zephyr.wire.v1.CommitMerge
+	(*Unfreeze)(nil),             // 11: zephyr.wire.v1.Unfreeze
+	(*RemoveReplica)(nil),        // 12: zephyr.wire.v1.RemoveReplica
+	(*Verify)(nil),               // 13: zephyr.wire.v1.Verify
+	(*Recover)(nil),              // 14: zephyr.wire.v1.Recover
+	(*InspectReplica)(nil),       // 15: zephyr.wire.v1.InspectReplica
+	(*GetChecksum)(nil),          // 16: zephyr.wire.v1.GetChecksum
+	(*OfferSnapshot)(nil),        // 17: zephyr.wire.v1.OfferSnapshot
+	(*Probe)(nil),                // 18: zephyr.wire.v1.Probe
+	(*ProbeResponse)(nil),        // 19: zephyr.wire.v1.ProbeResponse
+	(*Bootstrap)(nil),            // 20: zephyr.wire.v1.Bootstrap
+	(*Member)(nil),               // 21: zephyr.wire.v1.Member
+	(*DurableLogPosition)(nil),   // 22: zephyr.wire.v1.DurableLogPosition
+	(*Roster)(nil),               // 23: zephyr.wire.v1.Roster
+	(*Descriptor)(nil),           // 24: zephyr.wire.v1.Descriptor
+	(*v1.ExportPartRequest)(nil), // 25: zephyr.v1.ExportPartRequest
+	(*SnapshotChunk)(nil),        // 26: zephyr.wire.v1.SnapshotChunk
+	(*DeclareLost)(nil),          // 27: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),    // 28: zephyr.wire.v1.GetRecoveryStatus
+	(*PrepareImport)(nil),        // 29: zephyr.wire.v1.PrepareImport
+	(*UploadChunk)(nil),          // 30: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),               // 31: zephyr.wire.v1.Import
+	(*Describe)(nil),             // 32: zephyr.wire.v1.Describe
+	(*RangeState)(nil),           // 33: zephyr.wire.v1.RangeState
 }
 var file_zephyr_wire_v1_store_proto_depIdxs = []int32{
-	19, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
-	20, // 1: zephyr.wire.v1.StoreBatch.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	1,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
-	2,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
-	20, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	21, // 5: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
-	3,  // 6: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
-	22, // 7: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor
-	5,  // 8: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
-	6,  // 9: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
-	7,  // 10: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
-	8,  // 11: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
-	9,  // 12: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
-	10, // 13: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
-	11, // 14: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
-	23, // 15: zephyr.wire.v1.StoreRequest.export_part:type_name -> zephyr.v1.ExportPartRequest
-	12, // 16: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
-	13, // 17: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
-	14, // 18: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
-	15, // 19: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
-	24, // 20: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
-	16, // 21: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
-	18, // 22: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	25, // 23: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
-	26, // 24: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
-	27, // 25: zephyr.wire.v1.StoreRequest.prepare_import:type_name -> zephyr.wire.v1.PrepareImport
-	28, // 26: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
-	29, // 27: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
-	30, // 28: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
-	19, // 29: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
-	19, // 30: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
-	22, // 31: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
-	22, // 32: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
-	22, // 33: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
-	22, // 34: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
-	19, // 35: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
-	19, // 36: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
-	31, // 37: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
-	18, // 38: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	19, // 39: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	21, // 0: zephyr.wire.v1.StoreBatch.from:type_name -> zephyr.wire.v1.Member
+	22, // 1: zephyr.wire.v1.StoreBatch.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	2,  // 2: zephyr.wire.v1.StoreBatch.heartbeat:type_name -> zephyr.wire.v1.StoreHeartbeat
+	4,  // 3: zephyr.wire.v1.StoreBatch.messages:type_name -> zephyr.wire.v1.RaftMessage
+	22, // 4: zephyr.wire.v1.StoreHeartbeat.receiver_durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	23, // 5: zephyr.wire.v1.StoreHeartbeat.roster:type_name -> zephyr.wire.v1.Roster
+	3,  // 6: zephyr.wire.v1.StoreHeartbeat.disk_shortage:type_name -> zephyr.wire.v1.DiskShortage
+	0,  // 7: zephyr.wire.v1.DiskShortage.pressure:type_name -> zephyr.wire.v1.DiskPressure
+	5,  // 8: zephyr.wire.v1.RaftMessage.entries:type_name -> zephyr.wire.v1.RaftEntry
+	24, // 9: zephyr.wire.v1.RaftMessage.removed_by:type_name -> zephyr.wire.v1.Descriptor
+	7,  // 10: zephyr.wire.v1.StoreRequest.reconfigure:type_name -> zephyr.wire.v1.Reconfigure
+	8,  // 11: zephyr.wire.v1.StoreRequest.split:type_name -> zephyr.wire.v1.Split
+	9,  // 12: zephyr.wire.v1.StoreRequest.freeze:type_name -> zephyr.wire.v1.Freeze
+	10, // 13: zephyr.wire.v1.StoreRequest.commit_merge:type_name -> zephyr.wire.v1.CommitMerge
+	11, // 14: zephyr.wire.v1.StoreRequest.unfreeze:type_name -> zephyr.wire.v1.Unfreeze
+	12, // 15: zephyr.wire.v1.StoreRequest.remove_replica:type_name -> zephyr.wire.v1.RemoveReplica
+	13, // 16: zephyr.wire.v1.StoreRequest.verify:type_name -> zephyr.wire.v1.Verify
+	25, // 17: zephyr.wire.v1.StoreRequest.export_part:type_name -> zephyr.v1.ExportPartRequest
+	14, // 18: zephyr.wire.v1.StoreRequest.recover:type_name -> zephyr.wire.v1.Recover
+	15, // 19: zephyr.wire.v1.StoreRequest.inspect_replica:type_name -> zephyr.wire.v1.InspectReplica
+	16, // 20: zephyr.wire.v1.StoreRequest.get_checksum:type_name -> zephyr.wire.v1.GetChecksum
+	17, // 21: zephyr.wire.v1.StoreRequest.offer_snapshot:type_name -> zephyr.wire.v1.OfferSnapshot
+	26, // 22: zephyr.wire.v1.StoreRequest.snapshot_chunk:type_name -> zephyr.wire.v1.SnapshotChunk
+	18, // 23: zephyr.wire.v1.StoreRequest.probe:type_name -> zephyr.wire.v1.Probe
+	20, // 24: zephyr.wire.v1.StoreRequest.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	27, // 25: zephyr.wire.v1.StoreRequest.declare_lost:type_name -> zephyr.wire.v1.DeclareLost
+	28, // 26: zephyr.wire.v1.StoreRequest.get_recovery_status:type_name -> zephyr.wire.v1.GetRecoveryStatus
+	29, // 27: zephyr.wire.v1.StoreRequest.prepare_import:type_name -> zephyr.wire.v1.PrepareImport
+	30, // 28: zephyr.wire.v1.StoreRequest.upload_chunk:type_name -> zephyr.wire.v1.UploadChunk
+	31, // 29: zephyr.wire.v1.StoreRequest.import:type_name -> zephyr.wire.v1.Import
+	32, // 30: zephyr.wire.v1.StoreRequest.describe:type_name -> zephyr.wire.v1.Describe
+	21, // 31: zephyr.wire.v1.Reconfigure.stores:type_name -> zephyr.wire.v1.Member
+	21, // 32: zephyr.wire.v1.Reconfigure.witnesses:type_name -> zephyr.wire.v1.Member
+	24, // 33: zephyr.wire.v1.Freeze.left:type_name -> zephyr.wire.v1.Descriptor
+	24, // 34: zephyr.wire.v1.CommitMerge.right:type_name -> zephyr.wire.v1.Descriptor
+	24, // 35: zephyr.wire.v1.Unfreeze.evidence:type_name -> zephyr.wire.v1.Descriptor
+	24, // 36: zephyr.wire.v1.RemoveReplica.evidence:type_name -> zephyr.wire.v1.Descriptor
+	21, // 37: zephyr.wire.v1.Recover.stores:type_name -> zephyr.wire.v1.Member
+	21, // 38: zephyr.wire.v1.Recover.witnesses:type_name -> zephyr.wire.v1.Member
+	33, // 39: zephyr.wire.v1.OfferSnapshot.state:type_name -> zephyr.wire.v1.RangeState
+	20, // 40: zephyr.wire.v1.ProbeResponse.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	21, // 41: zephyr.wire.v1.Bootstrap.stores:type_name -> zephyr.wire.v1.Member
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_store_proto_init() }
@@ -1972,7 +2104,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	file_zephyr_wire_v1_import_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
-	file_zephyr_wire_v1_store_proto_msgTypes[4].OneofWrappers = []any{
+	file_zephyr_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{
 		(*StoreRequest_Reconfigure)(nil),
 		(*StoreRequest_Split)(nil),
 		(*StoreRequest_Freeze)(nil),
@@ -2000,13 +2132,14 @@ func file_zephyr_wire_v1_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_store_proto_rawDesc), len(file_zephyr_wire_v1_store_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_zephyr_wire_v1_store_proto_goTypes,
 		DependencyIndexes: file_zephyr_wire_v1_store_proto_depIdxs,
+		EnumInfos:         file_zephyr_wire_v1_store_proto_enumTypes,
 		MessageInfos:      file_zephyr_wire_v1_store_proto_msgTypes,
 	}.Build()
 	File_zephyr_wire_v1_store_proto = out.File
