@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -39,6 +40,9 @@ func (d *Disk) ReadBatch(reads []Read) {
 		for _, read := range started {
 			if !read.isComplete {
 				read.Err = readSynchronously(read)
+			}
+			if errors.Is(read.Err, syscall.EIO) && hasBadSector(read) {
+				read.Err = ErrBadSector
 			}
 		}
 		d.releaseFiles(started)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/storage/table"
 )
 
@@ -119,6 +120,9 @@ func (m *merger) tryStep(isIdle bool) (hasWorked bool, err error) {
 	}
 	if err := m.runStep(job); err != nil {
 		m.scheduler.reset()
+		if diskerror.IsAccessFailure(err) && !diskerror.IsExhaustion(err) { // Every repetition would fail too.
+			m.engine.endLifetime(fmt.Errorf("merge files: %w", err))
+		}
 		return false, err
 	}
 	return true, nil

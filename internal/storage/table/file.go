@@ -231,7 +231,7 @@ func (f *File) appendTrailer(buffer []byte) []byte {
 // wrapError marks cause as corruption, unless it is a failure to access the file.
 func (f *File) wrapError(block uint32, cause error) error {
 	if errors.Is(cause, fs.ErrNotExist) || errors.Is(cause, io.ErrUnexpectedEOF) || errors.Is(cause, page.ErrCorrupt) ||
-		errors.Is(cause, errChecksum) || errors.Is(cause, errOtherMetadata) {
+		errors.Is(cause, errChecksum) || errors.Is(cause, errOtherMetadata) || errors.Is(cause, blockio.ErrBadSector) {
 		return fmt.Errorf("%w: block %d of %s: %w", storage.ErrCorrupt, block, f.source.Path, cause)
 	}
 	return fmt.Errorf("read block %d of %s: %w", block, f.source.Path, cause)

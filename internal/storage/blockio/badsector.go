@@ -1,0 +1,34 @@
+package blockio
+
+import (
+	"errors"
+	"syscall"
+)
+
+// badSectorRoundCount makes it unlikely that a device which fails at random passes for a bad sector.
+const badSectorRoundCount = 3
+
+// ErrBadSector means that the device works, but cannot read some of the requested blocks.
+var ErrBadSector = errors.New("the block has a persistent input/output error, and other blocks of its file have none")
+
+// hasBadSector reports whether failed keeps ending in EIO, between successful reads of the same file. A single EIO
+// says nothing about the data, because a device that is detached for a moment returns it too.
+func hasBadSector(failed *Read) bool {
+	for range badSectorRoundCount {
+		if !canReadFirstOrLastBlock(failed.File) || !errors.Is(readSynchronously(failed), syscall.EIO) {
+			return false
+		}
+	}
+	return canReadFirstOrLastBlock(failed.File)
+}
+
+func canReadFirstOrLastBlock(file *File) bool {
+	info, err := file.handle.Stat()
+	if err != nil || info.Size() < BlockBytes {
+		return false
+	}
+	buffer := AcquireBuffer(1)
+	defer buffer.Release()
+	return readSynchronously(&Read{File: file, Data: buffer.Bytes}) == nil ||
+		readSynchronously(&Read{File: file, Offset: (info.Size()/BlockBytes - 1) * BlockBytes, Data: buffer.Bytes}) == nil
+}
