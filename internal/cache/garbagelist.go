@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"strings"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -18,7 +21,8 @@ type garbageList struct {
 	read
 	body *zephyrv1.ListGarbageRequest
 	// items has the entries before the start of scan.
-	items      []byte
+	items []byte
+	// rangeCount counts the scans. A range whose scan ends before the page is full gets another.
 	rangeCount int
 }
 
@@ -38,10 +42,21 @@ func (w *worker) startListGarbage(r request, body *zephyrv1.ListGarbageRequest) 
 		selection.MaxReplacedUnixNanoseconds = w.loop.WallTime().UnixNano() - int64(minAge)
 		selection.MinAgeNanoseconds = int64(minAge)
 	}
-	l := &garbageList{body: body}
+	l := &garbageList{body: copyListGarbageRequest(body)}
 	l.initialize(w, l, r, account, cost)
 	l.reader = l
 	l.startScan(selection, uint32(maxEntries))
+}
+
+// copyListGarbageRequest is like copyListRequest.
+func copyListGarbageRequest(body *zephyrv1.ListGarbageRequest) *zephyrv1.ListGarbageRequest {
+	copied := &zephyrv1.ListGarbageRequest{
+		Bucket: strings.Clone(body.Bucket), Account: strings.Clone(body.Account), PageToken: strings.Clone(body.PageToken), MaxEntries: body.MaxEntries,
+	}
+	if body.MinAge != nil {
+		copied.MinAge = &durationpb.Duration{Seconds: body.MinAge.Seconds, Nanos: body.MinAge.Nanos}
+	}
+	return copied
 }
 
 // startScan replaces the scan, to which a hedged fetch may still refer.
@@ -68,12 +83,11 @@ func (l *garbageList) serveCandidate(routing.Position) {
 	page, selection := l.candidate.page, l.scan.Garbage
 	l.items = append(l.items, page.Items...)
 	l.rangeCount++
-	isRangeFinished := bytes.Compare(page.ResumeKey, keys.GetGarbageBound(l.target.route.Range.EndKey)) >= 0
 	isFull := page.ItemCount >= l.scan.MaxItems || page.DecodedBytes >= selection.MaxAckBytes || len(l.items) >= keys.MaxPageBytes
 	switch {
 	case bytes.Compare(page.ResumeKey, selection.EndKey) >= 0:
 		l.finishPage(nil)
-	case !isRangeFinished || isFull || l.rangeCount == maxRangesPerPage:
+	case isFull || l.rangeCount == maxRangesPerPage || l.isPageOverdue():
 		l.finishPage(page.ResumeKey)
 	default:
 		selection = selection.CloneVT()

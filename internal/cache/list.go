@@ -3,6 +3,7 @@ package cache
 import (
 	"bytes"
 	"cmp"
+	"strings"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -16,6 +17,8 @@ const (
 	// sufficientItemCount at the end of a range. Each further range adds two round trips to its latency.
 	maxRangesPerPage    = 16
 	sufficientItemCount = 128
+	// A page that is maxPageAge old starts no further scan. Otherwise slow scans would add up to maxAge in every attempt.
+	maxPageAge = maxAge / 4
 
 	// A scan costs a seek and its items, in units of one Get.
 	listBaseCost     = 4
@@ -50,7 +53,7 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 	if !w.admitRequest(&r, account, cost, 2*keys.EstimatePageBytes(body)) { // The reply is a second copy.
 		return
 	}
-	l := &list{body: body}
+	l := &list{body: copyListRequest(body)}
 	l.initialize(w, l, r, account, cost)
 	l.reader, l.key = l, startKey
 	l.scan = &wire.Scan{
@@ -64,6 +67,15 @@ func (w *worker) startList(r request, body *zephyrv1.ListRequest) {
 		l.finishPage("")
 	} else {
 		l.startAttempt()
+	}
+}
+
+// copyListRequest returns a request that does not retain the frame of body, which unknown fields can make large.
+func copyListRequest(body *zephyrv1.ListRequest) *zephyrv1.ListRequest {
+	return &zephyrv1.ListRequest{
+		Bucket: strings.Clone(body.Bucket), Account: strings.Clone(body.Account), Prefix: strings.Clone(body.Prefix),
+		Delimiter: strings.Clone(body.Delimiter), StartAfter: strings.Clone(body.StartAfter), PageToken: strings.Clone(body.PageToken),
+		MaxKeys: body.MaxKeys, SummaryOnly: body.SummaryOnly,
 	}
 }
 
@@ -106,8 +118,10 @@ func (l *list) serveCandidate(routing.Position) {
 }
 
 func (l *list) isSufficient() bool {
-	return l.rangeCount == maxRangesPerPage || l.itemCount >= sufficientItemCount || l.decodedBytes >= keys.MaxPageBytes
+	return l.rangeCount == maxRangesPerPage || l.itemCount >= sufficientItemCount || l.decodedBytes >= keys.MaxPageBytes || l.isPageOverdue()
 }
+
+func (r *read) isPageOverdue() bool { return r.worker.loop.Now()-r.arrivedAt >= maxPageAge }
 
 // forwardTo implements task. The other cell completes the page.
 func (l *list) forwardTo(hop nextHop) {

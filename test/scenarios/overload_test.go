@@ -173,3 +173,19 @@ func TestSlowScanIsNotRepeatedAtTheLeader(t *testing.T) {
 	require.False(t, fallbacks.hasMatched())
 	s.setWorkDelayOfStores(0)
 }
+
+func TestPageOfSeveralSlowScansEndsBeforeItsTimeout(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	for index := range 8 {
+		s.splitRange(fmt.Sprint(index))
+	}
+	s.RunFor(settleDelay)
+	s.setWorkDelayOfStores(150 * time.Millisecond)
+	for _, request := range []*wire.Message{
+		{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: simulation.Bucket}}},
+		{Body: &wire.Message_ListGarbage{ListGarbage: &zephyrv1.ListGarbageRequest{}}},
+	} {
+		require.NotEmpty(t, s.requireSuccess(s.startCall(s.readerCache, request, callTimeout)).GetListReply().NextPageToken)
+	}
+	s.setWorkDelayOfStores(0)
+}
