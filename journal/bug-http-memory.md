@@ -25,11 +25,21 @@ Each path of the port was checked for memory that outgrows its charge:
 | `/discovery` and the probes | Unchanged: their responses are a line. |
 | Profiles and the status page | Unchanged: they need the admin role. |
 
+Keeping the reservation of a canceled call was not enough. Under a flood of Lists on a loaded host, a cache of 128 MiB had these peaks:
+
+| Change | Peaks, in MiB |
+| --- | --- |
+| The reservation lasts until the reply | 125 and 154 |
+| A List in flight also reserves the second copy of its page | 118 to 139 in seven runs |
+| The buffers of large pages are also reused | 119 to 123 in six runs |
+
+The last excess was garbage that the runtime's soft limit did not collect in time. Only the direct handler reuses buffers, and floods of compressed or gRPC-Web Lists were not measured.
+
 Connect decompressed an oversized body to its end only to report its size, which explains a report that compressed bodies slowed other clients. Failed TLS handshakes are now logged once per second at most. net/http accepts 4 KiB more headers than its limit, which is no bug here, because they are charged.
 
 ## Cost
 
-A pass over each body above 128 bytes, and a copy of the bodies that Connect serves.
+A pass over each body above 128 bytes, and a copy of the bodies that Connect serves. One connection is shed at half as many Lists in flight.
 
 ## Tests
 

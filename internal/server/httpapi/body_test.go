@@ -4,10 +4,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -103,4 +105,25 @@ func TestEveryGRPCErrorIsOneShortHeadersFrame(t *testing.T) {
 			require.Less(t, len(response.Header.Get("Grpc-Message")), 2<<10)
 		})
 	}
+}
+
+func TestConcurrentLargePagesDoNotShareBuffers(t *testing.T) {
+	newPage := func(prefix string) *zephyrv1.ListResponse {
+		return &zephyrv1.ListResponse{CommonPrefixes: slices.Repeat([]string{strings.Repeat(prefix, 200)}, keys.MaxListKeys)}
+	}
+	backend := backendFunc(func(request *wire.Message) *wire.Message {
+		items, _ := newPage(request.GetList().Prefix).MarshalVT()
+		return &wire.Message{Body: &wire.Message_ListReply{ListReply: &wire.ListReply{Items: items}}}
+	})
+	client := zephyrv1connect.NewMetadataServiceClient(newHTTPClient(true), startDirectServer(t, backend, backend), connect.WithGRPC())
+	var callers sync.WaitGroup
+	for _, prefix := range []string{"a", "b", "c", "d"} {
+		callers.Go(func() {
+			for range 10 {
+				response, err := client.List(t.Context(), connect.NewRequest(&zephyrv1.ListRequest{Prefix: prefix}))
+				assert.True(t, err == nil && newPage(prefix).EqualVT(response.Msg), "error: %v", err)
+			}
+		})
+	}
+	callers.Wait()
 }

@@ -90,9 +90,13 @@ func (h *DirectHandler) TryServe(ctx context.Context, request *unary.Request, wr
 		c.backendCall.reservation, c.backendCall.timeout = &c.reservation, timeout
 		result, err = method(ctx, service{h.Backend, &c.backendCall}, format, encoded)
 	}
+	var pageBytes int
+	if buffers := c.backendCall.pageBuffers; buffers != nil {
+		c.response.Body, pageBytes = buffers.body[:0], cap(buffers.decoded)
+	}
 	format.encodeResponse(&c.response, result, err)
 	// While the client reads, the other copies of the request and of the reply are garbage.
-	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + cap(c.response.Body))
+	c.reservation.resize(estimateHeadBytes(request) + c.input.Cap() + pageBytes + cap(c.response.Body))
 	defer conn.endWait(conn.beginWait())
 	writer.WriteResponse(&c.response)
 	return true
@@ -131,6 +135,10 @@ func (c *directCall) readMessage(conn *connection, request *unary.Request, forma
 func (c *directCall) finish(conn *connection) {
 	c.reservation.resize(0)
 	_, _ = conn.recordActivity()
+	if buffers := c.backendCall.pageBuffers; buffers != nil {
+		buffers.body, c.response.Body, c.backendCall.pageBuffers = c.response.Body, nil, nil
+		pageBufferPool.Put(buffers)
+	}
 	if c.input.Cap()+cap(c.response.Body) <= maxPooledBufferBytes {
 		c.input.Reset()
 		c.body = limitedBody{}

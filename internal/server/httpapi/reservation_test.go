@@ -161,7 +161,7 @@ func TestCanceledCallKeepsItsMemoryUntilTheBackendReplies(t *testing.T) {
 	_, err := service{backend: backend}.List(ctx, connect.NewRequest(&zephyrv1.ListRequest{}))
 	require.ErrorIs(t, err, context.Canceled)
 	getReservation(ctx).resize(0)
-	require.GreaterOrEqual(t, clients.GetUsage().UsedBytes, keys.MaxPageBytes)
+	require.GreaterOrEqual(t, clients.GetUsage().UsedBytes, 2*keys.MaxPageBytes)
 	deliverReply(&wire.Message{})
 	require.Eventually(t, func() bool { return clients.GetUsage().UsedBytes == 0 }, time.Minute, time.Millisecond)
 }

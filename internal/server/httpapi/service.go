@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -38,6 +40,29 @@ type backendCall struct {
 	// deliverReply sends to replies. Both are nil until they are needed.
 	replies      chan *wire.Message
 	deliverReply func(*wire.Message)
+	// pageBuffers is set once a direct call has a large page.
+	pageBuffers *pageBuffers
+}
+
+// pageBuffers hold a large page and its response. They are reused, because whatever is allocated during a
+// garbage collection outlasts it, and a stream of new pages would take a small cache past its memory.
+type pageBuffers struct{ decoded, body []byte }
+
+// minPooledPageBytes keeps a small page from holding buffers far above its reservation.
+const minPooledPageBytes = keys.MaxPageBytes / 2
+
+var pageBufferPool = sync.Pool{New: func() any { return new(pageBuffers) }}
+
+// decodePage returns the fields of the ListResponse that items encodes.
+func (s service) decodePage(items []byte) (_ []byte, err error) {
+	expectedBytes := min(typicalExpansion*len(items), max(len(items), keys.MaxPageBytes+keys.MaxObjectBytes))
+	if s.call == nil || expectedBytes < minPooledPageBytes {
+		return listing.AppendResponse(make([]byte, 0, expectedBytes), items)
+	}
+	buffers := pageBufferPool.Get().(*pageBuffers)
+	s.call.pageBuffers = buffers
+	buffers.decoded, err = listing.AppendResponse(slices.Grow(buffers.decoded[:0], expectedBytes), items)
+	return buffers.decoded, err
 }
 
 // getCall returns s.call, or else a new call with the timeout and the reservation of ctx.
@@ -121,8 +146,7 @@ func (s service) List(
 		return nil, err
 	}
 	items := reply.GetListReply().GetItems()
-	expectedBytes := min(typicalExpansion*len(items), max(len(items), keys.MaxPageBytes+keys.MaxObjectBytes))
-	decoded, err := listing.AppendResponse(make([]byte, 0, expectedBytes), items)
+	decoded, err := s.decodePage(items)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInternal, err)
 	}
@@ -138,6 +162,10 @@ func (s service) callBackend(ctx context.Context, request *wire.Message) (*wire.
 	reservation, replyBytes := call.reservation, estimateReplyBytes(request)
 	if !reservation.tryGrow(replyBytes) {
 		return nil, newMemoryError()
+	}
+	if request.GetList() != nil || request.GetListGarbage() != nil {
+		reservation.grow(replyBytes) // The backend holds the page that it has fetched, and a copy for this call.
+		replyBytes *= 2
 	}
 	reply := call.submitAndWait(ctx, s.backend, request)
 	if reply == nil {
