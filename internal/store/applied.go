@@ -59,6 +59,9 @@ func (s *Store) adoptChange(r *localReplica, outcome apply.Outcome, absorbed *lo
 	}
 	if r.leader != nil {
 		s.load.markResized(r.leader)
+		if !haveSameWitnesses(r.GetDescriptor(), outcome.State.Range) {
+			s.sendBaseline(r.leader, outcome.State.Range)
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ type Config struct {
 	BackupPartBytes int
 	// OpenBackupRepository defaults to repository.Open.
 	OpenBackupRepository repository.OpenFunc
-	// DeadTimeout is the silence after which a restarted replica stops waiting for a voter's evidence.
+	// DeadTimeout is how long a replica that waits for evidence may keep the store from being ready.
 	DeadTimeout time.Duration
 	// AbsenceDelay is the silence after which a leader records a voter as absent, so that later
 	// restarts do not wait for it. The default is a sixth of DeadTimeout.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
@@ -11,9 +12,13 @@ import (
 
 // This file connects the store and its replicas to package recovery.
 
+// skipDelay is the silence of a voter after which a restarted replica asks the witnesses instead. Safety
+// does not depend on it. A skip costs an election, which a voter that is only restarting is not worth.
+const skipDelay = 2 * time.Second
+
 func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
-		SkipTicks: countTicks(s.config.DeadTimeout), GetIdentity: s.config.Identity.Get,
+		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 	})
 }
@@ -30,9 +35,10 @@ func (s *Store) checkDurablePosition(durablePosition *wire.DurableLogPosition, h
 }
 
 func (s *Store) tickRecovery() {
-	for _, store := range s.listBlockingVoters() {
-		s.recovery.Probe(store)
+	for _, wait := range s.listBlockingVoters() {
+		s.recovery.Probe(wait.Store)
 	}
+	s.tickBaselines()
 	s.recovery.Tick()
 	// A range that has lost its quorum must not keep the store from serving the others.
 	if !s.hasRecovered && (s.recovery.CountInquiries() == 0 || s.tickCount > countTicks(s.config.DeadTimeout)) {
@@ -45,7 +51,7 @@ func (s *Store) tickRecovery() {
 func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	response := &wire.EvidenceResponse{
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
-		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()),
+		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(),
 	}
 	s.replicas.dropDeadLogs() // A log that the response denies must not return.
 	for _, rangeID := range request.RangeIds {
@@ -77,25 +83,44 @@ func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.
 func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
 
 // listBlockingVoters returns each store once per range that it blocks.
-func (s *Store) listBlockingVoters() (stores []*wire.Member) {
+func (s *Store) listBlockingVoters() (waits []recovery.Wait) {
 	for _, r := range s.scheduler.ticking {
-		stores = append(stores, r.ListBlockingVoters()...)
+		for _, store := range r.ListBlockingVoters() {
+			waits = append(waits, recovery.Wait{Store: store, Veto: "it went down while another voter was absent"})
+		}
+		for _, store := range s.listUnwitnessedVoters(r) {
+			waits = append(waits, recovery.Wait{Store: store, Veto: "a commit needs every voter while the range's witnesses do not answer"})
+		}
 	}
-	return stores
+	return waits
 }
 
-func (s *Store) handleDeclareLost(c call, storeID uint32) {
-	if s.peers.IsLive(storeID) {
-		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
-		return
-	}
-	s.saveDeclaredLoss(storeID, true, func(err error) {
+func (s *Store) handleDeclareLost(c call, request *wire.DeclareLost) {
+	reply := func(err error) {
 		if err != nil {
-			c.Fail(wire.Code_CODE_UNAVAILABLE, "save the loss of store %d on %s: %v", storeID, s.self.Address, err)
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "save the loss of a node on %s: %v", s.self.Address, err)
 		} else {
 			c.Reply(&wire.Message{})
 		}
-	})
+	}
+	switch storeID := request.GetStoreId(); {
+	case storeID == 0:
+		s.forgetWitness(request.GetWitnessAddress(), reply)
+	case s.peers.IsLive(storeID):
+		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
+	default:
+		s.saveDeclaredLoss(storeID, true, reply)
+	}
+}
+
+// forgetWitness lasts until a controller sends its list of witnesses.
+func (s *Store) forgetWitness(address string, done func(err error)) {
+	s.workers.Run(func() error {
+		return s.config.Identity.Update(func(identity *wire.Identity) *wire.Identity {
+			identity.WitnessAddresses = slices.DeleteFunc(identity.WitnessAddresses, func(other string) bool { return other == address })
+			return identity
+		})
+	}, done)
 }
 
 // withdrawDeclaredLoss makes later restarts wait again for a store that has returned after all.
@@ -122,14 +147,14 @@ func (s *Store) saveDeclaredLoss(storeID uint32, isLost bool, done func(err erro
 // getRecoveryStatus sums up, per store, the local replicas that wait for it.
 func (s *Store) getRecoveryStatus() *wire.RecoveryStatus {
 	waits := s.recovery.ListWaits()
-	for _, store := range s.listBlockingVoters() {
-		if !s.recovery.IsLost(store) {
-			waits = append(waits, recovery.Wait{Store: store, Veto: "it went down while another voter was absent"})
+	for _, wait := range s.listBlockingVoters() {
+		if !s.recovery.IsLost(wait.Store) {
+			waits = append(waits, wait)
 		}
 	}
 	status := &wire.RecoveryStatus{}
 	for _, wait := range waits {
-		index := slices.IndexFunc(status.Waits, func(sum *wire.RecoveryWait) bool { return sum.Store.Id == wait.Store.Id })
+		index := slices.IndexFunc(status.Waits, func(sum *wire.RecoveryWait) bool { return sum.Store.EqualVT(wait.Store) })
 		if index < 0 {
 			index, status.Waits = len(status.Waits), append(status.Waits, &wire.RecoveryWait{Store: wait.Store})
 		}

@@ -21,7 +21,10 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 	for {
 		switch action := actions.Next().(type) {
 		case nil:
-			return
+			if !r.leader.waiveWitnesses() {
+				return
+			}
+			actions = r.leader.HandleWitnessed(r.leader.gate.GetWitnessedIndex())
 		case *replica.SaveEntries:
 			s.log.saveEntries(r, action.Entries)
 		case *replica.AwaitSync:
@@ -34,7 +37,7 @@ func (s *Store) execute(r *localReplica, actions replica.Actions) {
 			action.EncodeHeader(s.peers.AddMessage(action.StoreID, action.IsBulk(), action.Message.Entries), r.GetRangeID())
 		case *replica.Announce:
 			l := r.leader
-			s.announcer.Announce(r.GetRangeID(), l.gate, action.Index, action.Announcement, action.Witnesses)
+			s.announceEntry(l, action)
 			if !l.gate.IsBlocked() { // The entry needs no witness.
 				actions = l.HandleWitnessed(action.Index)
 			}

@@ -32,6 +32,7 @@ func (s *Store) startLeadership(r *localReplica, action replica.StartLeadership)
 
 func (s *Store) establishLeadership(l *leadership) {
 	s.announcer.OfferHistory(l.replica.GetDescriptor())
+	s.sendBaseline(l, l.replica.GetDescriptor())
 	s.confirmer.schedule(l)
 	s.load.startTracking(l)
 	s.controllers.start(l)

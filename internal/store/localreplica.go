@@ -87,10 +87,10 @@ func (s *Store) forgetReplica(r *localReplica, tombstone uint32) {
 
 func (s *Store) retainMembers(d *wire.Descriptor) {
 	s.peers.Retain(d)
-	s.announcer.Retain(d.Witnesses)
+	s.announcer.Retain(recovery.GetWitnesses(d))
 }
 
 func (s *Store) releaseMembers(d *wire.Descriptor) {
 	s.peers.Release(d)
-	s.announcer.Release(d.Witnesses)
+	s.announcer.Release(recovery.GetWitnesses(d))
 }

@@ -23,7 +23,7 @@ func (s *Store) handleStoreRequest(c call, request *wire.StoreRequest) {
 	case *wire.StoreRequest_Bootstrap:
 		s.handleBootstrap(c, operation.Bootstrap)
 	case *wire.StoreRequest_DeclareLost:
-		s.handleDeclareLost(c, operation.DeclareLost.GetStoreId())
+		s.handleDeclareLost(c, operation.DeclareLost)
 	case *wire.StoreRequest_GetRecoveryStatus:
 		c.Reply(&wire.Message{Body: &wire.Message_RecoveryStatus{RecoveryStatus: s.getRecoveryStatus()}})
 	case *wire.StoreRequest_OfferSnapshot:

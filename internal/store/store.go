@@ -4,6 +4,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/batching"
 	"github.com/zephyrline/zephyr/internal/base/event"
+	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/datadir"
@@ -24,6 +25,8 @@ type Store struct {
 
 	link      *member.Link
 	announcer *witness.Announcer
+	// baselineRangeIDs has the led ranges whose witnesses lack a baseline.
+	baselineRangeIDs queue.Unique[uint64]
 	// calls carries requests to other stores. Raft traffic has its own connections in peers.
 	calls    *rpc.Pool
 	recovery *recovery.Collector
@@ -92,11 +95,13 @@ func (s *Store) createComponents(data *datadir.Data) {
 		OnAdvance: s.handleGateAdvance,
 		OnInit:    s.handleWitnessInit,
 		IsRevoked: s.peers.IsWitnessRevoked,
+
+		OnSessionChange: s.discardAcknowledgements, OnBaselinesMissing: s.scheduleBaselines,
 	})
 	s.link = member.NewLink(s.loop, member.LinkConfig{
 		Node: s.config.Node, Identity: s.config.Identity, JoinAddresses: s.config.JoinAddresses, ClusterID: s.config.ClusterID, Logger: s.logger,
 		FillHeartbeat: s.fillHeartbeat,
-		OnResponse:    s.handleHeartbeatResponse,
+		OnResponse:    s.handleControllerResponse,
 	})
 	s.reporter = &reporter{resources: s.resources, link: s.link}
 

@@ -24,6 +24,12 @@ type AnnouncerConfig struct {
 	OnInit func(tag *wire.TagInit, reply func(position routing.Position))
 	// IsRevoked reports whether the revocation of a witness has been published.
 	IsRevoked func(witnessID uint32) bool
+	// OnSessionChange reports that a witness may have told a restarted store that it knows of no later
+	// entry. Leaders must discard their followers' acknowledgements of uncommitted entries, which that
+	// store may have forgotten. It precedes the calls of OnAdvance that depend on the new session.
+	OnSessionChange func()
+	// OnBaselinesMissing asks for [Announcer.PrepareBaseline] of every led range that has witness.
+	OnBaselinesMissing func(witness *wire.Member)
 }
 
 // Announcer is a store's side of the witness protocol. It sends the announcements of all ranges
@@ -31,7 +37,7 @@ type AnnouncerConfig struct {
 type Announcer struct {
 	loop   event.Loop
 	config AnnouncerConfig
-	// streams is sorted by witness ID. A cell has few witnesses.
+	// streams is sorted by witness ID and address. A cell has few witnesses.
 	streams   []*stream
 	histories historyTable
 	isClosed  bool
@@ -49,10 +55,45 @@ func NewAnnouncer(loop event.Loop, config AnnouncerConfig) *Announcer {
 // gate.GetWitnessedIndex() rises at once, without OnAdvance, if the entry needs no acknowledgement.
 func (a *Announcer) Announce(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
 	a.histories.record(rangeID, gate, index, announcement)
-	entry := gate.appendEntry(index, announcement, witnesses)
+	a.sendEntry(rangeID, gate.appendEntry(index, announcement, witnesses))
+}
+
+// AnnouncePosition is Announce for an entry on which no read depends. Its witnesses learn only its position.
+func (a *Announcer) AnnouncePosition(rangeID uint64, gate *Gate, index uint64, announcement *wire.Announcement, witnesses []*wire.Member) {
+	a.histories.record(rangeID, gate, index, nil)
+	if entry := gate.appendEntry(index, announcement, witnesses); entry != nil {
+		entry.isWaivable = true
+		a.sendEntry(rangeID, entry)
+	}
+}
+
+// PrepareBaseline notes the current runs of witnesses. The leader then passes the last position of a
+// ReadIndex round that starts after this call to send, which is nil if no run is known.
+func (a *Announcer) PrepareBaseline(rangeID uint64, witnesses []*wire.Member) (send func(position routing.Position)) {
+	var streams []*stream
+	var runIDs []uint64
+	for _, witness := range witnesses {
+		if s := a.getStream(witness); s.runID != 0 && !s.isRevoked {
+			streams, runIDs = append(streams, s), append(runIDs, s.runID)
+		}
+	}
+	if len(streams) == 0 {
+		return nil
+	}
+	return func(position routing.Position) {
+		for index, s := range streams {
+			s.baselines = append(s.baselines, &wire.Baseline{RangeId: rangeID, RunId: runIDs[index], Position: uint64(position)})
+			s.sender.Schedule()
+		}
+	}
+}
+
+// sendEntry ignores a nil entry.
+func (a *Announcer) sendEntry(rangeID uint64, entry *gateEntry) {
 	if entry == nil || a.isClosed {
 		return
 	}
+	gate, witnesses := entry.gate, entry.witnesses
 	// A list of witnesses is immutable. Comparing its address saves the CPU cache misses of reading it.
 	isSameList := gate.firstWitness == &witnesses[0]
 	gate.firstWitness = &witnesses[0]
@@ -119,8 +160,8 @@ func (a *Announcer) addReferences(witnesses []*wire.Member, delta int) {
 }
 
 func (a *Announcer) getStream(witness *wire.Member) *stream {
-	index, exists := slices.BinarySearchFunc(a.streams, witness.Id, func(s *stream, id uint32) int {
-		return cmp.Compare(s.witnessID, id)
+	index, exists := slices.BinarySearchFunc(a.streams, witness, func(s *stream, witness *wire.Member) int {
+		return cmp.Or(cmp.Compare(s.witnessID, witness.Id), cmp.Compare(s.peer.Address(), witness.Address))
 	})
 	if !exists {
 		a.streams = slices.Insert(a.streams, index, newStream(a.loop, &a.config, &a.histories, witness))

@@ -10,7 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
-	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // positionSaveInterval lets the durable positions of all stores share one write.
@@ -67,25 +66,4 @@ func (k *durablePositionRegistry) save() {
 			k.logger.Warn("cannot save the stores' durable positions", "error", err)
 		}
 	})
-}
-
-// HandleMessage implements [event.Handler].
-func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
-	request := message.GetEvidenceRequest()
-	switch {
-	case message.GetControl().GetHeartbeat() != nil:
-		rpc.Reply(conn, message, n.link.NewRedirect())
-	case request == nil:
-		n.server.HandleMessage(conn, message)
-	case n.isClosed || n.loop.GetIdentity().ClusterID == 0:
-		// The durable positions of a store of another cluster would later condemn the store with that ID.
-		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the witness belongs to no cluster"))
-	default:
-		response := &wire.EvidenceResponse{DurablePosition: n.durablePositions.exchange(request.From.GetId(), request.DurablePosition)}
-		for _, rangeID := range request.RangeIds {
-			evidence := &wire.ReplicaEvidence{RangeId: rangeID, LastPosition: uint64(n.tags.getMaxPosition(rangeID))}
-			response.Replicas = append(response.Replicas, evidence)
-		}
-		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
-	}
 }

@@ -53,8 +53,9 @@ func newFixture(t *testing.T) *fixture {
 		require.True(t, f.RunUntil(f.nodes[i].IsReady, time.Second))
 	}
 	f.announcer = NewAnnouncer(f.StartProcess("store"), AnnouncerConfig{
-		OnAdvance: func(uint64, *Gate) { f.advanceCount++ },
-		OnInit:    func(_ *wire.TagInit, reply func(routing.Position)) { f.initReplies = append(f.initReplies, reply) },
+		OnAdvance:       func(uint64, *Gate) { f.advanceCount++ },
+		OnInit:          func(_ *wire.TagInit, reply func(routing.Position)) { f.initReplies = append(f.initReplies, reply) },
+		OnSessionChange: func() {}, OnBaselinesMissing: func(*wire.Member) {},
 		IsRevoked: func(id uint32) bool { return f.isRevoked[id] },
 	})
 	f.announcer.Retain(f.members)

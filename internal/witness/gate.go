@@ -32,6 +32,10 @@ type gateEntry struct {
 	witnesses    []*wire.Member
 	// Each has one bit for each of witnesses.
 	acknowledged, revoked uint8
+	// isWaivable means that no read depends on the announcement. See [Gate.Waive].
+	isWaivable, isWaived bool
+	// needsQuorum is false for the recovery witnesses of a system range.
+	needsQuorum bool
 }
 
 // NewGate returns the gate of a term that starts with the given commit index.
@@ -57,6 +61,22 @@ func (g *Gate) Close() { g.isClosed, g.entries = true, nil }
 // IsBlocked reports whether an entry is waiting for a witness quorum.
 func (g *Gate) IsBlocked() bool { return len(g.entries) > 0 }
 
+// IsWaivable reports whether no read depends on the announcement of the first entry without a quorum:
+// it came from [Announcer.AnnouncePosition], or all its witnesses are revoked.
+func (g *Gate) IsWaivable() bool {
+	return g.IsBlocked() && (g.entries[0].isWaivable || bits.OnesCount8(g.entries[0].revoked) == routing.WitnessCount)
+}
+
+// Waive lets such entries up to index pass without a witness quorum, and reports whether the
+// witnessed index rose.
+func (g *Gate) Waive(index uint64) (hasAdvanced bool) {
+	for g.IsWaivable() && g.witnessed < index {
+		g.entries[0].isWaived = true
+		hasAdvanced = g.advance()
+	}
+	return hasAdvanced
+}
+
 // GetBlockingWitnessIDs returns the witnesses for which the first entry without a quorum waits.
 func (g *Gate) GetBlockingWitnessIDs() (ids []uint32) {
 	if !g.IsBlocked() {
@@ -64,7 +84,7 @@ func (g *Gate) GetBlockingWitnessIDs() (ids []uint32) {
 	}
 	first := g.entries[0]
 	for i, witness := range first.witnesses {
-		if (first.acknowledged|first.revoked)&(1<<i) == 0 {
+		if (first.acknowledged|first.revoked)&(1<<i) == 0 && witness.Id != 0 {
 			ids = append(ids, witness.Id)
 		}
 	}
@@ -81,7 +101,7 @@ func (g *Gate) appendEntry(index uint64, announcement *wire.Announcement, witnes
 	}
 	var entry *gateEntry
 	if announcement != nil && len(witnesses) > 0 {
-		entry = &gateEntry{gate: g, announcement: announcement, witnesses: witnesses}
+		entry = &gateEntry{gate: g, announcement: announcement, witnesses: witnesses, needsQuorum: witnesses[0].Id != 0}
 	}
 	g.entries = append(g.entries, entry)
 	g.advance()
@@ -110,7 +130,11 @@ func (g *Gate) advance() bool {
 
 // isPending reports whether another acknowledgement of the entry would matter.
 func (e *gateEntry) isPending() bool {
-	return e != nil && !e.gate.isClosed && !IsQuorum(bits.OnesCount8(e.acknowledged), bits.OnesCount8(e.revoked&^e.acknowledged))
+	if e == nil || e.isWaived || e.gate.isClosed {
+		return false
+	}
+	// One recovery witness is enough, because it takes a commit of the system range to revoke the others.
+	return e.acknowledged == 0 || e.needsQuorum && !IsQuorum(bits.OnesCount8(e.acknowledged), bits.OnesCount8(e.revoked&^e.acknowledged))
 }
 
 // IsQuorum reports whether an entry may commit if acknowledgedCount of its witnesses have it and

@@ -22,3 +22,6 @@ func (m *GateMonitor) Tick(gate *Gate) (witnessIDs []uint32) {
 	}
 	return gate.GetBlockingWitnessIDs()
 }
+
+// IsStalled reports whether the gate has been blocked at one entry for blockedTickCount ticks.
+func (m *GateMonitor) IsStalled() bool { return m.tickCount >= blockedTickCount }

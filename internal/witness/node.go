@@ -52,6 +52,9 @@ type Node struct {
 	durablePositions *durablePositionRegistry
 	// releasedID is the last ID that this process has given up, or 0.
 	releasedID uint32
+	// leaseRequestedAt is when the last heartbeat was sent that the controller answered with a lease.
+	leaseRequestedAt time.Duration
+	storeBoots       map[uint32]storeBoot
 }
 
 // New starts a witness, which joins its cell and keeps renewing its lease.
@@ -59,9 +62,10 @@ func New(loop event.Loop, config Config) *Node {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.TagIdleTimeout = cmp.Or(config.TagIdleTimeout, defaultTagIdleTimeout)
 	n := &Node{
-		server:   newServer(loop, config),
-		identity: config.Identity,
-		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		server:     newServer(loop, config),
+		identity:   config.Identity,
+		storeBoots: map[uint32]storeBoot{},
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	n.durablePositions = newDurablePositionRegistry(loop, n.identity, n.logger)
 	n.setID(n.identity.Get().NodeId)
@@ -100,6 +104,7 @@ func (n *Node) handleHeartbeatResponse(response *wire.HeartbeatResponse, sentSin
 	n.adoptFence(n.identity.Get().RecoveryFence)
 	if response.LeaseMilliseconds > 0 && response.NodeId == n.id {
 		n.lease, n.registrations = member.NewLease(response, sentSinceBoot, sentWallTime), response.Registrations
+		n.leaseRequestedAt = sentSinceBoot
 	}
 }
 

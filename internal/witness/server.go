@@ -37,6 +37,9 @@ type server struct {
 	registrations *wire.RegistrationList
 	fence         *wire.RecoveryFence
 
+	// runID and sessionID are those of wire.AnnounceResponse.
+	runID, sessionID uint64
+
 	checks         []*queuedCheck
 	queuedKeyCount int
 	// freeChecks are answered checks, which keep the capacity of their lists.
@@ -66,6 +69,8 @@ func newServer(loop event.Loop, config Config) *server {
 		metrics: newMetrics(config.Metrics),
 		tags:    newTagSet(config.MemoryBytes, config.MaxSlotsPerRange, loop.Rand()),
 	}
+	s.runID = max(1, loop.Rand().Uint64()>>1)
+	s.sessionID = s.runID
 	s.initializer = newInitializer(loop, s.tags, s.metrics)
 	s.checker = event.NewTrigger(loop, s.answerChecks)
 	event.Every(loop, sweepInterval, func() bool {
@@ -134,10 +139,16 @@ func (s *server) checkRegistration(id uint64) *wire.Message {
 // recordAnnouncements needs neither state nor a lease: a tag without state will be initialized to
 // a position that the leader notes later.
 func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequest) *wire.Message {
-	if refusal := cmp.Or(s.checkAddressee(request.WitnessId), s.checkFence(request)); refusal != nil {
-		return refusal
+	switch {
+	case request.WitnessId != 0:
+		if refusal := cmp.Or(s.checkAddressee(request.WitnessId), s.checkFence(request)); refusal != nil {
+			return refusal
+		}
+		s.initializer.addStore(conn)
+	case !s.hasCluster():
+		return member.NewNoClusterError()
 	}
-	s.initializer.addStore(conn)
+	s.recordBaselines(request.Baselines)
 	s.prefetchAnnounced(request.Announcements)
 	keyCount, evictionsBefore := 0, s.tags.evictionCount
 	for _, announcement := range request.Announcements {
@@ -146,7 +157,7 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 	}
 	s.metrics.announcedKeys.Add(float64(keyCount))
 	s.metrics.evictions.Add(float64(s.tags.evictionCount - evictionsBefore))
-	return &s.acknowledgement
+	return s.getAcknowledgement(request.SessionId)
 }
 
 func (s *server) prefetchAnnounced(announcements []*wire.Announcement) {

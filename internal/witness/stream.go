@@ -9,6 +9,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -42,6 +43,11 @@ type stream struct {
 	needsKeepalive bool
 	callCount      int
 	referenceCount int
+
+	// sessionID and runID are from the last wire.AnnounceResponse. They are 0 after the loss of a
+	// baseline, so that the next acknowledgement asks for all baselines again.
+	sessionID, runID uint64
+	baselines        []*wire.Baseline
 
 	// isAcknowledging is whether the last call that finished was acknowledged.
 	isAcknowledging bool
@@ -94,6 +100,7 @@ func (s *stream) isUnused() bool {
 // revoke fails the calls in flight. Their deliveries return to the queue, which flush settles.
 func (s *stream) revoke() {
 	s.isRevoked = true
+	s.config.OnSessionChange() // No acknowledgement will tell whether the session has changed.
 	s.peer.Close()
 	s.sender.Schedule()
 }
@@ -119,9 +126,12 @@ func (s *stream) flush() {
 	case !s.peer.CheckResponsiveness():
 		// The witness repeats its InitRequests, so their replies can be dropped.
 		s.queue = queue
+		if len(s.baselines) > 0 {
+			s.forgetSession()
+		}
 		s.retransmitter.ScheduleAfter(retransmitDelay)
 	default:
-		for len(queue) > 0 || s.needsKeepalive {
+		for len(queue) > 0 || len(s.baselines) > 0 || s.needsKeepalive {
 			queue = s.sendBatch(queue)
 		}
 		if len(initReplies) > 0 {
@@ -140,18 +150,28 @@ func (s *stream) sendBatch(queue []delivery) []delivery {
 		size += announcementOverheadBytes + 8*len(announcement.KeyHashes)
 	}
 	batch := queue[:len(announcements)]
-	request := &wire.AnnounceRequest{WitnessId: s.witnessID, Announcements: announcements, StoreId: s.loop.GetIdentity().NodeID}
-	s.needsKeepalive = false
+	request := &wire.AnnounceRequest{
+		WitnessId: s.witnessID, StoreId: s.loop.GetIdentity().NodeID, Announcements: announcements, SessionId: s.sessionID, Baselines: s.baselines,
+	}
+	hasBaselines := len(s.baselines) > 0
+	s.needsKeepalive, s.baselines = false, nil
 	s.callCount++
 	s.peer.Call(&wire.Message{Body: &wire.Message_AnnounceRequest{AnnounceRequest: request}}, announceTimeout,
-		func(reply *wire.Message) { s.handleReply(batch, reply) })
+		func(reply *wire.Message) { s.handleReply(batch, hasBaselines, reply) })
 	return queue[len(batch):]
 }
 
-func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
+func (s *stream) handleReply(batch []delivery, hasBaselines bool, reply *wire.Message) {
 	s.callCount--
-	s.isAcknowledging = reply.Body == nil
+	s.isAcknowledging = reply.Body == nil || reply.GetAnnounceResponse() != nil
 	s.isFenced = s.isFenced && !s.isAcknowledging || reply.GetError().GetCode() == wire.Code_CODE_FAILED_PRECONDITION
+	if response := reply.GetAnnounceResponse(); response != nil && !s.isClosed {
+		s.adoptSession(response)
+	} else if !s.isAcknowledging && hasBaselines {
+		s.forgetSession()
+	}
+	// A witness needs a commit of the system range to join, and proves nothing before a later baseline.
+	s.isAcknowledging = s.isAcknowledging || s.witnessID == 0 && member.IsNoClusterError(reply)
 	if s.isAcknowledging {
 		prefetchEntries(batch)
 		s.acknowledge(batch)
@@ -160,6 +180,19 @@ func (s *stream) handleReply(batch []delivery, reply *wire.Message) {
 		s.retransmitter.ScheduleAfter(retransmitDelay)
 	}
 }
+
+func (s *stream) adoptSession(response *wire.AnnounceResponse) {
+	if response.SessionId != s.sessionID {
+		s.sessionID = response.SessionId
+		s.config.OnSessionChange()
+	}
+	if response.RunId != s.runID {
+		s.runID = response.RunId
+		s.config.OnBaselinesMissing(&wire.Member{Id: s.witnessID, Address: s.peer.Address()})
+	}
+}
+
+func (s *stream) forgetSession() { s.sessionID, s.runID, s.baselines = 0, 0, nil }
 
 func prefetchEntries(batch []delivery) {
 	for _, d := range batch {

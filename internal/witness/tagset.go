@@ -141,6 +141,10 @@ func (s *tagSet) getMaxPosition(rangeID uint64) routing.Position {
 func (s *tagSet) record(announcement *wire.Announcement) {
 	state := s.find(routing.Tag{RangeID: announcement.RangeId, WitnessEpoch: announcement.WitnessEpoch})
 	position := routing.Position(announcement.Position)
+	if announcement.LeaderTerm != 0 && routing.FitsPosition(announcement.LeaderTerm, 0) {
+		// A log that ends in a term between the two is above the entry, and may lack it.
+		s.untagged.raise(announcement.RangeId, routing.NewPosition(announcement.LeaderTerm, 0))
+	}
 	if state == nil {
 		s.untagged.raise(announcement.RangeId, position)
 		return

@@ -77,9 +77,7 @@ func TestUndetectedOldDiskWaitsForItsPeer(t *testing.T) {
 	s.restartWithDisk(restored, image)
 	lagging.Start()
 	s.requireNoWrite(rightKey, 10*time.Second)
-	wait := s.getWait(restored, current)
-	require.Empty(t, wait.Veto)
-	require.Positive(t, wait.SkippedInMilliseconds)
+	require.Contains(t, s.getWait(restored, current).GetVeto(), "knows of entry")
 	require.False(t, restored.IsReady())
 
 	current.Start()
@@ -340,18 +338,6 @@ func TestCrashOfEveryNodeWithOneWipedDiskRecovers(t *testing.T) {
 	s.StartAll()
 	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/4)
 	s.requireRebuilt(wiped, d, latest)
-}
-
-func TestSilentVoterIsSkippedAfterTheDeadTimeout(t *testing.T) {
-	s := newScenario(t, simulation.Options{StoreCount: 4})
-	s.putValue(leftKey)
-	for _, n := range s.Nodes {
-		n.CutPower()
-	}
-	s.getLeader(leftKey).Destroy()
-	s.StartAll()
-	s.requireNoWrite(rightKey, member.DefaultDeadTimeout*2/3)
-	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/2)
 }
 
 func TestSilentVoterIsNotSkippedWithoutTheWitnesses(t *testing.T) {

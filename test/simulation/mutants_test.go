@@ -70,7 +70,7 @@ var mutants = []mutant{
 		replace("witness/announcer.go", "type AnnouncerConfig struct {", "type AnnouncerConfig struct {\nlatest map[[2]uint64]*gateEntry"),
 		replace("witness/announcer.go", "\ta := &Announcer{", "config.latest = map[[2]uint64]*gateEntry{}\na := &Announcer{"),
 		replace("witness/announcer.go", "\tfor i := range witnesses {",
-			"a.config.latest[[2]uint64{rangeID, routing.Position(announcement.Position).Index()}] = entry\nfor i := range witnesses {"),
+			"a.config.latest[[2]uint64{rangeID, routing.Position(entry.announcement.Position).Index()}] = entry\nfor i := range witnesses {"),
 		replace("witness/stream.go", "acknowledge(batch []delivery) {", `acknowledge(batch []delivery) {
 			for i, d := range batch {
 				batch[i].entry = s.config.latest[[2]uint64{d.rangeID, routing.Position(d.entry.announcement.Position).Index()}]

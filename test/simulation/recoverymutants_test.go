@@ -4,6 +4,7 @@ const (
 	recoveryPackage = "internal/store/recovery"
 
 	verdictFile, inquiryFile, collectorFile = "store/recovery/verdict.go", "store/recovery/inquiry.go", "store/recovery/collector.go"
+	proofFile                               = "store/recovery/proof.go"
 )
 
 func init() { mutants = append(mutants, recoveryMutants...) }
@@ -31,12 +32,18 @@ var recoveryMutants = []mutant{
 	{"silent-voter-is-skipped-at-once", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.config.SkipTicks", "true")},
 	{"silent-voter-is-never-skipped", scenariosPackage, replace(collectorFile, "c.tickCount-s.answeredAt >= c.config.SkipTicks", "false")},
 	{"empty-directory-is-not-a-loss", scenariosPackage, replace(collectorFile, "case s.isLost:", "case false:")},
-	{"skip-ignores-witness-positions", scenariosPackage, replace(inquiryFile, "position > reachable", "position > reachable && false")},
+	{"skip-ignores-witness-positions", scenariosPackage, replace(proofFile, "case a.position > reachable:", "case false:")},
 	{"position-needs-checked-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(announcement.RangeId, position)", "")},
 	{"position-ends-with-its-tag", scenariosPackage, replace("witness/tagset.go", "s.untagged.raise(state.tag.RangeID, state.getBarrierBound(0))", "")},
-	{"witness-restart-ends-veto", scenariosPackage, replace(inquiryFile, "max(i.witnessPositions[address], ", "max(0, ")},
-	{"skip-without-witness-quorum", scenariosPackage, replace(inquiryFile, "answerCount < min(len(addresses), routing.WitnessQuorum)", "answerCount < 0")},
-	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.hasAskedWitnesses", "")},
+	{"witness-restart-ends-veto", scenariosPackage, replace(proofFile, "if !a.isComplete {", "if true {")},
+	{"restarted-witness-gives-proof", simulationPackage, replace(proofFile, "case !a.isComplete:", "case false:")},
+	{"revoked-witness-gives-proof", scenariosPackage, replace(proofFile, "case a.confirmedID != witness.Id:", "case false:")},
+	{"skip-without-witness-quorum", scenariosPackage, replace(proofFile, "proofCount >= routing.WitnessQuorum", "proofCount+unconfirmedCount >= 1")},
+	{"witnesses-learn-only-of-writes", scenariosPackage, replace("store/witnessing.go", "recovery.GetWitnesses(r.GetDescriptorBefore(action.Index))", "nil")},
+	{"answer-starts-no-session", scenariosPackage, replace("witness/evidence.go", "\t\tn.startSession()\n", "")},
+	{"skip-leaves-out-no-term", scenariosPackage, replace(inquiryFile, "v.fence.Term += SkippedTermCount", "")},
+	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.isDiskVerified", "")},
+	{"unreachable-witness-verifies-disk", scenariosPackage, replace("store/recovery/verification.go", "failingCount == 0", "failingCount >= 0")},
 	{"witnesses-do-not-save-durable-positions", scenariosPackage, replace("witness/durablepositions.go", "identity.StoreDurablePositions = positions", "")},
 	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},
@@ -48,9 +55,11 @@ var recoveryMutants = []mutant{
 
 	{"replica-is-destroyed-during-replay", scenariosPackage, replace("store/removal.go", " && !s.replicas.isReplaying()", "")},
 
+	{"broken-link-makes-voter-absent", scenariosPackage, replace("store/liveness/tracker.go", " || t.isLiveForAnotherPeer(p)", "")},
+	{"merge-extends-no-fence", scenariosPackage, replace("store/replica/applied.go", "r.fence.ExtendTo(d)", "")},
 	{"no-voter-is-absent", scenariosPackage, replace("store/replica/leader.go", "\tl.updateAbsences()\n", "")},
 	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},
 	{"absent-voter-votes", scenariosPackage, replace("store/raft/election.go", "if n.host.IsIgnored(voter.ID) {", "if false {")},
-	{"absent-voter-never-counts", scenariosPackage, replace("store/replica/absence.go", " && !r.log.hasLostVoter(r.GetDescriptor(), r.env.IsLost)", "")},
+	{"absent-voter-never-counts", scenariosPackage, replace("store/replica/absence.go", " && !r.log.needsAbsentVoters(r.GetDescriptor(), r.env.IsLost)", "")},
 	{"store-is-ready-while-absent", scenariosPackage, replace("store/store.go", " s.hasRecovered &&", "")},
 }

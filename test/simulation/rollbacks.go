@@ -111,7 +111,7 @@ func (c *Cluster) removeAwaitedStores() {
 			for _, wait := range reply.GetRecoveryStatus().GetWaits() {
 				if wait.Veto != "" && !slices.Contains(getAddresses(c.Nodes), wait.Store.Address) {
 					c.logger.Info("remove", "target", wait.Store.Address, "veto", wait.Veto)
-					c.DeclareLost(wait.Store.Id)
+					c.declareLoss(&wire.DeclareLost{StoreId: wait.Store.Id, WitnessAddress: wait.Store.Address})
 				}
 			}
 		})
@@ -120,8 +120,10 @@ func (c *Cluster) removeAwaitedStores() {
 }
 
 // DeclareLost tells every running store that the one with storeID never returns.
-func (c *Cluster) DeclareLost(storeID uint32) {
-	request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: &wire.DeclareLost{StoreId: storeID}}}
+func (c *Cluster) DeclareLost(storeID uint32) { c.declareLoss(&wire.DeclareLost{StoreId: storeID}) }
+
+func (c *Cluster) declareLoss(loss *wire.DeclareLost) {
+	request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: loss}}
 	var declare func(store *Node)
 	declare = func(store *Node) {
 		c.Operator.CallStore(store.Address, request, func(reply *wire.Message) {

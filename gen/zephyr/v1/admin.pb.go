@@ -299,10 +299,11 @@ func (x *CellStatus) GetDepartedNodes() []*NodeStatus {
 
 // AwaitedStore is a store without whose evidence restarted replicas take no part in their ranges.
 type AwaitedStore struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 for a witness, for which stores wait after all of them have restarted.
+	Id      uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name    string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Names of the restarted stores.
 	WaitingStores []string `protobuf:"bytes,4,rep,name=waiting_stores,json=waitingStores,proto3" json:"waiting_stores,omitempty"`
 	// The most replicas that wait on one of them.

@@ -99,14 +99,6 @@ func HasQuorum(d *wire.Descriptor, isCounted func(member *wire.Replica) bool) bo
 	return hasMajority(wire.ReplicaRole_REPLICA_ROLE_INCOMING) && hasMajority(wire.ReplicaRole_REPLICA_ROLE_OUTGOING)
 }
 
-// HasLostVoter reports whether a voter of d that is not absent is lost. Absent voters then count
-// again, because there may be no quorum without them.
-func HasLostVoter(d *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
-	return slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {
-		return IsVoter(replica) && !replica.IsAbsent && isLost(replica.Store)
-	})
-}
-
 // IsSettled reports whether d is neither frozen nor in the middle of a move.
 func IsSettled(d *wire.Descriptor) bool {
 	return d.FrozenFor == nil && !slices.ContainsFunc(d.Replicas, func(replica *wire.Replica) bool {

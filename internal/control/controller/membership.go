@@ -240,7 +240,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),
-		WitnessAddresses: m.listWitnessAddresses(),
+		WitnessAddresses: m.listWitnessAddresses(), RecoveryWitnesses: m.chooseRecoveryWitnesses(),
 	}
 	if report.NeedsRebuild && response.IsFullyReplicated && c.ranges.areAllReplicated() {
 		// The retirement ends the full replication, so a second damaged store has to wait for the repair.

@@ -29,7 +29,9 @@ func (s *service) Remove(
 	}
 	response := &zephyrv1.RemoveResponse{}
 	if target.Role == "store" {
-		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, target.Id)
+		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{StoreId: target.Id})
+	} else if slices.ContainsFunc(target.cell.AwaitedStores, func(a *zephyrv1.AwaitedStore) bool { return a.Address == target.Address }) {
+		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{WitnessAddress: target.Address})
 	}
 	control := &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: target.Id}}}
 	if _, err := s.callController(ctx, control, probeTimeout+electionTimeout); err != nil {
@@ -70,14 +72,14 @@ func (s *service) isStoreRunning(ctx context.Context, store *zephyrv1.NodeStatus
 }
 
 // declareLost tells the running stores of all cells, because a range that is moving spans two.
-func (s *service) declareLost(ctx context.Context, statuses []*zephyrv1.CellStatus, storeID uint32) (informed, uninformed []string) {
+func (s *service) declareLost(ctx context.Context, statuses []*zephyrv1.CellStatus, loss *wire.DeclareLost) (informed, uninformed []string) {
 	var stores []*zephyrv1.NodeStatus
 	for _, status := range statuses {
 		stores = append(stores, listRunningStores(status.Nodes)...)
 	}
-	stores = slices.DeleteFunc(stores, func(store *zephyrv1.NodeStatus) bool { return store.Id == storeID || store.Id == 0 })
+	stores = slices.DeleteFunc(stores, func(store *zephyrv1.NodeStatus) bool { return store.Id == loss.StoreId || store.Id == 0 })
 	for index, err := range mapConcurrently(stores, func(store *zephyrv1.NodeStatus) error {
-		request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: &wire.DeclareLost{StoreId: storeID}}}
+		request := &wire.StoreRequest{Operation: &wire.StoreRequest_DeclareLost{DeclareLost: loss}}
 		_, err := s.callStore(ctx, store.Address, request, limitTimeout(ctx, electionTimeout, probeFraction))
 		return err
 	}) {

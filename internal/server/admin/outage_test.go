@@ -142,7 +142,7 @@ func TestRemoveRetiresOnlyNodesThatAreDown(t *testing.T) {
 func TestRemoveEndsTheWaitOfRestartedStores(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		service := startService(t, func(cluster *simulation.Cluster) {
-			killNodes(cluster, "store-1a", "store-1b", "store-1c")
+			killNodes(cluster, "store-1a", "store-1b", "store-1c", "witness-1c") // Three witnesses would prove that nothing is lost.
 			for _, store := range cluster.GetNodes(1, simulation.RoleStore)[:2] {
 				store.Start()
 			}

@@ -83,7 +83,9 @@ func (s *service) listAwaitedStores(ctx context.Context, nodes []*zephyrv1.NodeS
 	})
 	for storeIndex, reply := range replies {
 		for _, wait := range reply.GetWaits() {
-			index := slices.IndexFunc(awaited, func(a *zephyrv1.AwaitedStore) bool { return a.Id == wait.Store.GetId() })
+			index := slices.IndexFunc(awaited, func(a *zephyrv1.AwaitedStore) bool {
+				return a.Id == wait.Store.GetId() && a.Address == wait.Store.GetAddress()
+			})
 			if index < 0 {
 				index, awaited = len(awaited), append(awaited, newAwaitedStore(wait.Store, nodes))
 			}
@@ -108,13 +110,19 @@ func listRunningStores(nodes []*zephyrv1.NodeStatus) []*zephyrv1.NodeStatus {
 
 func newAwaitedStore(store *wire.Member, nodes []*zephyrv1.NodeStatus) *zephyrv1.AwaitedStore {
 	awaited := &zephyrv1.AwaitedStore{Id: store.GetId(), Name: store.GetAddress(), Address: store.GetAddress()}
-	if index := slices.IndexFunc(nodes, func(n *zephyrv1.NodeStatus) bool { return n.Id == awaited.Id }); index >= 0 {
+	if index := slices.IndexFunc(nodes, func(n *zephyrv1.NodeStatus) bool {
+		return n.Address == awaited.Address && (n.Id == awaited.Id || awaited.Id == 0)
+	}); index >= 0 {
 		awaited.Name = nodes[index].Name
 	}
 	return awaited
 }
 
 func formatAdvice(a *zephyrv1.AwaitedStore) string {
+	if a.Id == 0 {
+		return fmt.Sprintf("%d ranges on %s wait for witness %s: %s. Start it, or run `zephyr remove %[3]s` if it is gone and the stores' disks are current.",
+			a.RangeCount, strings.Join(a.WaitingStores, ", "), a.Name, a.Veto)
+	}
 	ending := fmt.Sprintf("It is skipped in %s.", (time.Duration(a.SkippedInMilliseconds) * time.Millisecond).Round(time.Second))
 	if a.Veto != "" {
 		ending = fmt.Sprintf("It is never skipped without an operator: %s.", a.Veto)

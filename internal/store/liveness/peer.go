@@ -32,7 +32,7 @@ type peer struct {
 	lag time.Duration
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
-	// downTicks counts the ticks since the peer was last live.
+	// downTicks counts the ticks since the peer was last live, for this store or another peer.
 	downTicks int
 	// bootEpoch is the newest one of the peer. Batches of earlier ones are ignored.
 	bootEpoch uint64

@@ -15,9 +15,9 @@ func newRosterTable(onChange func()) rosterTable {
 	return rosterTable{rosters: map[uint32]*wire.Roster{}, onChange: onChange}
 }
 
-// IsWitnessRevoked reports whether the roster of its cell has revoked witnessID.
+// IsWitnessRevoked reports whether the roster of its cell has revoked witnessID. A recovery witness has ID 0.
 func (t *rosterTable) IsWitnessRevoked(witnessID uint32) bool {
-	return routing.IsRevoked(t.rosters[routing.GetIssuingCell(witnessID)], witnessID)
+	return witnessID != 0 && routing.IsRevoked(t.rosters[routing.GetIssuingCell(witnessID)], witnessID)
 }
 
 // LearnRoster keeps roster, which may be nil, if it is the newest of its cell.

@@ -87,5 +87,6 @@ func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HasReceivedHeartbeat: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell], DiskShortage: t.diskShortage,
+		LiveStoreIds: t.liveStoreIDs,
 	}
 }

@@ -67,6 +67,8 @@ type Tracker struct {
 	// ordered has the values of byID in a deterministic order.
 	ordered []*peer
 	flusher *event.Trigger
+	// liveStoreIDs has the live peers. It is replaced and never modified.
+	liveStoreIDs []uint32
 
 	durablePositionTable
 	rosterTable
@@ -139,7 +141,7 @@ func (t *Tracker) CanLead(storeID uint32) bool {
 	return t.IsLive(storeID) && !t.findPeer(storeID).heartbeat.IsStopping
 }
 
-// IsLongDown reports whether another store has not been live for Config.AbsenceTicks.
+// IsLongDown reports whether another store has been live neither for this one nor for its peers for Config.AbsenceTicks.
 func (t *Tracker) IsLongDown(storeID uint32) bool {
 	p := t.findPeer(storeID)
 	return p != nil && p.downTicks >= t.config.AbsenceTicks
@@ -196,10 +198,10 @@ func (t *Tracker) tickPeer(p *peer) {
 		p.replicationTicksLeft--
 		t.sendHeartbeat(p)
 	}
-	if !p.isLive {
-		if p.downTicks++; p.downTicks == t.config.AbsenceTicks {
-			t.config.OnLongDown(p.member.Id)
-		}
+	if p.isLive || t.isLiveForAnotherPeer(p) {
+		p.downTicks = 0
+	} else if p.downTicks++; p.downTicks == t.config.AbsenceTicks {
+		t.config.OnLongDown(p.member.Id)
 	}
 	if t.tickCount%redialTicks == 0 {
 		p.checkConnections()
@@ -208,7 +210,22 @@ func (t *Tracker) tickPeer(p *peer) {
 		p.unneededTicks = 0
 	} else if p.unneededTicks >= retentionTicks {
 		p.close()
+		t.recordLiveness(p.member.Id, false)
 		t.byID.Set(uint64(p.member.Id), nil)
+	}
+}
+
+// isLiveForAnotherPeer reports whether only the link to p has failed, which may be this store's fault.
+func (t *Tracker) isLiveForAnotherPeer(p *peer) bool {
+	return slices.ContainsFunc(t.ordered, func(other *peer) bool {
+		return other.isLive && slices.Contains(other.heartbeat.LiveStoreIds, p.member.Id)
+	})
+}
+
+func (t *Tracker) recordLiveness(storeID uint32, isLive bool) {
+	t.liveStoreIDs = slices.DeleteFunc(slices.Clone(t.liveStoreIDs), func(id uint32) bool { return id == storeID })
+	if isLive {
+		t.liveStoreIDs = append(t.liveStoreIDs, storeID)
 	}
 }
 
@@ -221,6 +238,7 @@ func (t *Tracker) setLive(p *peer, isLive bool) {
 	if p.isLive == isLive || t.isClosed {
 		return
 	}
+	t.recordLiveness(p.member.Id, isLive)
 	if p.isLive, p.downTicks = isLive, 0; isLive {
 		p.bulk.sendPing() // connects before the first append
 	} else {

@@ -20,6 +20,8 @@ type leaderState struct {
 	commitLimit uint64
 	// readRound is the newest one that has started.
 	readRound uint64
+	// appendRound counts the calls of DiscardAcknowledgements. Appends carry it, and their responses echo it.
+	appendRound uint32
 	// successorID is the target of a transfer, or 0.
 	successorID                 uint32
 	heartbeatTicks, quorumTicks uint8
@@ -69,6 +71,21 @@ func (n *Node) AdvanceCommit() {
 	if commit > n.log.Commit {
 		n.commitTo(commit)
 		n.continueTransfer()
+	}
+}
+
+// DiscardAcknowledgements makes the followers acknowledge the uncommitted entries again. Responses that
+// are in flight no longer count either.
+func (n *Node) DiscardAcknowledgements() {
+	if n.log.Commit == n.log.GetLastIndex() {
+		return
+	}
+	n.appendRound++
+	for follower := range n.listFollowers {
+		if follower.matchIndex > n.log.Commit {
+			follower.matchIndex, follower.matchOffset = n.log.Commit, n.log.getOffset(n.log.Commit)
+		}
+		n.sendEmptyAppend(follower)
 	}
 }
 

@@ -11,6 +11,7 @@ const (
 	MsgAppend MessageType = iota + 1
 	// MsgAppendResponse has the Index up to which the sender has synced the leader's log. A rejection has
 	// the Index of the append's Position, and the last Position at which the two logs may match.
+	// It echoes the ReadRound of the append, which counts the calls of Node.DiscardAcknowledgements.
 	MsgAppendResponse
 	// MsgHeartbeat has Commit, which its receiver has acknowledged, and ReadRound.
 	MsgHeartbeat

@@ -179,7 +179,7 @@ func (n *Node) handleLeaderMessage(m Message) {
 }
 
 func (n *Node) handleAppend(m Message) {
-	response := Message{Type: MsgAppendResponse, Term: m.Term, Index: m.Position.Index()}
+	response := Message{Type: MsgAppendResponse, Term: m.Term, Index: m.Position.Index(), ReadRound: m.ReadRound}
 	switch {
 	case m.Position.Index() < n.log.base.Index():
 		response.Index = n.log.Commit

@@ -50,7 +50,7 @@ func (n *Node) sendEmptyAppend(follower *progress) {
 func (n *Node) sendAppend(follower *progress, entries []Entry) (isSent bool) {
 	return n.host.Send(Message{
 		Type: MsgAppend, From: n.id, To: follower.ID, Term: n.log.Term,
-		Position: n.log.GetPosition(follower.sentIndex), Entries: entries, Commit: n.log.Commit,
+		Position: n.log.GetPosition(follower.sentIndex), Entries: entries, Commit: n.log.Commit, ReadRound: uint64(n.appendRound),
 	})
 }
 
@@ -58,6 +58,9 @@ func (n *Node) handleAppendResponse(follower *progress, m Message) {
 	follower.isActive = true
 	if m.IsRejection {
 		n.handleRejection(follower, m)
+		return
+	}
+	if m.ReadRound != uint64(n.appendRound) && m.Index > n.log.Commit {
 		return
 	}
 	if m.Index < follower.matchIndex || m.Index > n.log.GetLastIndex() {

@@ -7,7 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // Config connects a [Collector] to its store.
 type Config struct {
-	// SkipTicks calls of Tick without an answer let a voter be skipped.
+	// SkipTicks calls of Tick without an answer let the witnesses be asked in place of a voter.
 	SkipTicks   int
 	GetIdentity func() *wire.Identity
 	// GetDurablePosition returns how far the store has synced its log.
@@ -53,9 +53,8 @@ type Collector struct {
 	// entry which it had not synced itself, and which the others received only after their answers.
 	round int
 
-	sentPosition *wire.DurableLogPosition
-	// hasAskedWitnesses is set once the reachable witnesses have had the chance to show a durable position.
-	hasAskedWitnesses bool
+	sentPosition   *wire.DurableLogPosition
+	isDiskVerified bool
 }
 
 // NewCollector returns a collector without inquiries.
@@ -154,28 +153,7 @@ func (c *Collector) offerDurablePosition() {
 		s.isDue = s.isDue || durablePosition != c.sentPosition || c.tickCount%positionRepeatTicks == 0
 	}
 	c.sentPosition = durablePosition
-	c.updateWitnessRound()
-}
-
-// updateWitnessRound lets the inquiries conclude once a quorum of witnesses has answered, or all
-// that are reachable.
-func (c *Collector) updateWitnessRound() {
-	if c.hasAskedWitnesses {
-		return
-	}
-	answerCount, pendingCount := 0, 0
-	for _, address := range c.config.GetIdentity().WitnessAddresses {
-		if s := c.useSource(&wire.Member{Address: address}); s.hasAnswered {
-			answerCount++
-		} else if !s.isFailing {
-			pendingCount++
-		}
-	}
-	if c.hasAskedWitnesses = answerCount >= routing.WitnessQuorum || pendingCount == 0; c.hasAskedWitnesses {
-		for _, i := range c.ordered {
-			i.advance(false)
-		}
-	}
+	c.updateVerification()
 }
 
 // sendCalls leaves the failing sources to the next tick, so that a refused connection is no busy loop.
@@ -194,8 +172,9 @@ func (c *Collector) sendCall(s *source) {
 	}
 	request := &wire.EvidenceRequest{
 		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
+		BootEpoch: c.config.GetDurablePosition().BootEpoch,
 	}
-	if s.storeID == 0 && s.hasAnswered && !s.isFailing {
+	if s.storeID == 0 && s.hasAnswered && !s.isFailing && c.isDiskVerified {
 		request.DurablePosition = c.config.GetDurablePosition() // Sent any earlier, it would replace the proof of a rollback.
 	}
 	s.isCalling, s.isDue = true, false
@@ -203,6 +182,7 @@ func (c *Collector) sendCall(s *source) {
 	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout, func(reply *wire.Message) {
 		s.isCalling = false
 		if !c.isClosed {
+			s.isEmptyWitness = s.storeID == 0 && member.IsNoClusterError(reply)
 			c.handleReply(s, round, request, reply.GetEvidenceResponse())
 		}
 	})
@@ -223,24 +203,33 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		for _, rangeID := range request.RangeIds {
 			s.rangeIDs.Push(rangeID)
 		}
-		c.updateWitnessRound()
+		c.updateVerification()
 		return
 	}
 	if !c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address()) {
 		return
 	}
-	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil
+	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil && c.isDiskVerified
+	if s.storeID != 0 {
+		s.hasVerifiedDisk = response.StoreId == s.storeID && response.IsDiskVerified && response.DurablePosition != nil
+	} else if !s.hasAnswered {
+		s.hasVerifiedDisk = response.DurablePosition != nil
+	}
 	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
 	if !s.isLost && response.BootEpoch != s.bootEpoch {
 		s.bootEpoch = response.BootEpoch
 		c.startRound()
 	}
 	for _, evidence := range response.Replicas {
-		if i := c.inquiries[evidence.RangeId]; i != nil && !s.isLost && (round == c.round || s.storeID == 0) {
+		switch i := c.inquiries[evidence.RangeId]; {
+		case i == nil || s.isLost:
+		case s.storeID == 0:
+			i.recordWitnessAnswer(s.peer.Address(), response.ConfirmedWitnessId, evidence)
+		case round == c.round:
 			i.record(s, evidence)
 		}
 	}
-	c.updateWitnessRound()
+	c.updateVerification()
 	for _, rangeID := range request.RangeIds {
 		if i := c.inquiries[rangeID]; i != nil {
 			i.advance(false)

@@ -21,8 +21,30 @@
 //
 //   - An absent one, which has been part of no quorum since its range committed its absence.
 //   - A lost one, whose address now has another data directory, or which an operator has removed.
-//   - One that stays silent for the dead timeout, unless the witnesses know of more than the
-//     reachable logs hold. Only this case rests on an assumption: see docs/guarantees.md.
+//   - A silent one, if the witnesses prove that the reachable logs have every committed entry.
+//
+// Otherwise the replica waits. No length of silence proves anything.
+//
+// # The proof
+//
+// An entry commits only after witnesses have acknowledged its position, or after every voter has it, so
+// that no minority of disks can lose it. It takes two of a range's three witnesses, but only one in a
+// system range or after revocations. So the proof takes three witnesses that know of no entry beyond
+// the reachable logs. In a user range two are enough, if the controller has renewed their leases since
+// the boot. Four details make their word complete:
+//
+//   - A witness that restarts forgets its positions. It counts again once the range's leader has sent
+//     it a baseline: the end of the log, confirmed by a ReadIndex round.
+//   - An entry of an earlier term is announced with the leader's term, because a log can be above the
+//     entry and still lack it.
+//   - The silent voter may still lead, with a forgotten acknowledgement of an entry that the witnesses
+//     have yet to hear of. So a witness starts a new session before it answers, and a leader that sees
+//     a new session makes its followers acknowledge again.
+//   - Nobody knows of terms in which the silent voter was elected and committed nothing. The replica
+//     leaves out [SkippedTermCount] terms.
+//
+// Positions on a witness's disk would prove nothing: that may be the very disk that lost its last
+// writes. See journal/bug-skip-without-proof.md.
 //
 // evaluate is the rule as a pure function. A [Collector] gathers the answers for all replicas of a
 // store, and exchanges the store's durable positions with the witnesses.

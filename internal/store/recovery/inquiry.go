@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -27,8 +26,8 @@ type Inquiry struct {
 	isClosed  bool
 
 	answers answerList
-	// witnessPositions holds, by address, the highest position that a witness has been told of.
-	witnessPositions map[string]routing.Position
+	// witnessAnswers is indexed by address.
+	witnessAnswers map[string]witnessAnswer
 	// contacts are stores that have shown an interest in the range. They are asked as well, because
 	// they may be the only ones that can tell where it has moved.
 	contacts []*wire.Member
@@ -74,13 +73,17 @@ type Wait struct {
 	Veto      string
 }
 
-// ListWaits returns one element per replica and silent voter.
+// ListWaits returns one element per replica and silent node.
 func (c *Collector) ListWaits() (waits []Wait) {
+	witnessWaits := c.listWitnessWaits()
 	for _, i := range c.ordered {
 		for _, store := range i.voters {
 			if s := c.findSource(store); i.isWaiting() && s != nil && c.tickCount-s.answeredAt > 2*pollTicks && !c.IsLost(store) {
 				waits = append(waits, Wait{Store: store, TicksLeft: max(0, s.answeredAt+c.config.SkipTicks-c.tickCount), Veto: i.veto})
 			}
+		}
+		if i.isWaiting() {
+			waits = append(waits, witnessWaits...)
 		}
 	}
 	return waits
@@ -104,14 +107,6 @@ func (i *Inquiry) closeIfRecovered() {
 }
 
 func (i *Inquiry) record(s *source, evidence *wire.ReplicaEvidence) {
-	if s.storeID == 0 {
-		if i.witnessPositions == nil {
-			i.witnessPositions = map[string]routing.Position{}
-		}
-		address := s.peer.Address() // A witness that restarts answers with a lower position.
-		i.witnessPositions[address] = max(i.witnessPositions[address], routing.Position(evidence.LastPosition))
-		return
-	}
 	i.answers = slices.DeleteFunc(i.answers, func(a answer) bool { return a.storeID == s.storeID })
 	i.answers = append(i.answers, answer{s.storeID, evidence})
 }
@@ -143,43 +138,15 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	if len(v.timedOut) > 0 {
 		i.veto = i.queryWitnesses(v, routing.Position(answers[0].LastPosition), repeatsRequests)
 	}
-	if !v.fence.IsAdmitted || i.veto != "" || !c.hasAskedWitnesses {
+	if !v.fence.IsAdmitted || i.veto != "" || !c.isDiskVerified {
 		return
 	}
 	if previous := i.replica.GetFence(); previous.IsAdmitted {
 		previous.Floor = min(previous.Floor, v.fence.Floor) // Every complete set of answers is valid.
 		v.fence = previous
+	} else if v.isTermUnknown {
+		v.fence.Term += SkippedTermCount
 	}
 	i.replica.SetFence(v.fence)
 	i.closeIfRecovered()
-}
-
-// queryWitnesses returns why the timed-out voters of v must not be skipped, or "".
-//
-// Witnesses can only veto. They are never told of some entries, and a restart loses the others.
-func (i *Inquiry) queryWitnesses(v verdict, ownPosition routing.Position, repeatsRequests bool) (veto string) {
-	var rangeAddresses []string
-	for _, witness := range v.newest.Witnesses {
-		rangeAddresses = append(rangeAddresses, witness.Address)
-	}
-	reachable := max(ownPosition, v.fence.Floor)
-	// The cell's witnesses hold the store's durable positions, and the range's its positions. They differ
-	// during a move.
-	for _, addresses := range [][]string{i.collector.config.GetIdentity().WitnessAddresses, rangeAddresses} {
-		answerCount := 0
-		for _, address := range addresses {
-			i.requestEvidence(&wire.Member{Address: address}, repeatsRequests)
-			position, hasAnswered := i.witnessPositions[address]
-			if hasAnswered {
-				answerCount++
-			}
-			if position > reachable {
-				veto = fmt.Sprintf("witness %s knows of entry %s of range %d, and the reachable logs end at %s", address, position, i.rangeID, reachable)
-			}
-		}
-		if veto == "" && answerCount < min(len(addresses), routing.WitnessQuorum) {
-			veto = fmt.Sprintf("only %d of %d witnesses answer, so an old disk could go unnoticed", answerCount, len(addresses))
-		}
-	}
-	return veto
 }

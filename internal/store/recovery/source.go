@@ -19,6 +19,10 @@ type source struct {
 
 	// hasAnswered means that the store's disk has reached the durable position that the source holds.
 	hasAnswered bool
+	// hasVerifiedDisk means that this position is from before the boot, and from a witness or a verified store.
+	hasVerifiedDisk bool
+	// isEmptyWitness means that the last call was refused by a witness that has yet to join.
+	isEmptyWitness bool
 	// isLost means that the last answer came from another ID than storeID.
 	isLost bool
 	// bootEpoch is from the last answer of a store.

@@ -20,6 +20,20 @@ type Fence struct {
 	// EndKey is where the range ended at some time after the boot. Any range that starts between
 	// the range's start and this key is younger than the boot, and needs no evidence.
 	EndKey []byte
+	// Generation is at or above that of every descriptor that the range had committed before the boot.
+	Generation uint64
+}
+
+// ExtendTo takes a descriptor that the replica has applied, which may be that of a merge.
+func (f *Fence) ExtendTo(d *wire.Descriptor) {
+	if f.IsAdmitted && d.Generation >= f.Generation && bytes.Compare(d.EndKey, f.EndKey) > 0 {
+		f.EndKey = d.EndKey
+	}
+}
+
+// NeedsAbsentVoters reports whether lost voters leave d without a quorum, unless its absent voters count again.
+func NeedsAbsentVoters(d *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
+	return !routing.HasQuorum(d, func(replica *wire.Replica) bool { return !replica.IsAbsent && !isLost(replica.Store) })
 }
 
 // storeState is what is known about a store that has been asked.
@@ -62,8 +76,12 @@ type verdict struct {
 	fence Fence
 	// newest is the newest committed descriptor in any answer.
 	newest *wire.Descriptor
-	// voters are the stores whose answers matter. timedOut is a subset.
+	// configurations are the descriptors under which the range may have committed its last entry.
+	configurations []*wire.Descriptor
+	// voters are the stores whose answers matter. timedOut has those whose logs the witnesses must vouch for.
 	voters, timedOut []*wire.Member
+	// isTermUnknown means that one of voters is skipped, which may have a later term than fence.
+	isTermUnknown bool
 }
 
 // evaluate applies the package's rule. The first of answers is that of the replica itself.
@@ -75,7 +93,7 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 		}
 		v.fence.Term = max(v.fence.Term, a.Term)
 	}
-	v.fence.EndKey = v.newest.EndKey
+	v.fence.EndKey, v.fence.Generation = v.newest.EndKey, v.newest.Generation
 
 	// The replica may have committed and applied a change that the others only have in their logs.
 	// They may as well overwrite it, so such a change adds voters and removes none.
@@ -85,6 +103,7 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 			if d.Generation > v.newest.Generation {
 				configurations = append(configurations, d)
 				v.fence.EndKey = slices.MinFunc([][]byte{v.fence.EndKey, d.EndKey}, bytes.Compare)
+				v.fence.Generation = max(v.fence.Generation, d.Generation)
 			}
 		}
 	}
@@ -101,7 +120,8 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 		return v
 	}
 
-	require := func(store *wire.Member) *wire.ReplicaEvidence {
+	v.configurations = configurations
+	require := func(store *wire.Member, needsLog bool) *wire.ReplicaEvidence {
 		if store.Id == answers[0].storeID || routing.ContainsMember(v.voters, store.Id) {
 			return nil
 		}
@@ -109,16 +129,19 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 		evidence := answers.find(store.Id)
 		switch getState(store) {
 		case storeLost:
+			v.isTermUnknown = true
 			return nil
 		case storeTimedOut:
-			v.timedOut = append(v.timedOut, store)
+			if v.isTermUnknown = true; needsLog {
+				v.timedOut = append(v.timedOut, store)
+			}
 			return nil
 		}
 		v.fence.IsAdmitted = v.fence.IsAdmitted && evidence != nil
 		return evidence
 	}
 	isLost := func(store *wire.Member) bool { return getState(store) == storeLost }
-	needsAbsent := slices.ContainsFunc(configurations, func(d *wire.Descriptor) bool { return routing.HasLostVoter(d, isLost) })
+	needsAbsent := slices.ContainsFunc(configurations, func(d *wire.Descriptor) bool { return NeedsAbsentVoters(d, isLost) })
 	var laggingViews []*wire.Descriptor
 	for _, d := range configurations {
 		for _, replica := range d.Replicas {
@@ -127,7 +150,7 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 			}
 			// A replica that still takes itself for a learner could not win the election that its
 			// position would demand. What it has that is committed, a voter has too.
-			evidence := require(replica.Store)
+			evidence := require(replica.Store, true)
 			if view := evidence.GetCommitted(); view != nil {
 				if routing.IsVoter(routing.FindReplicaOnStore(view, replica.Store.Id)) {
 					v.fence.Floor = max(v.fence.Floor, routing.Position(evidence.LastPosition))
@@ -141,7 +164,7 @@ func evaluate(answers answerList, getState func(store *wire.Member) storeState) 
 	for _, view := range laggingViews {
 		for _, replica := range view.Replicas {
 			if routing.IsVoter(replica) && !replica.IsAbsent && routing.FindReplicaOnStore(v.newest, replica.Store.Id) == nil {
-				require(replica.Store)
+				require(replica.Store, false)
 			}
 		}
 	}

@@ -121,5 +121,5 @@ func TestFenceHasHighestTermAndLowestEndKey(t *testing.T) {
 	candidate := newAnswer('c', 5, initial)
 	candidate.Term = 7
 	v := evaluate(answerList{newAnswer('a', 5, initial), newAnswer('b', 6, initial, split), candidate}, func(*wire.Member) storeState { return storeExpected })
-	require.Equal(t, Fence{IsAdmitted: true, Term: 7, Floor: routing.NewPosition(1, 6), EndKey: []byte("m")}, v.fence)
+	require.Equal(t, Fence{IsAdmitted: true, Term: 7, Floor: routing.NewPosition(1, 6), EndKey: []byte("m"), Generation: 2}, v.fence)
 }

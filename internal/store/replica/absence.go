@@ -27,7 +27,7 @@ func (r *Replica) isIgnored(replicaID uint32) bool {
 	if !r.mayHaveAbsentVoter() {
 		return false
 	}
-	return r.log.isAbsent(r.GetDescriptor(), replicaID) && !r.log.hasLostVoter(r.GetDescriptor(), r.env.IsLost)
+	return r.log.isAbsent(r.GetDescriptor(), replicaID) && !r.log.needsAbsentVoters(r.GetDescriptor(), r.env.IsLost)
 }
 
 func (r *Replica) mayHaveAbsentVoter() bool { return r.index.hasAbsentVoter || len(r.log.changes) > 0 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 // memoryLog is the log of one replica. It keeps each entry until all replicas have it. Its base is
@@ -92,10 +93,10 @@ func (l *memoryLog) isAbsent(applied *wire.Descriptor, replicaID uint32) bool {
 	return false
 }
 
-// hasLostVoter reports whether routing.HasLostVoter holds for a descriptor from applied on.
-func (l *memoryLog) hasLostVoter(applied *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
+// needsAbsentVoters reports whether recovery.NeedsAbsentVoters holds for a descriptor from applied on.
+func (l *memoryLog) needsAbsentVoters(applied *wire.Descriptor, isLost func(store *wire.Member) bool) bool {
 	for d := range l.listDescriptors(applied) {
-		if routing.HasLostVoter(d, isLost) {
+		if recovery.NeedsAbsentVoters(d, isLost) {
 			return true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 const (
@@ -106,7 +107,10 @@ func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
 		if r.leader != nil {
 			r.leader.recordApplyBacklog(message.From, encoded.UnappliedCount)
 		}
-		r.step(&message)
+		followsSkip := message.IsRejection && message.Term >= r.log.Term+recovery.SkippedTermCount
+		if r.step(&message); followsSkip { // The sender has only now begun to vote, so the backoff starts again.
+			r.handleMemberUp()
+		}
 	default:
 	}
 	clear(message.Entries)

@@ -7,6 +7,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
 
 const (
@@ -122,7 +123,7 @@ func (l *Leader) findBestFollower(isEligible func(member *wire.Replica) bool) (b
 }
 
 func (l *Leader) reachesWitnessQuorum(member *wire.Replica) bool {
-	return l.replica.env.Peers.ReachesWitnessQuorum(member.Store.Id, l.replica.GetSummary().Witnesses)
+	return l.replica.env.Peers.ReachesWitnessQuorum(member.Store.Id, recovery.GetWitnesses(l.replica.GetDescriptor()))
 }
 
 func (l *Leader) canSucceedNow(member *wire.Replica) bool {

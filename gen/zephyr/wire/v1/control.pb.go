@@ -1093,8 +1093,10 @@ type HeartbeatResponse struct {
 	RecoveryFence *RecoveryFence `protobuf:"bytes,43,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
 	// For a store: the addresses of the cell's witnesses, sorted. Empty while there are too few.
 	WitnessAddresses []string `protobuf:"bytes,12,rep,name=witness_addresses,json=witnessAddresses,proto3" json:"witness_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a store: the Descriptor.recovery_witnesses of the system ranges. Empty while there are too few.
+	RecoveryWitnesses []*Member `protobuf:"bytes,60,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1249,6 +1251,13 @@ func (x *HeartbeatResponse) GetRecoveryFence() *RecoveryFence {
 func (x *HeartbeatResponse) GetWitnessAddresses() []string {
 	if x != nil {
 		return x.WitnessAddresses
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetRecoveryWitnesses() []*Member {
+	if x != nil {
+		return x.RecoveryWitnesses
 	}
 	return nil
 }
@@ -3082,7 +3091,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x15releases_registration\x18\b \x01(\bR\x14releasesRegistration\x12.\n" +
 	"\x13released_witness_id\x18\x14 \x01(\rR\x11releasedWitnessId\x124\n" +
 	"\x16recovery_fence_version\x18( \x01(\x04R\x14recoveryFenceVersion\"\x0e\n" +
-	"\fRosterChange\"\xcf\x06\n" +
+	"\fRosterChange\"\x96\a\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -3105,7 +3114,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\rregistrations\x18\v \x01(\v2 .zephyr.wire.v1.RegistrationListR\rregistrations\x12.\n" +
 	"\amembers\x18, \x03(\v2\x14.zephyr.wire.v1.NodeR\amembers\x12D\n" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
-	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\"d\n" +
+	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
+	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"d\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
@@ -3332,14 +3342,14 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Bootstrap)(nil),            // 44: zephyr.wire.v1.Bootstrap
 	(*DurableLogPosition)(nil),   // 45: zephyr.wire.v1.DurableLogPosition
 	(*Roster)(nil),               // 46: zephyr.wire.v1.Roster
-	(*v1.NamedLoad)(nil),         // 47: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 48: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 49: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 50: zephyr.wire.v1.Span
-	(*Descriptor)(nil),           // 51: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 52: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 53: zephyr.wire.v1.Recover
-	(*Member)(nil),               // 54: zephyr.wire.v1.Member
+	(*Member)(nil),               // 47: zephyr.wire.v1.Member
+	(*v1.NamedLoad)(nil),         // 48: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 49: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 50: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 51: zephyr.wire.v1.Span
+	(*Descriptor)(nil),           // 52: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 53: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 54: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
@@ -3382,38 +3392,39 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
 	3,  // 38: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
 	25, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	42, // 40: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 41: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	47, // 42: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	47, // 43: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	48, // 44: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	49, // 45: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	48, // 46: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	22, // 47: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	50, // 48: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	43, // 49: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	22, // 50: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	22, // 51: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	51, // 52: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 53: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	22, // 54: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	22, // 55: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	29, // 56: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	28, // 57: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	27, // 58: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	52, // 59: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	25, // 60: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	29, // 61: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	51, // 62: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	53, // 63: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	40, // 64: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	54, // 65: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 66: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	47, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	42, // 41: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	11, // 42: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	48, // 43: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	48, // 44: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	49, // 45: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	50, // 46: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	49, // 47: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	22, // 48: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	51, // 49: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	43, // 50: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	22, // 51: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	22, // 52: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	52, // 53: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 54: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	22, // 55: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	22, // 56: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	29, // 57: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	28, // 58: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	27, // 59: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	53, // 60: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	25, // 61: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	29, // 62: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	52, // 63: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	54, // 64: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	40, // 65: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	47, // 66: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 67: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

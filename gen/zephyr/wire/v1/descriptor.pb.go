@@ -283,8 +283,11 @@ type Descriptor struct {
 	Lineage []*Tag `protobuf:"bytes,12,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// For a range that a recovery has given a new ID: its first ID, which is its left neighbour's next_range_id.
 	OriginalRangeId uint64 `protobuf:"fixed64,15,opt,name=original_range_id,json=originalRangeId,proto3" json:"original_range_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Of a system range: three witnesses, or none, that learn the positions of its entries and serve no
+	// read. They have no ID, so that a witness needs no controller to take part.
+	RecoveryWitnesses []*Member `protobuf:"bytes,20,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -406,6 +409,13 @@ func (x *Descriptor) GetOriginalRangeId() uint64 {
 		return x.OriginalRangeId
 	}
 	return 0
+}
+
+func (x *Descriptor) GetRecoveryWitnesses() []*Member {
+	if x != nil {
+		return x.RecoveryWitnesses
+	}
+	return nil
 }
 
 // Tag scopes witness state and cache entries.
@@ -882,7 +892,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\x84\x04\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xcb\x04\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -901,7 +911,8 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\n" +
 	"frozen_for\x18\v \x01(\v2\x1b.zephyr.wire.v1.MergeIntentR\tfrozenFor\x12-\n" +
 	"\alineage\x18\f \x03(\v2\x13.zephyr.wire.v1.TagR\alineage\x12*\n" +
-	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\"E\n" +
+	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\x12E\n" +
+	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +
@@ -983,16 +994,17 @@ var file_zephyr_wire_v1_descriptor_proto_depIdxs = []int32{
 	2,  // 3: zephyr.wire.v1.Descriptor.witnesses:type_name -> zephyr.wire.v1.Member
 	6,  // 4: zephyr.wire.v1.Descriptor.frozen_for:type_name -> zephyr.wire.v1.MergeIntent
 	5,  // 5: zephyr.wire.v1.Descriptor.lineage:type_name -> zephyr.wire.v1.Tag
-	4,  // 6: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
-	1,  // 7: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
-	7,  // 8: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
-	8,  // 9: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
-	9,  // 10: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 6: zephyr.wire.v1.Descriptor.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	4,  // 7: zephyr.wire.v1.Route.range:type_name -> zephyr.wire.v1.Descriptor
+	1,  // 8: zephyr.wire.v1.Cell.state:type_name -> zephyr.wire.v1.CellState
+	7,  // 9: zephyr.wire.v1.RoutingUpdate.routes:type_name -> zephyr.wire.v1.Route
+	8,  // 10: zephyr.wire.v1.RoutingUpdate.spans:type_name -> zephyr.wire.v1.Span
+	9,  // 11: zephyr.wire.v1.RoutingUpdate.cells:type_name -> zephyr.wire.v1.Cell
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_descriptor_proto_init() }

@@ -50,6 +50,7 @@ type Message struct {
 	//	*Message_CheckRequest
 	//	*Message_CheckResponse
 	//	*Message_AnnounceRequest
+	//	*Message_AnnounceResponse
 	//	*Message_InitRequest
 	//	*Message_InitResponse
 	//	*Message_WatchRouting
@@ -273,6 +274,15 @@ func (x *Message) GetAnnounceRequest() *AnnounceRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Message_AnnounceRequest); ok {
 			return x.AnnounceRequest
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetAnnounceResponse() *AnnounceResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Message_AnnounceResponse); ok {
+			return x.AnnounceResponse
 		}
 	}
 	return nil
@@ -547,6 +557,10 @@ type Message_AnnounceRequest struct {
 	AnnounceRequest *AnnounceRequest `protobuf:"bytes,18,opt,name=announce_request,json=announceRequest,proto3,oneof"`
 }
 
+type Message_AnnounceResponse struct {
+	AnnounceResponse *AnnounceResponse `protobuf:"bytes,37,opt,name=announce_response,json=announceResponse,proto3,oneof"`
+}
+
 type Message_InitRequest struct {
 	InitRequest *InitRequest `protobuf:"bytes,19,opt,name=init_request,json=initRequest,proto3,oneof"`
 }
@@ -659,6 +673,8 @@ func (*Message_CheckResponse) isMessage_Body() {}
 
 func (*Message_AnnounceRequest) isMessage_Body() {}
 
+func (*Message_AnnounceResponse) isMessage_Body() {}
+
 func (*Message_InitRequest) isMessage_Body() {}
 
 func (*Message_InitResponse) isMessage_Body() {}
@@ -740,7 +756,7 @@ var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xe0\x13\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xb1\x14\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -763,7 +779,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"storeBatch\x12C\n" +
 	"\rcheck_request\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.CheckRequestH\x00R\fcheckRequest\x12F\n" +
 	"\x0echeck_response\x18\x11 \x01(\v2\x1d.zephyr.wire.v1.CheckResponseH\x00R\rcheckResponse\x12L\n" +
-	"\x10announce_request\x18\x12 \x01(\v2\x1f.zephyr.wire.v1.AnnounceRequestH\x00R\x0fannounceRequest\x12@\n" +
+	"\x10announce_request\x18\x12 \x01(\v2\x1f.zephyr.wire.v1.AnnounceRequestH\x00R\x0fannounceRequest\x12O\n" +
+	"\x11announce_response\x18% \x01(\v2 .zephyr.wire.v1.AnnounceResponseH\x00R\x10announceResponse\x12@\n" +
 	"\finit_request\x18\x13 \x01(\v2\x1b.zephyr.wire.v1.InitRequestH\x00R\vinitRequest\x12C\n" +
 	"\rinit_response\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.InitResponseH\x00R\finitResponse\x12C\n" +
 	"\rwatch_routing\x18\x15 \x01(\v2\x1c.zephyr.wire.v1.WatchRoutingH\x00R\fwatchRouting\x12F\n" +
@@ -825,25 +842,26 @@ var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*CheckRequest)(nil),          // 15: zephyr.wire.v1.CheckRequest
 	(*CheckResponse)(nil),         // 16: zephyr.wire.v1.CheckResponse
 	(*AnnounceRequest)(nil),       // 17: zephyr.wire.v1.AnnounceRequest
-	(*InitRequest)(nil),           // 18: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),          // 19: zephyr.wire.v1.InitResponse
-	(*WatchRouting)(nil),          // 20: zephyr.wire.v1.WatchRouting
-	(*RoutingUpdate)(nil),         // 21: zephyr.wire.v1.RoutingUpdate
-	(*Control)(nil),               // 22: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),       // 23: zephyr.wire.v1.ControlResponse
-	(*StoreRequest)(nil),          // 24: zephyr.wire.v1.StoreRequest
-	(*Route)(nil),                 // 25: zephyr.wire.v1.Route
-	(*RangeState)(nil),            // 26: zephyr.wire.v1.RangeState
-	(*v1.VerifyResponse)(nil),     // 27: zephyr.v1.VerifyResponse
-	(*v1.ExportPartResponse)(nil), // 28: zephyr.v1.ExportPartResponse
-	(*ProbeResponse)(nil),         // 29: zephyr.wire.v1.ProbeResponse
-	(*ImportTarget)(nil),          // 30: zephyr.wire.v1.ImportTarget
-	(*RecoveryStatus)(nil),        // 31: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),       // 32: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),      // 33: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),      // 34: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil), // 35: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),  // 36: zephyr.v1.AckGarbageRequest
+	(*AnnounceResponse)(nil),      // 18: zephyr.wire.v1.AnnounceResponse
+	(*InitRequest)(nil),           // 19: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),          // 20: zephyr.wire.v1.InitResponse
+	(*WatchRouting)(nil),          // 21: zephyr.wire.v1.WatchRouting
+	(*RoutingUpdate)(nil),         // 22: zephyr.wire.v1.RoutingUpdate
+	(*Control)(nil),               // 23: zephyr.wire.v1.Control
+	(*ControlResponse)(nil),       // 24: zephyr.wire.v1.ControlResponse
+	(*StoreRequest)(nil),          // 25: zephyr.wire.v1.StoreRequest
+	(*Route)(nil),                 // 26: zephyr.wire.v1.Route
+	(*RangeState)(nil),            // 27: zephyr.wire.v1.RangeState
+	(*v1.VerifyResponse)(nil),     // 28: zephyr.v1.VerifyResponse
+	(*v1.ExportPartResponse)(nil), // 29: zephyr.v1.ExportPartResponse
+	(*ProbeResponse)(nil),         // 30: zephyr.wire.v1.ProbeResponse
+	(*ImportTarget)(nil),          // 31: zephyr.wire.v1.ImportTarget
+	(*RecoveryStatus)(nil),        // 32: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),       // 33: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),      // 34: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),      // 35: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil), // 36: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),  // 37: zephyr.v1.AckGarbageRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
@@ -862,31 +880,32 @@ var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
 	15, // 13: zephyr.wire.v1.Message.check_request:type_name -> zephyr.wire.v1.CheckRequest
 	16, // 14: zephyr.wire.v1.Message.check_response:type_name -> zephyr.wire.v1.CheckResponse
 	17, // 15: zephyr.wire.v1.Message.announce_request:type_name -> zephyr.wire.v1.AnnounceRequest
-	18, // 16: zephyr.wire.v1.Message.init_request:type_name -> zephyr.wire.v1.InitRequest
-	19, // 17: zephyr.wire.v1.Message.init_response:type_name -> zephyr.wire.v1.InitResponse
-	20, // 18: zephyr.wire.v1.Message.watch_routing:type_name -> zephyr.wire.v1.WatchRouting
-	21, // 19: zephyr.wire.v1.Message.routing_update:type_name -> zephyr.wire.v1.RoutingUpdate
-	1,  // 20: zephyr.wire.v1.Message.ping:type_name -> zephyr.wire.v1.Ping
-	22, // 21: zephyr.wire.v1.Message.control:type_name -> zephyr.wire.v1.Control
-	23, // 22: zephyr.wire.v1.Message.control_response:type_name -> zephyr.wire.v1.ControlResponse
-	24, // 23: zephyr.wire.v1.Message.store_request:type_name -> zephyr.wire.v1.StoreRequest
-	25, // 24: zephyr.wire.v1.Message.route:type_name -> zephyr.wire.v1.Route
-	26, // 25: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
-	27, // 26: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
-	28, // 27: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
-	29, // 28: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
-	30, // 29: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
-	31, // 30: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	32, // 31: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
-	33, // 32: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
-	34, // 33: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	35, // 34: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
-	36, // 35: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 16: zephyr.wire.v1.Message.announce_response:type_name -> zephyr.wire.v1.AnnounceResponse
+	19, // 17: zephyr.wire.v1.Message.init_request:type_name -> zephyr.wire.v1.InitRequest
+	20, // 18: zephyr.wire.v1.Message.init_response:type_name -> zephyr.wire.v1.InitResponse
+	21, // 19: zephyr.wire.v1.Message.watch_routing:type_name -> zephyr.wire.v1.WatchRouting
+	22, // 20: zephyr.wire.v1.Message.routing_update:type_name -> zephyr.wire.v1.RoutingUpdate
+	1,  // 21: zephyr.wire.v1.Message.ping:type_name -> zephyr.wire.v1.Ping
+	23, // 22: zephyr.wire.v1.Message.control:type_name -> zephyr.wire.v1.Control
+	24, // 23: zephyr.wire.v1.Message.control_response:type_name -> zephyr.wire.v1.ControlResponse
+	25, // 24: zephyr.wire.v1.Message.store_request:type_name -> zephyr.wire.v1.StoreRequest
+	26, // 25: zephyr.wire.v1.Message.route:type_name -> zephyr.wire.v1.Route
+	27, // 26: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
+	28, // 27: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
+	29, // 28: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
+	30, // 29: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
+	31, // 30: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
+	32, // 31: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	33, // 32: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	34, // 33: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	35, // 34: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	36, // 35: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	37, // 36: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -922,6 +941,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_CheckRequest)(nil),
 		(*Message_CheckResponse)(nil),
 		(*Message_AnnounceRequest)(nil),
+		(*Message_AnnounceResponse)(nil),
 		(*Message_InitRequest)(nil),
 		(*Message_InitResponse)(nil),
 		(*Message_WatchRouting)(nil),

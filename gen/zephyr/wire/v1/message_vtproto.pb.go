@@ -212,6 +212,15 @@ func (m *Message_AnnounceRequest) CloneVT() isMessage_Body {
 	return r
 }
 
+func (m *Message_AnnounceResponse) CloneVT() isMessage_Body {
+	if m == nil {
+		return (*Message_AnnounceResponse)(nil)
+	}
+	r := new(Message_AnnounceResponse)
+	r.AnnounceResponse = m.AnnounceResponse.CloneVT()
+	return r
+}
+
 func (m *Message_InitRequest) CloneVT() isMessage_Body {
 	if m == nil {
 		return (*Message_InitRequest)(nil)
@@ -1268,6 +1277,31 @@ func (this *Message_EvidenceResponse) EqualVT(thatIface isMessage_Body) bool {
 	return true
 }
 
+func (this *Message_AnnounceResponse) EqualVT(thatIface isMessage_Body) bool {
+	that, ok := thatIface.(*Message_AnnounceResponse)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AnnounceResponse, that.AnnounceResponse; p != q {
+		if p == nil {
+			p = &AnnounceResponse{}
+		}
+		if q == nil {
+			q = &AnnounceResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Message_StoreDescription) EqualVT(thatIface isMessage_Body) bool {
 	that, ok := thatIface.(*Message_StoreDescription)
 	if !ok {
@@ -2195,6 +2229,27 @@ func (m *Message_EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Message_AnnounceResponse) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_AnnounceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AnnounceResponse != nil {
+		size, err := m.AnnounceResponse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Message_StoreDescription) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2795,6 +2850,18 @@ func (m *Message_EvidenceResponse) SizeVT() (n int) {
 	_ = l
 	if m.EvidenceResponse != nil {
 		l = m.EvidenceResponse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Message_AnnounceResponse) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AnnounceResponse != nil {
+		l = m.AnnounceResponse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4362,6 +4429,47 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_EvidenceResponse{EvidenceResponse: v}
+			}
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_AnnounceResponse); ok {
+				if err := oneof.AnnounceResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AnnounceResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_AnnounceResponse{AnnounceResponse: v}
 			}
 			iNdEx = postIndex
 		case 40:
@@ -6165,6 +6273,47 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Message_EvidenceResponse{EvidenceResponse: v}
+			}
+			iNdEx = postIndex
+		case 37:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Message_AnnounceResponse); ok {
+				if err := oneof.AnnounceResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AnnounceResponse{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Message_AnnounceResponse{AnnounceResponse: v}
 			}
 			iNdEx = postIndex
 		case 40:

@@ -81,6 +81,7 @@ type EvidenceRequest struct {
 	RangeIds []uint64               `protobuf:"fixed64,2,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	// For a witness to keep. Absent until the sender has seen the durable position that the witness holds.
 	DurablePosition *DurableLogPosition `protobuf:"bytes,3,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	BootEpoch       uint64              `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -136,6 +137,13 @@ func (x *EvidenceRequest) GetDurablePosition() *DurableLogPosition {
 	return nil
 }
 
+func (x *EvidenceRequest) GetBootEpoch() uint64 {
+	if x != nil {
+		return x.BootEpoch
+	}
+	return 0
+}
+
 type EvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 from a witness, and from a store whose directory is empty or quarantined.
@@ -145,9 +153,13 @@ type EvidenceResponse struct {
 	// One per requested range, except those about which the receiver cannot tell yet.
 	Replicas []*ReplicaEvidence `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Of a store.
-	BootEpoch     uint64 `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootEpoch uint64 `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
+	// Of a store: its disk has been compared with the durable positions that other nodes hold.
+	IsDiskVerified bool `protobuf:"varint,5,opt,name=is_disk_verified,json=isDiskVerified,proto3" json:"is_disk_verified,omitempty"`
+	// Of a witness: its ID, if the controller has renewed its lease since the asking store's boot.
+	ConfirmedWitnessId uint32 `protobuf:"varint,6,opt,name=confirmed_witness_id,json=confirmedWitnessId,proto3" json:"confirmed_witness_id,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *EvidenceResponse) Reset() {
@@ -208,8 +220,22 @@ func (x *EvidenceResponse) GetBootEpoch() uint64 {
 	return 0
 }
 
-// ReplicaEvidence is what a node knows about a range. A witness sets only last_position, and a
-// store without a replica only tombstone.
+func (x *EvidenceResponse) GetIsDiskVerified() bool {
+	if x != nil {
+		return x.IsDiskVerified
+	}
+	return false
+}
+
+func (x *EvidenceResponse) GetConfirmedWitnessId() uint32 {
+	if x != nil {
+		return x.ConfirmedWitnessId
+	}
+	return 0
+}
+
+// ReplicaEvidence is what a node knows about a range. A witness sets only last_position and
+// is_complete, and a store without a replica only tombstone.
 type ReplicaEvidence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -220,7 +246,9 @@ type ReplicaEvidence struct {
 	Committed   *Descriptor   `protobuf:"bytes,4,opt,name=committed,proto3" json:"committed,omitempty"`
 	Uncommitted []*Descriptor `protobuf:"bytes,5,rep,name=uncommitted,proto3" json:"uncommitted,omitempty"`
 	// The highest replica ID of the range that the store has destroyed.
-	Tombstone     uint32 `protobuf:"varint,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	Tombstone uint32 `protobuf:"varint,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	// No entry that the witness has ever acknowledged, and that can commit, is above last_position.
+	IsComplete    bool `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,13 +325,22 @@ func (x *ReplicaEvidence) GetTombstone() uint32 {
 	return 0
 }
 
+func (x *ReplicaEvidence) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // DeclareLost tells any store that another store never returns, so that its replicas stop waiting
 // for that store's evidence. It is acknowledged once the declaration is durable.
 type DeclareLost struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Without a store_id: the store stops waiting for the durable positions that this witness holds.
+	WitnessAddress string `protobuf:"bytes,2,opt,name=witness_address,json=witnessAddress,proto3" json:"witness_address,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeclareLost) Reset() {
@@ -341,6 +378,13 @@ func (x *DeclareLost) GetStoreId() uint32 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *DeclareLost) GetWitnessAddress() string {
+	if x != nil {
+		return x.WitnessAddress
+	}
+	return ""
 }
 
 // GetRecoveryStatus goes to any store and is answered with a RecoveryStatus.
@@ -427,7 +471,8 @@ func (x *RecoveryStatus) GetWaits() []*RecoveryWait {
 
 type RecoveryWait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Store *Member                `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// A witness has the ID 0.
+	Store *Member `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Local replicas that take no part in their ranges until the store answers or is skipped.
 	RangeCount uint32 `protobuf:"varint,2,opt,name=range_count,json=rangeCount,proto3" json:"range_count,omitempty"`
 	// When the store is skipped without an operator. Meaningless if veto is set.
@@ -504,26 +549,33 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x12DurableLogPosition\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xa9\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc8\x01\n" +
 	"\x0fEvidenceRequest\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12M\n" +
-	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\xd8\x01\n" +
+	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12\x1d\n" +
+	"\n" +
+	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xb4\x02\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1f.zephyr.wire.v1.ReplicaEvidenceR\breplicas\x12\x1d\n" +
 	"\n" +
-	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xfb\x01\n" +
+	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12(\n" +
+	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
+	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\"\x9c\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x128\n" +
 	"\tcommitted\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\tcommitted\x12<\n" +
 	"\vuncommitted\x18\x05 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\vuncommitted\x12\x1c\n" +
-	"\ttombstone\x18\x06 \x01(\rR\ttombstone\"(\n" +
+	"\ttombstone\x18\x06 \x01(\rR\ttombstone\x12\x1f\n" +
+	"\vis_complete\x18\a \x01(\bR\n" +
+	"isComplete\"Q\n" +
 	"\vDeclareLost\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\rR\astoreId\"\x13\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12'\n" +
+	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +
 	"\x11GetRecoveryStatus\"D\n" +
 	"\x0eRecoveryStatus\x122\n" +
 	"\x05waits\x18\x01 \x03(\v2\x1c.zephyr.wire.v1.RecoveryWaitR\x05waits\"\xa9\x01\n" +

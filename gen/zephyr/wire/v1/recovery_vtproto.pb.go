@@ -46,6 +46,7 @@ func (m *EvidenceRequest) CloneVT() *EvidenceRequest {
 	r := new(EvidenceRequest)
 	r.From = m.From.CloneVT()
 	r.DurablePosition = m.DurablePosition.CloneVT()
+	r.BootEpoch = m.BootEpoch
 	if rhs := m.RangeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -70,6 +71,8 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 	r.StoreId = m.StoreId
 	r.DurablePosition = m.DurablePosition.CloneVT()
 	r.BootEpoch = m.BootEpoch
+	r.IsDiskVerified = m.IsDiskVerified
+	r.ConfirmedWitnessId = m.ConfirmedWitnessId
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaEvidence, len(rhs))
 		for k, v := range rhs {
@@ -98,6 +101,7 @@ func (m *ReplicaEvidence) CloneVT() *ReplicaEvidence {
 	r.LastPosition = m.LastPosition
 	r.Committed = m.Committed.CloneVT()
 	r.Tombstone = m.Tombstone
+	r.IsComplete = m.IsComplete
 	if rhs := m.Uncommitted; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -122,6 +126,7 @@ func (m *DeclareLost) CloneVT() *DeclareLost {
 	}
 	r := new(DeclareLost)
 	r.StoreId = m.StoreId
+	r.WitnessAddress = m.WitnessAddress
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +240,9 @@ func (this *EvidenceRequest) EqualVT(that *EvidenceRequest) bool {
 	if !this.DurablePosition.EqualVT(that.DurablePosition) {
 		return false
 	}
+	if this.BootEpoch != that.BootEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -275,6 +283,12 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 		}
 	}
 	if this.BootEpoch != that.BootEpoch {
+		return false
+	}
+	if this.IsDiskVerified != that.IsDiskVerified {
+		return false
+	}
+	if this.ConfirmedWitnessId != that.ConfirmedWitnessId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -325,6 +339,9 @@ func (this *ReplicaEvidence) EqualVT(that *ReplicaEvidence) bool {
 	if this.Tombstone != that.Tombstone {
 		return false
 	}
+	if this.IsComplete != that.IsComplete {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -342,6 +359,9 @@ func (this *DeclareLost) EqualVT(that *DeclareLost) bool {
 		return false
 	}
 	if this.StoreId != that.StoreId {
+		return false
+	}
+	if this.WitnessAddress != that.WitnessAddress {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -504,6 +524,11 @@ func (m *EvidenceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BootEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DurablePosition != nil {
 		size, err := m.DurablePosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -565,6 +590,21 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedWitnessId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedWitnessId))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsDiskVerified {
+		i--
+		if m.IsDiskVerified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.BootEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootEpoch))
@@ -630,6 +670,16 @@ func (m *ReplicaEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsComplete {
+		i--
+		if m.IsComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Tombstone != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstone))
@@ -706,6 +756,13 @@ func (m *DeclareLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WitnessAddress) > 0 {
+		i -= len(m.WitnessAddress)
+		copy(dAtA[i:], m.WitnessAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessAddress)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.StoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
@@ -886,6 +943,9 @@ func (m *EvidenceRequest) SizeVT() (n int) {
 		l = m.DurablePosition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BootEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -911,6 +971,12 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 	}
 	if m.BootEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootEpoch))
+	}
+	if m.IsDiskVerified {
+		n += 2
+	}
+	if m.ConfirmedWitnessId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedWitnessId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -944,6 +1010,9 @@ func (m *ReplicaEvidence) SizeVT() (n int) {
 	if m.Tombstone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstone))
 	}
+	if m.IsComplete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -956,6 +1025,10 @@ func (m *DeclareLost) SizeVT() (n int) {
 	_ = l
 	if m.StoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	}
+	l = len(m.WitnessAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1253,6 +1326,25 @@ func (m *EvidenceRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1408,6 +1500,45 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskVerified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskVerified = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedWitnessId", wireType)
+			}
+			m.ConfirmedWitnessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedWitnessId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1600,6 +1731,26 @@ func (m *ReplicaEvidence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1670,6 +1821,38 @@ func (m *DeclareLost) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2227,6 +2410,25 @@ func (m *EvidenceRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootEpoch", wireType)
+			}
+			m.BootEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2382,6 +2584,45 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BootEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskVerified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskVerified = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedWitnessId", wireType)
+			}
+			m.ConfirmedWitnessId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedWitnessId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2574,6 +2815,26 @@ func (m *ReplicaEvidence) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2644,6 +2905,42 @@ func (m *DeclareLost) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.WitnessAddress = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -200,7 +200,9 @@ type StoreHeartbeat struct {
 	// The sender has recently sent entries, and sends a heartbeat in every tick until one says otherwise.
 	IsReplicating bool `protobuf:"varint,12,opt,name=is_replicating,json=isReplicating,proto3" json:"is_replicating,omitempty"`
 	// Unset while the sender has more free disk space than its reserve.
-	DiskShortage  *DiskShortage `protobuf:"bytes,15,opt,name=disk_shortage,json=diskShortage,proto3" json:"disk_shortage,omitempty"`
+	DiskShortage *DiskShortage `protobuf:"bytes,15,opt,name=disk_shortage,json=diskShortage,proto3" json:"disk_shortage,omitempty"`
+	// The stores with which the sender exchanges heartbeats.
+	LiveStoreIds  []uint32 `protobuf:"varint,20,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *StoreHeartbeat) GetIsReplicating() bool {
 func (x *StoreHeartbeat) GetDiskShortage() *DiskShortage {
 	if x != nil {
 		return x.DiskShortage
+	}
+	return nil
+}
+
+func (x *StoreHeartbeat) GetLiveStoreIds() []uint32 {
+	if x != nil {
+		return x.LiveStoreIds
 	}
 	return nil
 }
@@ -1854,7 +1863,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x8d\x05\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xb3\x05\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -1872,7 +1881,8 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
 	"isDegraded\x12%\n" +
 	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\x12A\n" +
-	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\"k\n" +
+	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\x12$\n" +
+	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
 	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xef\x04\n" +

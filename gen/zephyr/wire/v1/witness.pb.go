@@ -23,11 +23,15 @@ const (
 
 // AnnounceRequest tells a witness about log entries. Its reply acknowledges exactly these.
 type AnnounceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WitnessId     uint32                 `protobuf:"varint,1,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
-	Announcements []*Announcement        `protobuf:"bytes,2,rep,name=announcements,proto3" json:"announcements,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 addresses any witness.
+	WitnessId     uint32          `protobuf:"varint,1,opt,name=witness_id,json=witnessId,proto3" json:"witness_id,omitempty"`
+	Announcements []*Announcement `protobuf:"bytes,2,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	// The sender.
-	StoreId       uint32 `protobuf:"varint,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId uint32 `protobuf:"varint,10,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// From the last AnnounceResponse. The reply is empty if it is still current.
+	SessionId     uint64      `protobuf:"fixed64,3,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Baselines     []*Baseline `protobuf:"bytes,4,rep,name=baselines,proto3" json:"baselines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +87,136 @@ func (x *AnnounceRequest) GetStoreId() uint32 {
 	return 0
 }
 
+func (x *AnnounceRequest) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *AnnounceRequest) GetBaselines() []*Baseline {
+	if x != nil {
+		return x.Baselines
+	}
+	return nil
+}
+
+type AnnounceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Changes before the witness tells a restarted store its positions.
+	SessionId uint64 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	// Names this run of the witness.
+	RunId         uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceResponse) Reset() {
+	*x = AnnounceResponse{}
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceResponse) ProtoMessage() {}
+
+func (x *AnnounceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceResponse.ProtoReflect.Descriptor instead.
+func (*AnnounceResponse) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnnounceResponse) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *AnnounceResponse) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+// Baseline covers the entries of a range that a witness has acknowledged in its earlier runs.
+type Baseline struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	RunId   uint64                 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The end of the leader's log at a ReadIndex round that started after it had learned run_id.
+	Position      uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Baseline) Reset() {
+	*x = Baseline{}
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Baseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Baseline) ProtoMessage() {}
+
+func (x *Baseline) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Baseline.ProtoReflect.Descriptor instead.
+func (*Baseline) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Baseline) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *Baseline) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *Baseline) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type Announcement struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	RangeId      uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -92,14 +226,16 @@ type Announcement struct {
 	// The entry changes the descriptor: raise the bound of every key.
 	RaisesFloor bool `protobuf:"varint,5,opt,name=raises_floor,json=raisesFloor,proto3" json:"raises_floor,omitempty"`
 	// The change is a split, which leaves every key as it is.
-	IsSplit       bool `protobuf:"varint,6,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
+	IsSplit bool `protobuf:"varint,6,opt,name=is_split,json=isSplit,proto3" json:"is_split,omitempty"`
+	// The term of the sender, if that is later than the entry's.
+	LeaderTerm    uint64 `protobuf:"varint,7,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +247,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +260,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Announcement) GetRangeId() uint64 {
@@ -169,6 +305,13 @@ func (x *Announcement) GetIsSplit() bool {
 	return false
 }
 
+func (x *Announcement) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
 // CheckRequest asks for bounds. The three lists have equal lengths.
 type CheckRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -187,7 +330,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +342,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +355,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckRequest) GetWitnessId() uint32 {
@@ -267,7 +410,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +422,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +435,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckResponse) GetBounds() []uint64 {
@@ -312,7 +455,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +467,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +480,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InitRequest) GetTags() []*TagInit {
@@ -356,7 +499,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +511,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +524,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InitResponse) GetTags() []*TagInit {
@@ -407,7 +550,7 @@ type TagInit struct {
 
 func (x *TagInit) Reset() {
 	*x = TagInit{}
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +562,7 @@ func (x *TagInit) String() string {
 func (*TagInit) ProtoMessage() {}
 
 func (x *TagInit) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_witness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +575,7 @@ func (x *TagInit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagInit.ProtoReflect.Descriptor instead.
 func (*TagInit) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_witness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TagInit) GetRangeId() uint64 {
@@ -481,13 +624,24 @@ var File_zephyr_wire_v1_witness_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/witness.proto\x12\x0ezephyr.wire.v1\"\x8f\x01\n" +
+	"\x1czephyr/wire/v1/witness.proto\x12\x0ezephyr.wire.v1\"\xe6\x01\n" +
 	"\x0fAnnounceRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12B\n" +
 	"\rannouncements\x18\x02 \x03(\v2\x1c.zephyr.wire.v1.AnnouncementR\rannouncements\x12\x19\n" +
 	"\bstore_id\x18\n" +
-	" \x01(\rR\astoreId\"\xc7\x01\n" +
+	" \x01(\rR\astoreId\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x03 \x01(\x06R\tsessionId\x126\n" +
+	"\tbaselines\x18\x04 \x03(\v2\x18.zephyr.wire.v1.BaselineR\tbaselines\"H\n" +
+	"\x10AnnounceResponse\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\"X\n" +
+	"\bBaseline\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xe8\x01\n" +
 	"\fAnnouncement\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
@@ -495,7 +649,9 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\n" +
 	"key_hashes\x18\x04 \x03(\x06R\tkeyHashes\x12!\n" +
 	"\fraises_floor\x18\x05 \x01(\bR\vraisesFloor\x12\x19\n" +
-	"\bis_split\x18\x06 \x01(\bR\aisSplit\"\xde\x01\n" +
+	"\bis_split\x18\x06 \x01(\bR\aisSplit\x12\x1f\n" +
+	"\vleader_term\x18\a \x01(\x04R\n" +
+	"leaderTerm\"\xde\x01\n" +
 	"\fCheckRequest\x12\x1d\n" +
 	"\n" +
 	"witness_id\x18\x01 \x01(\rR\twitnessId\x12\x1b\n" +
@@ -533,25 +689,28 @@ func file_zephyr_wire_v1_witness_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_witness_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_zephyr_wire_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_witness_proto_goTypes = []any{
-	(*AnnounceRequest)(nil), // 0: zephyr.wire.v1.AnnounceRequest
-	(*Announcement)(nil),    // 1: zephyr.wire.v1.Announcement
-	(*CheckRequest)(nil),    // 2: zephyr.wire.v1.CheckRequest
-	(*CheckResponse)(nil),   // 3: zephyr.wire.v1.CheckResponse
-	(*InitRequest)(nil),     // 4: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),    // 5: zephyr.wire.v1.InitResponse
-	(*TagInit)(nil),         // 6: zephyr.wire.v1.TagInit
+	(*AnnounceRequest)(nil),  // 0: zephyr.wire.v1.AnnounceRequest
+	(*AnnounceResponse)(nil), // 1: zephyr.wire.v1.AnnounceResponse
+	(*Baseline)(nil),         // 2: zephyr.wire.v1.Baseline
+	(*Announcement)(nil),     // 3: zephyr.wire.v1.Announcement
+	(*CheckRequest)(nil),     // 4: zephyr.wire.v1.CheckRequest
+	(*CheckResponse)(nil),    // 5: zephyr.wire.v1.CheckResponse
+	(*InitRequest)(nil),      // 6: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),     // 7: zephyr.wire.v1.InitResponse
+	(*TagInit)(nil),          // 8: zephyr.wire.v1.TagInit
 }
 var file_zephyr_wire_v1_witness_proto_depIdxs = []int32{
-	1, // 0: zephyr.wire.v1.AnnounceRequest.announcements:type_name -> zephyr.wire.v1.Announcement
-	6, // 1: zephyr.wire.v1.InitRequest.tags:type_name -> zephyr.wire.v1.TagInit
-	6, // 2: zephyr.wire.v1.InitResponse.tags:type_name -> zephyr.wire.v1.TagInit
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: zephyr.wire.v1.AnnounceRequest.announcements:type_name -> zephyr.wire.v1.Announcement
+	2, // 1: zephyr.wire.v1.AnnounceRequest.baselines:type_name -> zephyr.wire.v1.Baseline
+	8, // 2: zephyr.wire.v1.InitRequest.tags:type_name -> zephyr.wire.v1.TagInit
+	8, // 3: zephyr.wire.v1.InitResponse.tags:type_name -> zephyr.wire.v1.TagInit
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_witness_proto_init() }
@@ -565,7 +724,7 @@ func file_zephyr_wire_v1_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_witness_proto_rawDesc), len(file_zephyr_wire_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,30 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// chooseRecoveryWitnesses returns three witnesses in as many zones and on as many machines as possible,
+// or nil if there are too few. Equal members give an equal result, so that a new controller changes nothing.
+func (m *membership) chooseRecoveryWitnesses() (chosen []*wire.Member) {
+	candidates := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.isStore() || n.IsRevoking })
+	zoneCounts, machineCounts := map[string]int{}, map[string]int{}
+	for len(chosen) < routing.WitnessCount {
+		if len(candidates) == 0 {
+			return nil
+		}
+		best := slices.MinFunc(candidates, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(zoneCounts[a.Node.Zone], zoneCounts[b.Node.Zone]),
+				cmp.Compare(machineCounts[a.Node.Machine], machineCounts[b.Node.Machine]), cmp.Compare(a.Node.Address, b.Node.Address))
+		}).Node
+		zoneCounts[best.Zone]++
+		machineCounts[best.Machine]++
+		chosen = append(chosen, &wire.Member{Address: best.Address})
+		candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n.Node.Address == best.Address })
+	}
+	return chosen
+}

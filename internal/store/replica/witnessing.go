@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// This file has what a leader contributes to the proof with which a restarted replica skips a silent
+// voter. Package recovery describes the protocol.
+
+// GetDescriptorBefore returns the descriptor under which the unapplied entry at index will be applied.
+func (r *Replica) GetDescriptorBefore(index uint64) *wire.Descriptor {
+	d := r.GetDescriptor()
+	for _, change := range r.log.changes {
+		if change.index < index && change.BaseGeneration == d.Generation {
+			d = change.Range
+		}
+	}
+	return d
+}
+
+// ListCountedVoters returns the voters of the applied descriptor that can be part of a quorum. An
+// absence counts only once it is applied.
+func (r *Replica) ListCountedVoters() (voters []*wire.Replica) {
+	for _, member := range r.GetDescriptor().Replicas {
+		if routing.IsVoter(member) && (!member.IsAbsent || !r.isIgnored(member.Id)) && !r.env.IsLost(member.Store) {
+			voters = append(voters, member)
+		}
+	}
+	return voters
+}
+
+// GetUnanimousIndex returns the index up to which every counted voter has acknowledged the log.
+func (l *Leader) GetUnanimousIndex() uint64 {
+	index := l.replica.log.GetLastIndex()
+	for _, voter := range l.replica.ListCountedVoters() {
+		index = min(index, l.replica.raft.GetMatchIndex(voter.Id))
+	}
+	return index
+}
+
+// DiscardAcknowledgements makes the followers acknowledge the uncommitted entries again.
+func (l *Leader) DiscardAcknowledgements() Actions {
+	l.replica.raft.DiscardAcknowledgements()
+	return l.replica.getActions()
+}
+
+// SetRecoveryWitnesses proposes witnesses for a system range, unless it has them or is busy.
+func (l *Leader) SetRecoveryWitnesses(witnesses []*wire.Member) Actions {
+	r := l.replica
+	if len(witnesses) == routing.WitnessCount && l.CanPropose() && l.reconfiguration == nil && r.index.isSettled &&
+		!slices.EqualFunc(witnesses, r.GetDescriptor().RecoveryWitnesses, (*wire.Member).EqualVT) {
+		next := l.newDescriptor()
+		next.RecoveryWitnesses = witnesses
+		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
+	}
+	return r.getActions()
+}

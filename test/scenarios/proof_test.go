@@ -1,0 +1,224 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/control/member"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// maxSkipDuration is how long a restart beside a silent voter may stop a range if the witnesses have proof.
+const maxSkipDuration = 5 * time.Second
+
+func restartNodes(nodes ...*node) {
+	for _, n := range nodes {
+		n.Kill()
+		n.Start()
+	}
+}
+
+func (s *scenario) getSystemRoute() *wire.Route {
+	start, _ := keys.GetSystemSpan(1)
+	return s.Ranges.Find(start)
+}
+
+// requireNoElection fails if the range gets past a pre-vote within twice the dead timeout.
+func (s *scenario) requireNoElection(rangeID uint64) {
+	s.t.Helper()
+	votes := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.hasType(raft.MsgVote) })
+	s.RunFor(2 * member.DefaultDeadTimeout)
+	require.False(s.t, votes.hasMatched())
+}
+
+func TestSilentVoterIsSkippedOnProof(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.putValue(leftKey)
+	restartNodes(s.GetNodes(1, simulation.RoleWitness)...) // The idle leaders give them baselines.
+	s.RunFor(settleDelay)
+	silent, restarted, _ := s.getReplicas(leftKey)
+	silent.Kill()
+	restartNodes(restarted)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
+	require.True(t, s.RunUntil(restarted.IsReady, maxSkipDuration), "the system ranges have not recovered")
+}
+
+// Only the silent store has the last write. A witness that has restarted cannot know that.
+func TestRestartedWitnessesProveNothing(t *testing.T) {
+	for restartedCount := 2; restartedCount <= 3; restartedCount++ {
+		t.Run(fmt.Sprint(restartedCount), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			current, restored, lagging := s.getReplicas(leftKey)
+			witnesses := s.GetNodes(1, simulation.RoleWitness)
+			s.dropDurablePositions()
+			lagging.Kill()
+			image := restored.SaveDisk()
+			latest := s.putValue(leftKey)
+
+			current.Kill()
+			restartNodes(witnesses[:restartedCount]...)
+			s.setNodeDelay(witnesses[2], 20*time.Millisecond)
+			s.restartWithDisk(restored, image)
+			lagging.Start()
+			s.requireNoWrite(rightKey, 2*member.DefaultDeadTimeout)
+			current.Start()
+			require.Equal(t, latest, s.getValue(leftKey))
+		})
+	}
+}
+
+// No node can tell this from TestRestartedWitnessesProveNothing.
+func TestPowerLossWithALostStoreWaitsForTheOperator(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	latest := s.putValue(leftKey)
+	lost, restarted, _ := s.getReplicas(leftKey)
+	for _, n := range s.Nodes {
+		n.CutPower()
+	}
+	lost.Destroy()
+	s.StartAll()
+	s.requireNoWrite(rightKey, 2*member.DefaultDeadTimeout)
+	require.Contains(t, s.getWait(restarted, lost).GetVeto(), "has restarted")
+	s.DeclareLost(lost.GetID())
+	s.requireWriteWithin(rightKey, member.DefaultDeadTimeout/2)
+	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+func TestWitnessesKnowOfAControllerRecord(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	route := s.getSystemRoute()
+	current := s.FindNode(route.LeaderStoreId)
+	followers := s.selectStores(func(store *node) bool { return store != current })
+	s.dropDurablePositions()
+	followers[0].Kill()
+	image := followers[1].SaveDisk()
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(s.readerCache, true, done) }).GetError())
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.SetDraining(s.readerCache, false, done) }).GetError())
+
+	current.Kill()
+	s.restartWithDisk(followers[1], image)
+	followers[0].Start()
+	s.requireNoElection(route.Range.RangeId)
+	require.Contains(t, s.getWait(followers[1], current).GetVeto(), "knows of entry")
+}
+
+func TestWitnessesKnowOfAChangeOfVoters(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	current, restored, lagging := s.getReplicas(leftKey)
+	added := s.getSpareStores(leftKey)[0]
+	s.dropDurablePositions()
+	lagging.Kill()
+	image := restored.SaveDisk()
+	s.finishChange(s.startMove(leftKey, current, restored, added))
+
+	current.Kill()
+	added.Kill()
+	s.restartWithDisk(restored, image)
+	lagging.Start()
+	s.requireNoElection(s.getRangeID(leftKey))
+}
+
+// The leader is cut off from the other stores, but not from the witnesses. They hear of its entry only
+// after they have told the restored follower that they know of none.
+func TestForgottenAcknowledgementDoesNotCountAfterASkip(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, restored, lagging := s.getReplicas(leftKey)
+	rangeID := s.getRangeID(leftKey)
+	s.dropDurablePositions()
+	image := restored.SaveDisk()
+	s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.isTo(lagging) })
+	announcements := s.holdMessages(func(p *simloop.Packet) bool {
+		return p.From == leader.Address && len(p.Message.GetAnnounceRequest().GetAnnouncements()) > 0
+	})
+	request := &wire.WriteRequest{RangeId: rangeID, Writes: []*wire.Write{{Key: encodeKey("lost")}}}
+	s.startCall(leader, &wire.Message{Body: &wire.Message_WriteRequest{WriteRequest: request}}, time.Second)
+	s.RunFor(20 * time.Millisecond)
+	require.True(t, announcements.hasMatched())
+	commitIndex := s.readGroup(leader, leftKey).Commit
+
+	leader.Suspend()
+	for _, follower := range []*node{restored, lagging} {
+		s.SetPartition(follower.Address, leader.Address, true)
+	}
+	s.restartWithDisk(restored, image)
+	s.waitForNewLeader(leftKey, leader)
+	announcements.release()
+	leader.Process.Wake()
+	s.RunFor(5 * time.Second)
+	require.Equal(t, commitIndex, s.readGroup(leader, leftKey).Commit)
+}
+
+// The silent store leads a term in which it has committed nothing, with a vote that is forgotten.
+func TestSkippedVoterSharesNoTerm(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	lagging, silent, restored := s.getReplicas(leftKey)
+	rangeID := s.getRangeID(leftKey)
+	s.dropDurablePositions()
+	image := restored.SaveDisk()
+	s.holdMessages(func(p *simloop.Packet) bool { return p.From == silent.Address && p.Message.GetAnnounceRequest() != nil })
+	campaigns := s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(restored) && m.hasType(raft.MsgPreVote) })
+	appends := s.holdRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.isFrom(silent) && m.hasType(raft.MsgAppend) })
+	lagging.Kill()
+	s.waitUntil("the store leads", appends.hasMatched)
+
+	silent.Kill()
+	campaigns.stop()
+	s.restartWithDisk(restored, image)
+	lagging.Start()
+	votes := s.observeRaftMessages(func(m raftMessage) bool { return m.RangeId == rangeID && m.hasType(raft.MsgVote) })
+	s.waitUntil("an election", votes.hasMatched)
+	require.Greater(t, votes.raftMessages[0].Term, appends.raftMessages[0].Term)
+}
+
+// Two witnesses are cut off and revoked. They have run throughout, and have missed the last write.
+func TestRevokedWitnessesProveNothing(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	current, restored, lagging := s.getReplicas(leftKey)
+	cutOff := s.GetNodes(1, simulation.RoleWitness)[:2]
+	s.dropDurablePositions()
+	appends := s.holdAppends(leftKey, lagging)
+	image := restored.SaveDisk()
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return (p.To == cutOff[0].Address || p.To == cutOff[1].Address) && p.Message.GetEvidenceRequest() == nil
+	})
+	latest := s.putValue(leftKey)
+
+	current.Kill()
+	s.restartWithDisk(restored, image)
+	s.requireNoElection(s.getRangeID(leftKey))
+	appends.stop()
+	current.Start()
+	require.Equal(t, latest, s.getValue(leftKey))
+}
+
+func TestRolledBackCellWaitsForItsWitnesses(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	older, current := map[*node]*vfs.MemFS{}, map[*node]*vfs.MemFS{}
+	for _, images := range []map[*node]*vfs.MemFS{older, current} {
+		s.putValue(leftKey)
+		s.RunFor(settleDelay)
+		for _, store := range stores {
+			images[store] = store.SaveDisk()
+		}
+	}
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness) {
+		witness.Kill()
+	}
+	for _, store := range stores {
+		s.restartWithDisk(store, older[store])
+	}
+	s.requireNoElection(s.getRangeID(leftKey))
+	require.NotNil(t, s.getWait(stores[0], s.GetNodes(1, simulation.RoleWitness)[0]))
+	for _, store := range stores {
+		store.RestoreDisk(current[store])
+	}
+}

@@ -1,0 +1,60 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// These ranges have a live majority and all the evidence that they need.
+
+func TestBrokenLinkOfAFailingLeaderDisablesNoVoter(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	failing, follower, _ := s.getReplicas(leftKey)
+	takeovers := s.holdRaftMessages(func(m raftMessage) bool { return m.hasType(raft.MsgPreVote) || m.hasType(raft.MsgTimeoutNow) })
+	s.SetPartition(failing.Address, follower.Address, true)
+	s.RunFor(10 * time.Second)
+	require.Same(t, failing, s.getLeader(leftKey))
+	failing.Kill()
+	takeovers.stop()
+	s.requireWriteWithin(leftKey, maxRecoveryDuration)
+}
+
+func TestSplitOfAnAbsorbedRangeNeedsNoEvidence(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.RunFor(settleDelay)
+	s.commitMerge(s.freezeRightRange())
+	s.RunFor(settleDelay)
+	_, dead, _ := s.getReplicas(leftKey)
+	dead.Kill()
+	s.finishChange(s.startSplit(rightKey))
+	s.requireWriteWithin(rightKey, time.Second)
+}
+
+func TestRestartNeedsNoLogOfARemovedVoter(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, removed, lagging := s.getReplicas(leftKey)
+	added := s.getSpareStores(leftKey)[0]
+	s.holdAppends(leftKey, lagging)
+	s.finishChange(s.startMove(leftKey, leader, lagging, added))
+	s.RunFor(settleDelay)
+	removed.Kill()
+	restartNodes(append(s.GetNodes(1, simulation.RoleWitness), added)...)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
+func TestLostVoterOfFiveMakesNoAbsentVoterNecessary(t *testing.T) {
+	s := newScenario(t, simulation.Options{ReplicationFactor: 5})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	s.makeAbsent(stores[0])
+	stores[1].Kill()
+	stores[1].Wipe()
+	restartNodes(append(s.GetNodes(1, simulation.RoleWitness), stores[1], stores[2])...)
+	s.requireWriteWithin(leftKey, maxRecoveryDuration)
+}
