@@ -79,8 +79,18 @@ func (s *Store) getFenceOfNewReplica(d *wire.Descriptor) recovery.Fence {
 // recoveringReplica implements recovery.Replica.
 type recoveringReplica struct{ *localReplica }
 
+func (r recoveringReplica) HandleCommittedDescriptor(d *wire.Descriptor) {
+	r.execute(r.Replica.HandleCommittedDescriptor(d))
+}
+
 func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.SetFence(fence)) }
 func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
+
+// mayHaveLastCopy reports whether a replica has committed entries that its range has lost, or the other
+// voters have not yet had the chance to show that.
+func (s *Store) mayHaveLastCopy() bool {
+	return s.recovery.ExpectsAnswers() || slices.ContainsFunc(s.replicas.list(), (*localReplica).IsDiverged)
+}
 
 // listBlockingVoters returns each store once per range that it blocks.
 func (s *Store) listBlockingVoters() (waits []recovery.Wait) {

@@ -33,6 +33,9 @@ func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time
 		if s.reporter.wasReplaying || response.NodeId != s.self.Id { // "zephyr init" may have set the ID meanwhile.
 			return
 		}
+		if s.mayHaveLastCopy() {
+			return
+		}
 		// The controller has yet to see the unreported replicas, for which it may readmit the ID.
 		if s.reporter.changedRanges.Len() == 0 {
 			s.retire("the cell's controller has replaced it")

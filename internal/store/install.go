@@ -44,6 +44,9 @@ func (r *localReplica) ReportSnapshot(replicaID uint32, isInstalled bool) {
 
 // checkOffer accepts a snapshot for a busy replica, because the install checks again.
 func (s *Store) checkOffer(offered *wire.RangeState) error {
+	for _, r := range s.replicas.findOverlapping(offered.Range) {
+		r.execute(r.HandleCommittedDescriptor(offered.Range))
+	}
 	switch err := s.checkInstall(offered); {
 	case !s.acceptsMigrations && s.isMigration(offered.Range):
 		return fmt.Errorf("store %d accepts no range from another cell", s.self.Id)
@@ -77,6 +80,8 @@ func (s *Store) checkInstall(offered *wire.RangeState) (err error) {
 		position := routing.Position(offered.AppliedPosition)
 		isSameReplica := r.GetRangeID() == d.RangeId && r.GetID() == replicaID
 		switch absorber := s.replicas.findAbsorber(r); {
+		case r.IsDiverged():
+			return fmt.Errorf("the replica of range %d has committed entries that the range has lost", r.GetRangeID())
 		case isSameReplica && r == s.repairer.stopped:
 			if position < r.GetApplied() { // After a crash, its log would not continue the state.
 				return fmt.Errorf("the snapshot is at %s, and the damaged replica has applied %s", position, r.GetApplied())

@@ -55,6 +55,7 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	d.RangeId, d.OriginalRangeId, d.FrozenFor = rangeID, routing.GetBoundaryID(old), nil
 	d.Generation, d.Cell = max(old.Generation, request.BaseGeneration)+routing.RecoveryGenerationGap, cmp.Or(request.Cell, old.Cell)
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
+	d.SkipPositions = nil
 	assignVoters(d, request.Stores)
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),

@@ -71,3 +71,9 @@ func (s *Store) startChildren(parent *localReplica, d *wire.Descriptor, children
 		s.preVotes.deliverTo(child, s.handleRaftMessage)
 	}
 }
+
+// hasHadLeader reports whether the range has committed an entry, so that a quorum has had its keys.
+func (s *replicaSet) hasHadLeader(rangeID uint64) bool {
+	r := s.get(rangeID)
+	return s.tombstones[rangeID] != 0 || r != nil && r.GetApplied() > routing.InitialPosition
+}

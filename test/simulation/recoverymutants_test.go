@@ -55,6 +55,11 @@ var recoveryMutants = []mutant{
 
 	{"replica-is-destroyed-during-replay", scenariosPackage, replace("store/removal.go", " && !s.replicas.isReplaying()", "")},
 
+	{"descriptor-names-no-pending-child", scenariosPackage, replace("store/replica/lastcopy.go", " || slices.Contains(d.PendingChildIds, child.RangeId)", "")},
+	{"inapplicable-split-is-acknowledged", scenariosPackage, replace("store/replica/message.go", "r.omitInapplicableSplit(message)", "")},
+	{"descriptor-records-no-skip", scenariosPackage, replace("store/replica/rafthost.go", "r.recordSkip(entries)", "")},
+	{"diverged-store-retires", scenariosPackage, replace("store/heartbeat.go", "s.mayHaveLastCopy()", "false")},
+
 	{"broken-link-makes-voter-absent", scenariosPackage, replace("store/liveness/tracker.go", " || t.isLiveForAnotherPeer(p)", "")},
 	{"merge-extends-no-fence", scenariosPackage, replace("store/replica/applied.go", "r.fence.ExtendTo(d)", "")},
 	{"no-voter-is-absent", scenariosPackage, replace("store/replica/leader.go", "\tl.updateAbsences()\n", "")},

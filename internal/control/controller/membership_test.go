@@ -76,7 +76,7 @@ func TestShortOutagesChangeNoPlacement(t *testing.T) {
 	formatPlacements := func() (placements []string) {
 		for _, route := range f.ListRoutes() {
 			d := route.Range.CloneVT()
-			d.Generation = 0
+			d.Generation, d.PendingChildIds = 0, nil
 			placements = append(placements, d.String())
 		}
 		return placements

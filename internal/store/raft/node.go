@@ -216,6 +216,9 @@ func (n *Node) saveEntriesAfter(index uint64) {
 	n.host.SendAfterSync(Message{Type: MsgSynced, From: n.id, To: n.id, Term: n.log.overwriteCount, Index: lastIndex})
 }
 
+// LearnCommit takes the index of an entry that the host knows to be committed. Any role may call it.
+func (n *Node) LearnCommit(index uint64) { n.commitTo(index) }
+
 func (n *Node) commitTo(index uint64) {
 	if index > n.log.GetLastIndex() {
 		panic(fmt.Sprintf("replica %d cannot commit index %d: its log ends at %s", n.id, index, n.log.last))

@@ -15,6 +15,8 @@ type Replica interface {
 	// SetFence admits the replica, or lowers the floor of an admitted one.
 	SetFence(fence Fence)
 	HasLeader() bool
+	// HandleCommittedDescriptor takes the newest descriptor in any answer. It may stop the replica.
+	HandleCommittedDescriptor(d *wire.Descriptor)
 }
 
 // Inquiry is the recovery of one replica. It lasts until the replica counts in its range's quorums
@@ -89,6 +91,13 @@ func (c *Collector) ListWaits() (waits []Wait) {
 	return waits
 }
 
+// ExpectsAnswers reports whether a replica has had no answer, although a voter has not failed to give one.
+func (c *Collector) ExpectsAnswers() bool {
+	return slices.ContainsFunc(c.ordered, func(i *Inquiry) bool {
+		return i.isWaiting() && len(i.answers) == 0 && slices.ContainsFunc(i.voters, func(store *wire.Member) bool { return c.getStoreState(store) == storeExpected })
+	})
+}
+
 // isWaiting reports whether the replica depends on answers. A leader brings it to its floor.
 func (i *Inquiry) isWaiting() bool {
 	return !i.isClosed && (!i.replica.GetFence().IsAdmitted || !i.replica.HasLeader())
@@ -131,6 +140,9 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	c := i.collector
 	answers := append(answerList{{c.config.GetIdentity().NodeId, i.replica.GetEvidence()}}, i.answers...)
 	v := evaluate(answers, c.getStoreState)
+	if i.replica.HandleCommittedDescriptor(v.newest); i.isClosed {
+		return
+	}
 	i.voters, i.veto = v.voters, ""
 	for _, store := range slices.Concat(v.voters, i.contacts) {
 		i.requestEvidence(store, repeatsRequests)

@@ -37,6 +37,7 @@ func (l *Leader) IncrementGeneration(call rpc.IncomingCall) Actions {
 func (l *Leader) newDescriptor() *wire.Descriptor {
 	next := l.replica.GetDescriptor().CloneVT()
 	next.Generation++
+	l.replica.updateLastCopyEvidence(next)
 	return next
 }
 

@@ -41,6 +41,8 @@ type Environment struct {
 	IsLost func(store *wire.Member) bool
 	// OnReplicationStall is called when a leader resigns because its entries do not arrive.
 	OnReplicationStall func()
+	// HasHadLeader reports whether the store knows that the range has committed an entry.
+	HasHadLeader func(rangeID uint64) bool
 	// FindRouteBefore returns the route of the last local replica that starts before key, or nil.
 	FindRouteBefore func(key []byte) *wire.Route
 	// AllocateRangeIDs returns the first of count consecutive new range IDs, or 0 if it has none now.

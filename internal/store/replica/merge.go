@@ -154,5 +154,6 @@ func (l *Leader) newMerge(right *wire.Descriptor) *wire.Change {
 	next.Generation = max(next.Generation, right.Generation+1)
 	next.WitnessEpoch++
 	next.EndKey, next.NextRangeId = right.EndKey, right.NextRangeId
+	next.PendingChildIds = slices.Compact(slices.Sorted(slices.Values(append(next.PendingChildIds, right.PendingChildIds...))))
 	return &wire.Change{Range: next, Absorbed: right}
 }

@@ -125,10 +125,9 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 		r.outbox.add(RetireStore{fmt.Sprintf("the disk is an old one: the leader of range %d has its acknowledgement of entry %d, and the log ends at %s",
 			r.GetRangeID(), message.Commit, r.log.GetLastPosition())})
 	case r.log.isCommitContradicted(message):
-		// Nothing replaces or removes a stopped replica, so its data stays for the operator.
-		r.outbox.add(ReportDivergence{message.Term})
-		r.Stop()
+		r.stopAsDiverged(message.Term)
 	default:
+		r.omitInapplicableSplit(message)
 		r.step(message)
 		if replicatedIndex > r.replicatedIndex {
 			r.replicatedIndex = replicatedIndex

@@ -7,6 +7,7 @@ type raftHost struct{ *Replica }
 
 func (r raftHost) SaveEntries(entries []raft.Entry) {
 	r.log.recordChanges(entries)
+	r.recordSkip(entries)
 	r.outbox.addSaveEntries(entries)
 }
 

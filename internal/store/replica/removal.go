@@ -23,6 +23,7 @@ func (r *Replica) Remove(call rpc.IncomingCall, evidence *wire.Descriptor) Actio
 		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "the given descriptor does not prove the replica of range %d obsolete", r.GetRangeID())
 		return r.getActions()
 	}
+	r.HandleCommittedDescriptor(evidence)
 	tombstone := r.id
 	if evidence.RangeId != r.GetRangeID() {
 		tombstone = RangeTombstone

@@ -34,6 +34,7 @@ type Replica struct {
 	lifecycle   Lifecycle
 	// needsSnapshot is set, for good, by RequestSnapshot.
 	needsSnapshot bool
+	isDiverged    bool
 
 	// leaderID is the replica that leads the current term, or 0 if it is unknown.
 	leaderID uint32
@@ -60,6 +61,8 @@ type Replica struct {
 	// fence covers what the replica may have forgotten, if the store's disk is an old one.
 	fence     recovery.Fence
 	createdAt time.Duration
+	// skipPosition is that of the last entry that has followed the skip of a voter, or 0.
+	skipPosition routing.Position
 	// unlistedSenders maps the senders that are not in the applied descriptor yet to their stores.
 	unlistedSenders map[uint32]uint32
 }

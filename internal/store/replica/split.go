@@ -55,9 +55,13 @@ func (l *Leader) newSplit(splitKeys [][]byte, firstRangeID uint64) *wire.Change 
 		right := left.CloneVT()
 		right.RangeId, right.StartKey, right.WitnessEpoch = firstRangeID+uint64(index), slices.Clone(key), 1
 		right.OriginalRangeId = 0
+		right.SkipPositions = nil
 		left.EndKey, left.NextRangeId = right.StartKey, right.RangeId
 		change.Children = append(change.Children, right)
 		left = right
+	}
+	for _, child := range change.Children {
+		change.Range.PendingChildIds = append(change.Range.PendingChildIds, child.RangeId)
 	}
 	for _, part := range append([]*wire.Descriptor{change.Range}, change.Children...) {
 		routing.SetLineage(part, l.replica.GetDescriptor())

@@ -286,8 +286,13 @@ type Descriptor struct {
 	// Of a system range: three witnesses, or none, that learn the positions of its entries and serve no
 	// read. They have no ID, so that a witness needs no controller to take part.
 	RecoveryWitnesses []*Member `protobuf:"bytes,20,rep,name=recovery_witnesses,json=recoveryWitnesses,proto3" json:"recovery_witnesses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Ranges that have split off and may not have had a leader yet. Until then their keys are durable
+	// only as part of the replicas that have yet to apply the split.
+	PendingChildIds []uint64 `protobuf:"fixed64,21,rep,packed,name=pending_child_ids,json=pendingChildIds,proto3" json:"pending_child_ids,omitempty"`
+	// The first entries after the range's most recent skips of a voter, in ascending order.
+	SkipPositions []uint64 `protobuf:"fixed64,22,rep,packed,name=skip_positions,json=skipPositions,proto3" json:"skip_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -414,6 +419,20 @@ func (x *Descriptor) GetOriginalRangeId() uint64 {
 func (x *Descriptor) GetRecoveryWitnesses() []*Member {
 	if x != nil {
 		return x.RecoveryWitnesses
+	}
+	return nil
+}
+
+func (x *Descriptor) GetPendingChildIds() []uint64 {
+	if x != nil {
+		return x.PendingChildIds
+	}
+	return nil
+}
+
+func (x *Descriptor) GetSkipPositions() []uint64 {
+	if x != nil {
+		return x.SkipPositions
 	}
 	return nil
 }
@@ -892,7 +911,7 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05store\x18\x02 \x01(\v2\x16.zephyr.wire.v1.MemberR\x05store\x12/\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x1b.zephyr.wire.v1.ReplicaRoleR\x04role\x12\x1b\n" +
-	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\xcb\x04\n" +
+	"\tis_absent\x18\x04 \x01(\bR\bisAbsent\"\x9e\x05\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1b\n" +
@@ -912,7 +931,9 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"frozen_for\x18\v \x01(\v2\x1b.zephyr.wire.v1.MergeIntentR\tfrozenFor\x12-\n" +
 	"\alineage\x18\f \x03(\v2\x13.zephyr.wire.v1.TagR\alineage\x12*\n" +
 	"\x11original_range_id\x18\x0f \x01(\x06R\x0foriginalRangeId\x12E\n" +
-	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"E\n" +
+	"\x12recovery_witnesses\x18\x14 \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\x12*\n" +
+	"\x11pending_child_ids\x18\x15 \x03(\x06R\x0fpendingChildIds\x12%\n" +
+	"\x0eskip_positions\x18\x16 \x03(\x06R\rskipPositions\"E\n" +
 	"\x03Tag\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\"Z\n" +

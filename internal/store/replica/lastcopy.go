@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
+)
+
+// A snapshot or a removal deletes a replica's keys and log. In two cases they may be a last copy, which
+// the later descriptor that comes with either reveals:
+//
+//   - The replica has acknowledged a split and has not learned of its commit. A voter that lags gets the
+//     parent by a snapshot, so only the leader's store may have the new range.
+//   - The range has skipped the replica as lost, and another voter's disk has lost committed entries.
+
+// maxSkipPositions bounds Descriptor.SkipPositions.
+const maxSkipPositions = 8
+
+// HandleCommittedDescriptor takes a descriptor that another store has applied, of this range or one that
+// overlaps it. It must precede the deletion of the replica because of d.
+func (r *Replica) HandleCommittedDescriptor(d *wire.Descriptor) Actions {
+	if r.IsStopped() {
+		return r.getActions()
+	}
+	committed := r.log.GetPosition(r.log.Commit)
+	for _, encoded := range d.SkipPositions {
+		if skip := routing.Position(encoded); d.RangeId == r.GetRangeID() && skip.Term() > committed.Term() && skip.Index() <= committed.Index() {
+			r.stopAsDiverged(skip.Term())
+			return r.getActions()
+		}
+	}
+	for _, change := range r.log.changes {
+		// Range IDs are unique, so only this very entry can have created the child.
+		if change.index > r.log.Commit && slices.ContainsFunc(change.Children, func(child *wire.Descriptor) bool {
+			return child.RangeId == d.NextRangeId || slices.Contains(d.PendingChildIds, child.RangeId)
+		}) {
+			r.raft.LearnCommit(change.index)
+			r.handleRaftChanges()
+			break
+		}
+	}
+	return r.getActions()
+}
+
+// stopAsDiverged leaves the data to the operator, because nothing replaces or removes a stopped replica.
+func (r *Replica) stopAsDiverged(leaderTerm uint64) {
+	r.isDiverged = true
+	r.outbox.add(ReportDivergence{leaderTerm})
+	r.Stop()
+}
+
+// IsDiverged reports whether the replica has stopped with committed entries that its range has lost.
+func (r *Replica) IsDiverged() bool { return r.isDiverged }
+
+// recordSkip notes the first of the appended entries that follows the gap in terms of a skip.
+func (r *Replica) recordSkip(entries []raft.Entry) {
+	firstIndex := entries[0].Position.Index()
+	if firstIndex <= r.skipPosition.Index() {
+		r.skipPosition = 0
+	}
+	for _, entry := range entries {
+		// A term starts with an entry without data.
+		if len(entry.Data) == 0 && entry.Position.Term() >= r.log.GetPosition(entry.Position.Index()-1).Term()+recovery.SkippedTermCount {
+			r.skipPosition = entry.Position
+		}
+	}
+}
+
+// updateLastCopyEvidence brings the fields of next up to date that HandleCommittedDescriptor reads.
+func (r *Replica) updateLastCopyEvidence(next *wire.Descriptor) {
+	next.PendingChildIds = slices.DeleteFunc(next.PendingChildIds, r.env.HasHadLeader)
+	if r.skipPosition != 0 && !slices.Contains(next.SkipPositions, uint64(r.skipPosition)) {
+		next.SkipPositions = append(next.SkipPositions, uint64(r.skipPosition))
+		slices.Sort(next.SkipPositions)
+		next.SkipPositions = next.SkipPositions[max(0, len(next.SkipPositions)-maxSkipPositions):]
+	}
+}
+
+// omitInapplicableSplit ends an append before an uncommitted split that the replica may be unable to
+// apply. Its acknowledgement would count as a copy of the new ranges. The leader sends the entry again.
+func (r *Replica) omitInapplicableSplit(message *raft.Message) {
+	index := slices.IndexFunc(message.Entries, func(entry raft.Entry) bool {
+		return IsAdminEntry(entry) && entry.Position.Index() > message.Commit && len(MustDecodeCommand(entry).GetChange().GetChildren()) > 0
+	})
+	needsFiles := func(entry raft.Entry) bool {
+		return entry.Position.Index() > r.applied.Index() && IsAdminEntry(entry) && MustDecodeCommand(entry).GetImport().GetFiles() != nil
+	}
+	if index >= 0 && (r.needsSnapshot || slices.ContainsFunc(message.Entries[:index], needsFiles) ||
+		slices.ContainsFunc(r.log.GetEntriesAfter(r.applied.Index()), func(entry raft.Entry) bool {
+			return entry.Position.Index() <= message.Position.Index() && needsFiles(entry)
+		})) {
+		clear(message.Entries[index:])
+		message.Entries = message.Entries[:index]
+	}
+}

@@ -1,0 +1,107 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// holdChildSnapshots lets only the range with parentID send snapshots.
+func (s *scenario) holdChildSnapshots(parentID uint64) *interceptor {
+	return s.holdMessages(func(p *simloop.Packet) bool {
+		offer := p.Message.GetStoreRequest().GetOfferSnapshot()
+		return offer != nil && offer.State.Range.RangeId > parentID
+	})
+}
+
+// One follower acknowledges a split and misses its commit. The other gets the parent by a snapshot.
+// The leader then loses the only replica of the child.
+func TestUnappliedSplitOutlastsItsParentReplica(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRemoved=", isRemoved), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 4, Store: store.Config{MaxLogMemoryBytes: 1}})
+			leader, acknowledger, lagging := s.getReplicas(leftKey)
+			parentID, latest := s.getRangeID(leftKey), s.putValue(rightKey)
+			s.RunFor(settleDelay)
+			appends, snapshots := s.holdAppends(leftKey, lagging), s.holdChildSnapshots(parentID)
+			commitIndex := s.readGroup(leader, leftKey).Commit
+			commits := s.holdRaftMessages(func(m raftMessage) bool {
+				return m.RangeId == parentID && m.isTo(acknowledger) && m.Commit > commitIndex
+			})
+			parent := s.finishChange(s.startSplit(splitKey))
+			acknowledger.Kill()
+			commits.stop()
+			s.RunFor(600 * time.Millisecond) // The leader truncates its log.
+			appends.stop()
+			s.putValue(leftKey)
+			s.RunFor(settleDelay)
+			require.Nil(t, s.inspectReplica(lagging, parent.NextRangeId))
+			s.splitRange(leftKey + "2") // The child is no longer the parent's neighbour.
+			if isRemoved {
+				s.finishChange(s.startMove(leftKey, leader, lagging, s.getSpareStores(leftKey)[0]))
+			}
+			s.RunFor(settleDelay)
+
+			leader.Wipe()
+			snapshots.stop()
+			s.StartAll()
+			require.Equal(t, latest, s.getValue(rightKey))
+		})
+	}
+}
+
+// The follower could never create the child, so the leader would have its only copy.
+func TestReplicaWithoutImportedFilesAcknowledgesNoSplit(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, staged, unstaged := s.getReplicas(leftKey)
+	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
+	chunks := s.holdSnapshotChunks(unstaged)
+	s.waitForImport(s.startImport(asFiles))
+	staged.Kill()
+	split := s.startSplit(splitKey)
+	s.RunFor(settleDelay)
+	require.Nil(t, split.reply)
+	chunks.release()
+	s.finishChange(split)
+	s.putValue(rightKey)
+}
+
+// The operator removes the only store that has an acknowledged write, and the range is repaired without it.
+func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
+	for name, absence := range map[string]time.Duration{"replaced": time.Minute, "retired": 6 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{StoreCount: 4})
+			current, restored, lagging := s.getReplicas(leftKey)
+			id, rangeID := current.GetID(), s.getRangeID(leftKey)
+			s.dropDurablePositions()
+			lagging.Kill()
+			image := restored.SaveDisk()
+			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
+			s.RunFor(settleDelay)
+			applied := s.getAppliedPosition(current, leftKey)
+
+			current.Kill()
+			s.restartWithDisk(restored, image)
+			lagging.Start()
+			s.RunFor(time.Second)
+			s.DeclareLost(id)
+			s.controller.stop()
+			s.RunFor(absence)
+			require.False(t, s.isMember(leftKey, current))
+
+			current.Start()
+			s.RunFor(20 * time.Second)
+			require.Equal(t, id, current.GetID())
+			query := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: &wire.EvidenceRequest{RangeIds: []uint64{rangeID}}}}
+			require.Equal(t, applied, s.requireSuccess(s.startCall(current, query, time.Second)).GetEvidenceResponse().Replicas[0].LastPosition)
+			current.Wipe()
+		})
+	}
+}
