@@ -107,3 +107,66 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 - [Faults on separate machines](faults-on-machines.md)
 - [Runs after the change of storage engine](new-engine-runs.md)
 - [The last runs of the second release](second-release-runs.md)
+
+## Bugs
+
+Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The README](../README.md#known-issues) lists the open ones.
+
+- [What the correctness fixes cost](cost-of-fixes.md)
+- [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
+- [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
+- [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
+- [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
+- [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
+- [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
+- [The commands weakened a write's protection](bug-command-write-flags.md)
+- [One sender could hold all connections](bug-connection-lockout.md)
+- [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
+- [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
+- [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
+- [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
+- [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
+- [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
+- [Tests that failed by chance](bug-flaky-tests.md)
+- [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
+- [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
+- [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
+- [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
+- [The recovery of a failed complete undid a later write](bug-gateway-failed-complete.md)
+- [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
+- [A listed part's upload failed](bug-gateway-listed-part.md)
+- [The gateway's listings skipped uploads and keys](bug-gateway-listings.md)
+- [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
+- [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
+- [An interrupted S3 upload replaced the object](bug-gateway-truncated-upload.md)
+- [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
+- [The Go client delayed or refused calls without need](bug-go-client-delays.md)
+- [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
+- [A hash counted as identity](bug-hash-collisions.md)
+- [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
+- [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
+- [HTTP calls took a cache far past its memory](bug-http-memory.md)
+- [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
+- [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
+- [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
+- [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
+- [A write commits after its retry window and after a read](bug-late-commit.md)
+- [Migrations between cells settle slowly](bug-migrations-settle-slowly.md)
+- [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
+- [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
+- [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
+- [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
+- [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
+- [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
+- [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
+- [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
+- [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
+- [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
+- [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
+- [A silent voter was skipped without proof](bug-skip-without-proof.md)
+- [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
+- [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
+- [`status` and the status page misreported outages and load](bug-status-page.md)
+- [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
+- [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
+- [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
