@@ -20,9 +20,9 @@ type Repository struct{ files sync.Map }
 func (r *Repository) Open(*zephyrv1.BackupLocation) (repository.Repository, error) { return r, nil }
 
 // Write implements repository.Repository.
-func (r *Repository) Write(_ context.Context, name string, content []byte) error {
+func (r *Repository) Write(ctx context.Context, name string, content []byte) error {
 	r.files.Store(name, bytes.Clone(content))
-	return nil
+	return ctx.Err()
 }
 
 // Read implements repository.Repository.

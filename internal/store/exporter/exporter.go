@@ -110,9 +110,12 @@ func (e *Exporter) run(ctx context.Context, export *backup.Export, source Source
 			response.Part, err = export.Write(ctx)
 			return err
 		}, func(err error) {
-			if err != nil {
+			switch {
+			case err != nil && ctx.Err() != nil: // The store is closing or the call has expired, so a retry may succeed.
+				done(rpc.NewError(wire.Code_CODE_UNAVAILABLE, "%v", err))
+			case err != nil:
 				done(rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION, "%v", err))
-			} else {
+			default:
 				done(&wire.Message{Body: &wire.Message_ExportPartResponse{ExportPartResponse: response}})
 			}
 		})

@@ -57,4 +57,10 @@ func TestExporterDiscardsAStoppedReplicaAndShedsAThirdPart(t *testing.T) {
 		1: wire.Code_CODE_UNSPECIFIED, 2: wire.Code_CODE_UNAVAILABLE, 3: wire.Code_CODE_RESOURCE_EXHAUSTED, 4: wire.Code_CODE_UNSPECIFIED,
 	}, conn.codes)
 	require.Empty(t, e.buffers)
+
+	require.NoError(t, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: keys.Encode("bucket", "key"), Value: keys.AppendValue(nil, 1, 0, nil)}}}))
+	startExport(5, false)
+	e.Close()
+	world.RunFor(time.Second)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, conn.codes[5], "a write that the store's shutdown cancels can be repeated")
 }
