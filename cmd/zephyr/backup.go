@@ -134,7 +134,7 @@ the spans that are missing or may lack writes, for which restore needs --allow-p
 		}
 		defer workingCopy.Close()
 		disk, err := salvage.Open(command.Context(), salvage.Config{
-			FS: vfs.Default, Directory: workingCopy.Directory, ClusterID: workingCopy.ClusterID, MemoryBytes: salvageMemoryBytes,
+			FS: vfs.Default, Directory: workingCopy.Directory, ClusterID: workingCopy.ClusterID, CopyDamage: workingCopy.Damage, MemoryBytes: salvageMemoryBytes,
 			OpenRepository: repository.Open, Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
 		})
 		if err != nil {

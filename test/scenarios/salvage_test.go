@@ -167,3 +167,31 @@ func TestSalvageListsAReplicaThatHasLeftItsStore(t *testing.T) {
 	require.True(t, s.isSalvageComplete(leader, removed))
 	s.requireSalvaged(expected, leader, removed)
 }
+
+func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
+	for name, isConditional := range map[string]bool{"previous value": false, "condition": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			_, survivor, _ := s.getReplicas(leftKey)
+			s.waitForImport(s.startImport(asFiles))
+			s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("import-b"), EnqueuePrevious: true, IfAbsent: isConditional}})
+			version := s.writeUnrecorded("later", false)
+			s.RunFor(settleDelay)
+			survivor.Kill()
+			for _, filePath := range survivor.ListFiles() {
+				if path.Ext(filePath) == ".table" && bytes.HasPrefix(encodeKey(""), []byte(readKeyPrefix(t, survivor.SaveDisk(), filePath))) {
+					survivor.DamageFile(filePath, simulation.TruncateFile(0.1))
+				}
+			}
+			files := &backuptest.Repository{}
+			require.NoError(t, survivor.Salvage(files))
+			objects, err := simulation.ReadBackup(files)
+			require.NoError(t, err)
+			if isConditional { // Its outcome is unknown, and with it the later versions.
+				require.Greater(t, objects["later"].GetVersion(), version)
+			} else {
+				require.Equal(t, version, objects["later"].GetVersion())
+			}
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -155,6 +156,9 @@ func (r *replayer) applyEntry(ctx context.Context, c *rangeCopy, position routin
 	absorbedID := command.GetChange().GetAbsorbed().GetRangeId()
 	absorbed := cmp.Or(r.copies[absorbedID], &rangeCopy{})
 	outcome, err := r.commitEntry(c.state, position, command, absorbed.state)
+	for trySkipDamagedReads(command, err) {
+		outcome, err = r.commitEntry(c.state, position, command, absorbed.state)
+	}
 	if errors.Is(err, apply.ErrUploadMissing) {
 		// The later entries need only the descriptor and the versions of the import.
 		r.reportLoss(c, err)
@@ -169,6 +173,18 @@ func (r *replayer) applyEntry(ctx context.Context, c *rangeCopy, position routin
 		delete(r.copies, absorbedID)
 	}
 	return r.replayRanges(ctx, outcome.Children, c.lastExact)
+}
+
+// trySkipDamagedReads makes the writes in the damaged span of err, if it has one, ignore their previous
+// values. Their keys are lost anyway, and all writes keep their versions. It reports whether any has changed.
+func trySkipDamagedReads(command *wire.Command, err error) (hasChanged bool) {
+	damage, isDamage := errors.AsType[*storage.SpanError](err)
+	for _, write := range command.GetWrites() {
+		if isDamage && damage.Span.Contains(write.Key) && (write.ReturnPrevious || write.EnqueuePrevious) {
+			write.ReturnPrevious, write.EnqueuePrevious, hasChanged = false, false, true
+		}
+	}
+	return hasChanged
 }
 
 func (r *replayer) commitEntry(state *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState) (apply.Outcome, error) {

@@ -35,6 +35,8 @@ type Config struct {
 	Directory string
 	// ClusterID is 0 if it is unknown.
 	ClusterID uint64
+	// CopyDamage, unless it is nil, says why any file in Directory may lack its end.
+	CopyDamage error
 	// MemoryBytes is that of the storage engine. A part has an eighth of it.
 	MemoryBytes    int64
 	OpenRepository repository.OpenFunc
@@ -53,7 +55,7 @@ type Disk struct {
 // Open replays the log.
 func Open(ctx context.Context, config Config) (*Disk, error) {
 	options := storage.Options{
-		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, upgrade.StateDirectoryName), MemoryBytes: config.MemoryBytes, DisableMerges: true,
+		FS: &zeroFillingFS{FS: config.FS}, Directory: config.FS.PathJoin(config.Directory, upgrade.StateDirectoryName), MemoryBytes: config.MemoryBytes, DisableMerges: true,
 		FailsOnExhaustion: true, Logger: config.Logger,
 	}
 	if err := upgrade.Convert(lsm.Open, options); err != nil {
@@ -83,7 +85,7 @@ func (d *Disk) load(ctx context.Context) error {
 	if err := r.replayLog(ctx, summary); err != nil {
 		return err
 	}
-	if damage = cmp.Or(damage, checkLog(log, summary.RecoveryPoint)); damage != nil {
+	if damage = cmp.Or(damage, d.config.CopyDamage, checkLog(log, summary.RecoveryPoint)); damage != nil {
 		d.config.Logger.Warn("any range may lack writes", "error", damage)
 		if len(r.copies) == 0 {
 			if r.copies[0], err = d.newCopyOfAllKeys(); err != nil {

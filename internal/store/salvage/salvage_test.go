@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -50,21 +51,57 @@ func writeState(t *testing.T, directory string) {
 	require.NoError(t, engine.Close())
 }
 
+// newFailingFS fails the reads of the files with name, from minOffset on.
+func newFailingFS(name string, minOffset int64) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && filepath.Base(op.Path) == name && op.Offset >= minOffset {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestWorkingCopyHasTheReadableBlocksOfAFile(t *testing.T) {
+	const readableBytes = 1 << 20
+	source, content := t.TempDir(), bytes.Repeat([]byte{1}, readableBytes+100)
+	require.NoError(t, os.WriteFile(filepath.Join(source, "segment"), content, 0o600))
+	c := &WorkingCopy{Directory: t.TempDir()}
+	require.NoError(t, c.addFiles(newFailingFS("segment", readableBytes), source))
+	require.ErrorContains(t, c.Damage, "segment has unreadable blocks")
+	copied, err := os.ReadFile(filepath.Join(c.Directory, "segment"))
+	require.NoError(t, err)
+	clear(content[readableBytes:])
+	require.True(t, bytes.Equal(content, copied))
+}
+
 func TestDamageCostsOnlyTheKeysOfItsFile(t *testing.T) {
+	t.Run("truncated", func(t *testing.T) {
+		checkDamagedTable(t, func(path string) vfs.FS {
+			require.NoError(t, os.Truncate(path, 100))
+			return vfs.Default
+		})
+	})
+	t.Run("unreadable", func(t *testing.T) {
+		checkDamagedTable(t, func(path string) vfs.FS { return newFailingFS(filepath.Base(path), 0) })
+	})
+}
+
+// checkDamagedTable salvages a disk through the file system that damageTable returns.
+func checkDamagedTable(t *testing.T, damageTable func(path string) vfs.FS) {
 	directory := t.TempDir() // without an identity file and a log
 	state := filepath.Join(directory, "data-0123456789abcdef", "state")
 	writeState(t, state)
 	tables, err := filepath.Glob(filepath.Join(state, "*.table"))
 	require.NoError(t, err)
 	require.Greater(t, len(tables), 4)
-	require.NoError(t, os.Truncate(tables[len(tables)/2], 100))
+	fs := damageTable(tables[len(tables)/2])
 
 	workingCopy, err := NewWorkingCopy(directory, t.TempDir())
 	require.NoError(t, err)
 	defer workingCopy.Close()
 	files := &backuptest.Repository{}
 	disk, err := Open(t.Context(), Config{
-		FS: vfs.Default, Directory: workingCopy.Directory, MemoryBytes: memoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
+		FS: fs, Directory: workingCopy.Directory, MemoryBytes: memoryBytes, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	defer disk.Close()

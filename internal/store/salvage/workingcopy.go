@@ -24,6 +24,8 @@ type WorkingCopy struct {
 	Directory string
 	// ClusterID is 0 if the identity file is unreadable.
 	ClusterID uint64
+	// Damage is set if zeros stand in for unreadable blocks of a copied file.
+	Damage error
 	// lock keeps the store from starting. It is nil if the directory has no lock file.
 	lock *os.File
 }
@@ -41,7 +43,7 @@ func NewWorkingCopy(path, temporaryDirectory string) (*WorkingCopy, error) {
 		return nil, err
 	}
 	if c.Directory, err = os.MkdirTemp(temporaryDirectory, "zephyr-salvage-"); err == nil {
-		err = c.addFiles(source)
+		err = c.addFiles(vfs.Default, source)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -82,7 +84,7 @@ func lockForReading(directory string) (*os.File, error) {
 	return file, nil
 }
 
-func (c *WorkingCopy) addFiles(source string) error {
+func (c *WorkingCopy) addFiles(disk vfs.FS, source string) error {
 	return fs.WalkDir(os.DirFS(source), ".", func(name string, entry fs.DirEntry, err error) error {
 		from, to := filepath.Join(source, name), filepath.Join(c.Directory, name)
 		switch {
@@ -93,8 +95,29 @@ func (c *WorkingCopy) addFiles(source string) error {
 		case slices.Contains(immutableExtensions, filepath.Ext(name)):
 			return os.Symlink(from, to)
 		}
-		return vfs.Copy(vfs.Default, from, to)
+		return c.copyFile(disk, from, to)
 	})
+}
+
+func (c *WorkingCopy) copyFile(disk vfs.FS, from, to string) error {
+	filling := &zeroFillingFS{FS: disk}
+	source, err := filling.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	target, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(target, io.NewSectionReader(source, 0, info.Size())); filling.hasFilledBlocks.Load() {
+		c.Damage = fmt.Errorf("%s has unreadable blocks", from)
+	}
+	return errors.Join(err, target.Close())
 }
 
 // Close deletes the copy.
