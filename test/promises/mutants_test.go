@@ -49,7 +49,7 @@ var mutants = []struct {
 		File: "internal/backup/export.go", Original: "previous.GetRangeId() == part.RangeId && previous.GetPosition() == part.Position", Replacement: "previous != nil",
 	}},
 	{"a restore reuses versions", []promise{promiseVersions}, mutation.Mutation{
-		File: "internal/client/backupclient/restore.go", Original: " + versionGap + uint64(r.manifest.StartedAt.GetNanos())", Replacement: " * 0",
+		File: "internal/client/backupclient/clusterstate.go", Original: "+= versionGap + uint64(", Replacement: "= 0 * uint64(",
 	}},
 }
 
