@@ -195,3 +195,18 @@ func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
 		})
 	}
 }
+
+// The older copy wins because it has every write up to a later position. The loss is listed.
+func TestKnownBugSalvageDoesNotCombineTwoCopies(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, older := s.getReplicas(leftKey)
+	onlyOnOlder := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.RunFor(settleDelay)
+	older.Kill()
+	onlyOnDamaged := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
+	damaged.Kill()
+	s.damageLogFrame(damaged, encodeKey(leftKey))
+	s.requireSalvaged(onlyOnDamaged, damaged)
+	s.requireSalvaged(onlyOnOlder, damaged, older)
+	require.False(t, s.isSalvageComplete(damaged, older))
+}

@@ -45,3 +45,15 @@ func TestFullHistoryFencesTheRunsThatItForgets(t *testing.T) {
 		require.Equal(t, len(ListLoaded(run, history)) == 0, IsFenced(history, run))
 	}
 }
+
+// The repetition would create the deleted objects of its first run again.
+func TestKnownBugRepetitionAfterAFullHistoryLoadsAgain(t *testing.T) {
+	span := newSpan(strings.Repeat("a", 1000), strings.Repeat("b", 1000))
+	var history *wire.ImportHistory
+	for index := range 300 {
+		history = AddEntry(history, &wire.Import{Run: NewRun(fmt.Append(nil, index), []*wire.ImportHistory{history})}, span)
+	}
+	repetition := NewRun([]byte("0"), []*wire.ImportHistory{history})
+	require.False(t, IsFenced(history, repetition))
+	require.Empty(t, ListLoaded(repetition, history))
+}
