@@ -105,8 +105,7 @@ func (i *injector) alterDiskWithPeersAway(alter func(name string) error) (name s
 	reconnect, err := i.isolateNode(lagging)
 	holdTime := i.maxHoldTime/2 + pickDuration(i.random, i.maxHoldTime)
 	if i.random.IntN(3) > 0 {
-		// No durable position reveals this rollback, so the guarantees for system ranges end at --dead-timeout.
-		err, holdTime = errors.Join(err, i.hideDurablePositions(name, current)), min(holdTime, deadTimeout/2)
+		err = errors.Join(err, i.hideDurablePositions(name, current))
 	}
 	time.Sleep(time.Second + pickDuration(i.random, i.maxHoldTime/4)) // for elections without the lagging voter
 	age = pickDuration(i.random, pickElement(i.random, maxRollbackAges))

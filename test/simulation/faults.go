@@ -35,6 +35,7 @@ var allFaults = []fault{
 	{"crash a leader", func(i *injector) { i.crash(i.pickLeader()) }},
 	{"crash many nodes", (*injector).crashManyNodes},
 	{"crash during a sync", (*injector).crashDuringSync},
+	{"restart a store with a slow replay", (*injector).restartWithSlowReplay},
 	{"restart a store gracefully", func(i *injector) { i.restartGracefully(i.pickLeader()) }},
 	{"restart a cache gracefully", func(i *injector) { i.restartGracefully(i.pickNodeWithRole(RoleCache)) }},
 	{"pause a node", func(i *injector) { i.pause(i.pickNode()) }},
@@ -197,8 +198,18 @@ func (i *injector) stallDisk() {
 	i.scheduleRepair(func() { process.SetWorkStalled(false) })
 }
 
-func (i *injector) slowDisk() {
-	process := i.pickNodeWithRole(RoleStore).Process
+func (i *injector) restartWithSlowReplay() {
+	node := i.pickNodeWithRole(RoleStore)
+	if node.IsRunning() {
+		node.Kill()
+		node.Start()
+		i.slowDiskOf(node.Process)
+	}
+}
+
+func (i *injector) slowDisk() { i.slowDiskOf(i.pickNodeWithRole(RoleStore).Process) }
+
+func (i *injector) slowDiskOf(process *simloop.Process) {
 	i.logger.Info("slow", "target", process.Address())
 	process.SetWorkDelay(simloop.Interval{Max: pick(i.Rand(), 20*time.Millisecond, 300*time.Millisecond)})
 	i.scheduleRepair(func() { process.SetWorkDelay(simloop.DefaultWorkDelay) })
@@ -228,7 +239,7 @@ func (i *injector) destroySpareNode() {
 	case node.Role == RoleStore && count > i.options.ReplicationFactor && i.losses.checkLossBudget():
 		i.losses.recordLoss(node.GetID())
 		node.Destroy()
-	case node.Role == RoleWitness && count > routing.WitnessCount && i.canLoseWitnessDisk():
+	case node.Role == RoleWitness && count > routing.WitnessCount:
 		node.Destroy()
 	}
 }
@@ -253,9 +264,6 @@ func (i *injector) restartWitnessesRepeatedly() {
 }
 
 func (i *injector) destroyWitnesses() {
-	if !i.canLoseWitnessDisk() {
-		return
-	}
 	witnesses := i.GetNodes(i.pickNode().Cell, RoleWitness)
 	for _, node := range sample(i.Rand(), witnesses, 1+i.Rand().IntN(routing.WitnessCount)) {
 		node.Wipe()

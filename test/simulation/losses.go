@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -16,8 +17,6 @@ type lossTracker struct {
 	// lostStoreIDs are the stores whose data was destroyed and may not have been rebuilt yet.
 	lostStoreIDs []uint32
 	totalCount   int
-	// rolledBackIDs are the stores that have ever lost data which their own disks do not reveal.
-	rolledBackIDs []uint32
 
 	// applied holds the newest descriptor that each store has ever applied for a range. A store
 	// that restarts replays up to it, because it has synced the commit index of that entry.
@@ -40,9 +39,26 @@ func (t *lossTracker) recordLoss(storeID uint32) {
 	t.totalCount++
 }
 
-func (t *lossTracker) recordRollback(storeID uint32) {
-	t.recordLoss(storeID)
-	t.rolledBackIDs = append(t.rolledBackIDs, storeID)
+// checkRetirement fails the run if the store with storeID has given up an intact disk, unless the
+// controller has told it to and no range has a voter on it.
+func (t *lossTracker) checkRetirement(node *Node, storeID uint32, cause error) {
+	if node.isDiskAltered || storeID == 0 {
+		return
+	}
+	if !strings.Contains(cause.Error(), "controller has replaced it") {
+		t.cluster.Failf("%s has given up an intact disk: %w", node.Name, cause)
+	}
+	for _, other := range t.cluster.Nodes {
+		if other != node {
+			t.recordAppliedState(other)
+		}
+	}
+	t.ranges.Ascend(nil, func(route *wire.Route) bool {
+		if routing.IsVoter(routing.FindReplicaOnStore(route.Range, storeID)) {
+			t.cluster.Failf("%s has given up an intact disk with a voter of %s", node.Name, formatDescriptor(route.Range))
+		}
+		return true
+	})
 }
 
 // recordAppliedState must be called before a store stops. It ignores other nodes.

@@ -192,6 +192,7 @@ func (n *Node) handleFatalError(process *simloop.Process, err error) {
 		n.cluster.Failf("%s failed: %w", n.Name, err)
 		return
 	}
+	n.cluster.losses.checkRetirement(n, process.GetIdentity().NodeID, err)
 	n.cluster.After(0, func() {
 		if !process.IsCrashed() {
 			n.Kill()

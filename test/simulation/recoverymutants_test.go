@@ -1,5 +1,7 @@
 package simulation
 
+import "slices"
+
 const (
 	recoveryPackage = "internal/store/recovery"
 
@@ -55,6 +57,15 @@ var recoveryMutants = []mutant{
 
 	{"replica-is-destroyed-during-replay", scenariosPackage, replace("store/removal.go", " && !s.replicas.isReplaying()", "")},
 
+	{"replay-discards-intact-disk", simulationPackage, slices.Concat(
+		replace("store/removal.go", " && !s.replicas.isReplaying()", ""),
+		replace("store/install.go", " || !isSameReplica && s.replicas.isReplaying()", ""),
+		replace("store/applied.go", "if s.applier.isDeadlocked() {", "if s.applier.isDeadlocked() {\ns.retire(\"a merge lacks its frozen replica\")"))},
+	{"outdated-descriptor-retires-only-copies", simulationPackage, slices.Concat(
+		replace("base/routing/table.go", "|| !isWhole {", "|| !isWhole && false {"),
+		replace("control/controller/coverage.go", "isConfirmed() bool {", "isConfirmed() bool {\nif v.isComplete() {\nreturn true\n}"),
+		replace("store/replay.go", "return !r.NeedsSnapshot()", "return false"),
+		replace("store/heartbeat.go", "s.mayHaveLastCopy()", "false"))},
 	{"descriptor-names-no-pending-child", scenariosPackage, replace("store/replica/lastcopy.go", " || slices.Contains(d.PendingChildIds, child.RangeId)", "")},
 	{"inapplicable-split-is-acknowledged", scenariosPackage, replace("store/replica/message.go", "r.omitInapplicableSplit(message)", "")},
 	{"descriptor-records-no-skip", scenariosPackage, replace("store/replica/rafthost.go", "r.recordSkip(entries)", "")},

@@ -1,36 +1,22 @@
 package simulation
 
 import (
-	"fmt"
-	"path"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/control/member"
-	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
 
-// A run either ends all its faults well within the stores' dead timeout, or has so short a timeout
-// that restarted replicas often skip a silent voter. docs/guarantees.md excludes a skip after a
-// rollback that the witnesses cannot reveal, so only the first kind of run has such rollbacks.
+// With the short timeout, restarted replicas often skip a silent voter.
 const (
 	longDeadTimeout  = time.Minute
 	shortDeadTimeout = 500 * time.Millisecond
 )
 
-// diskImage is the durable content of a store's disk at some time.
-type diskImage struct {
-	node     *Node
-	identity *wire.Identity
-	files    *vfs.MemFS
-}
-
 // rollBackStore saves an image of a store, and restores it after anything from one write to most of
 // the run. Often one peer misses the writes in between, and the others are away when the store returns.
+// The witnesses may forget what would reveal the rollback.
 func (i *injector) rollBackStore() {
 	random := i.Rand()
 	node := pick(random, i.pickLeader(), i.pickNodeWithRole(RoleStore))
@@ -49,17 +35,25 @@ func (i *injector) rollBackStore() {
 	if isLagging {
 		setLagging(true)
 	}
-	image := diskImage{node, node.identity.Get(), node.SaveDisk()}
+	id, image := node.GetID(), node.SaveDisk()
 	age := i.Draw(simloop.Interval{Max: pick(random, 20*time.Millisecond, 200*time.Millisecond, time.Second, 3*time.Second)})
 	i.scheduleRepairAfter(age, func() {
 		if isLagging {
 			setLagging(false)
 		}
-		if i.isStopped || node.isDestroyed || node.GetID() != image.identity.NodeId || !i.canRollBackStore(image.isRevealedByWitnesses()) {
+		if i.isStopped || node.isDestroyed || node.GetID() != id || !i.losses.checkLossBudget() {
 			return
 		}
-		i.losses.recordRollback(node.GetID())
-		node.RestoreDisk(image.files)
+		i.losses.recordLoss(id)
+		node.RestoreDisk(image)
+		if isChosen(random, 50) {
+			for _, witness := range i.GetNodes(node.Cell, RoleWitness) {
+				if witness.IsRunning() {
+					pick(random, witness.Kill, witness.Kill, witness.CutPower, witness.Wipe, func() {})()
+					witness.Start()
+				}
+			}
+		}
 		if isChosen(random, 70) {
 			node.Start()
 		} else {
@@ -71,34 +65,6 @@ func (i *injector) rollBackStore() {
 		if isChosen(random, 30) {
 			i.crash(lagging)
 		}
-	})
-}
-
-// canRollBackStore reports whether a store may now lose data and keep its ID.
-func (i *injector) canRollBackStore(isRevealedByWitnesses bool) bool {
-	return (isRevealedByWitnesses || i.options.Store.DeadTimeout == longDeadTimeout) && i.losses.checkLossBudget()
-}
-
-// canLoseWitnessDisk reports whether no rollback depends on the witnesses' durable positions.
-func (i *injector) canLoseWitnessDisk() bool {
-	return i.options.Store.DeadTimeout == longDeadTimeout ||
-		!slices.ContainsFunc(i.losses.rolledBackIDs, func(id uint32) bool { return i.FindNode(id) != nil })
-}
-
-// isRevealedByWitnesses reports whether the image names witnesses, and all those of its cell have
-// saved a durable position that it has not reached.
-func (d diskImage) isRevealedByWitnesses() bool {
-	directory := path.Join(dataDirectory, fmt.Sprintf("%s%016x", member.DataDirectoryPrefix, d.identity.Incarnation), "log")
-	log, _, err := raftlog.Open(copyDisk(d.files, false), directory, raftlog.Retention{})
-	if err != nil {
-		return false
-	}
-	defer log.Close()
-	isLater := func(saved *wire.StoreDurablePosition) bool {
-		return saved.StoreId == d.identity.NodeId && !log.HasReached(saved.DurablePosition)
-	}
-	return len(d.identity.WitnessAddresses) > 0 && !slices.ContainsFunc(d.node.cluster.GetNodes(d.node.Cell, RoleWitness), func(witness *Node) bool {
-		return witness.isDiskAltered || !slices.ContainsFunc(witness.identity.Get().StoreDurablePositions, isLater)
 	})
 }
 

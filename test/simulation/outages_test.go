@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/controller"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+)
+
+// These runs have faults that the injector's are too short or too many for. No operator helps.
+
+// runOutageSeeds runs inject beside random clients and range changes, for a quarter as many seeds as
+// TestRandomFaults has. It then starts all nodes, and checks the outcome.
+func runOutageSeeds(t *testing.T, options Options, inject func(c *Cluster, clients *workload, changes *changer) error) {
+	options.Log = getLogOptions()
+	for index := range max(1, *seedCount/4) {
+		seed := *firstSeed + index
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := NewCluster(seed, options)
+			defer c.Close()
+			require.NoError(t, c.Bootstrap())
+			c.RunFor(time.Second)
+			clients := newWorkload(c)
+			changes := newChanger(c, clients.keys)
+			changes.changes = []func(*changer, *wire.Route){(*changer).split, (*changer).merge, (*changer).move}
+			require.NoError(t, inject(c, clients, changes))
+			changes.isStopped = true
+			c.StartAll()
+			require.NoError(t, errors.Join(clients.stopAndCheckProgress(), c.WaitUntilConsistent(), c.History.Check()))
+		})
+	}
+}
+
+func TestRandomFaultsOfOneStore(t *testing.T) {
+	options := Options{StoreCount: 4}
+	options.Controller.DeadTimeout = 2 * controller.MinDeadTimeout
+	runOutageSeeds(t, options, func(c *Cluster, _ *workload, _ *changer) error {
+		random := c.Rand()
+		failing := pick(random, c.GetNodes(1, RoleStore)...)
+		for range 3 {
+			other := pick(random, c.GetNodes(1, pick(random, RoleStore, RoleStore, RoleWitness))...)
+			pick(random, failing.Kill, failing.CutPower, failing.Start, failing.Start,
+				func() { c.SetPartition(failing.Address, other.Address, true) },
+				func() { c.SetPartition(other.Address, failing.Address, true) })()
+			c.RunFor(c.Draw(simloop.Interval{Max: 2 * time.Second}))
+		}
+		failing.Destroy()
+		return nil
+	})
+}
+
+// The stores of one range stay down until the controller could retire them, while a store with outdated
+// descriptors returns to a new controller.
+func TestRandomFaultsWithALongOutage(t *testing.T) {
+	options := Options{StoreCount: 7}
+	options.Controller.DeadTimeout, options.Controller.SuspectTimeout = controller.MinDeadTimeout, controller.MinDeadTimeout/2
+	runOutageSeeds(t, options, func(c *Cluster, clients *workload, changes *changer) error {
+		pickReplicas := func() []*wire.Replica {
+			return pick(c.Rand(), slices.DeleteFunc(c.ListRoutes(), func(route *wire.Route) bool { return routing.IsSystem(route.Range) })...).Range.Replicas
+		}
+		outdated := c.FindNode(pick(c.Rand(), pickReplicas()...).Store.Id)
+		outdated.Kill()
+		c.RunFor(2 * controller.MinDeadTimeout)
+		changes.isStopped = true
+		if err := clients.stopAndCheckProgress(); err != nil {
+			return err
+		}
+		away := &wire.Descriptor{Replicas: pickReplicas()}
+		for _, store := range c.GetNodes(1, RoleStore) {
+			if store.Kill(); routing.FindReplicaOnStore(away, store.GetID()) == nil {
+				store.Start()
+			}
+		}
+		c.RunFor(15 * controller.MinDeadTimeout)
+		for _, store := range c.GetNodes(1, RoleStore) {
+			store.Start()
+			store.Process.SetWorkDelay(simloop.Interval{Max: 20 * time.Millisecond}) // Heartbeats precede the end of the replay.
+		}
+		return nil
+	})
+}
