@@ -10,8 +10,6 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// These ranges have a live majority and all the evidence that they need.
-
 func TestBrokenLinkOfAFailingLeaderDisablesNoVoter(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	failing, follower, _ := s.getReplicas(leftKey)
@@ -57,4 +55,17 @@ func TestLostVoterOfFiveMakesNoAbsentVoterNecessary(t *testing.T) {
 	stores[1].Wipe()
 	restartNodes(append(s.GetNodes(1, simulation.RoleWitness), stores[1], stores[2])...)
 	s.requireWriteWithin(leftKey, maxRecoveryDuration)
+}
+
+// A majority and all witnesses run. This test must fail once the range serves: see journal/bug-absent-voter.md.
+func TestKnownBugReturnedAbsentVoterFormsNoMajority(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, second, absent := s.getReplicas(leftKey)
+	s.makeAbsent(absent)
+	second.Kill()
+	absent.Start()
+	s.requireNoWrite(leftKey, time.Minute)
+	require.NotEmpty(t, s.getWait(leader, second).GetVeto())
+	s.DeclareLost(second.GetID())
+	s.putValue(leftKey)
 }
