@@ -6,7 +6,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -30,7 +29,7 @@ func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
 		rpc.Reply(conn, message, rpc.NewError(wire.Code_CODE_UNAVAILABLE, "the witness is stopping"))
 	case !n.hasCluster():
 		// The durable positions of a store of another cluster would later condemn the store with that ID.
-		rpc.Reply(conn, message, member.NewNoClusterError())
+		rpc.Reply(conn, message, rpc.NewNoClusterError())
 	default:
 		rpc.Reply(conn, message, &wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: n.collectEvidence(request)}})
 	}

@@ -146,7 +146,7 @@ func (s *server) recordAnnouncements(conn event.Conn, request *wire.AnnounceRequ
 		}
 		s.initializer.addStore(conn)
 	case !s.hasCluster():
-		return member.NewNoClusterError()
+		return rpc.NewNoClusterError()
 	}
 	s.recordBaselines(request.Baselines)
 	s.prefetchAnnounced(request.Announcements)

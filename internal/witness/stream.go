@@ -9,7 +9,6 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/prefetch"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -171,7 +170,7 @@ func (s *stream) handleReply(batch []delivery, hasBaselines bool, reply *wire.Me
 		s.forgetSession()
 	}
 	// A witness needs a commit of the system range to join, and proves nothing before a later baseline.
-	s.isAcknowledging = s.isAcknowledging || s.witnessID == 0 && member.IsNoClusterError(reply)
+	s.isAcknowledging = s.isAcknowledging || s.witnessID == 0 && rpc.IsNoClusterError(reply)
 	if s.isAcknowledging {
 		prefetchEntries(batch)
 		s.acknowledge(batch)

@@ -88,3 +88,42 @@ func TestRandomFaultsWithALongOutage(t *testing.T) {
 		return nil
 	})
 }
+
+// runInjectorSeeds repeats one fault of the injector, whose races are rare among all the others.
+func runInjectorSeeds(t *testing.T, options Options, repeated fault) {
+	const duration = 6 * time.Second
+	runOutageSeeds(t, options, func(c *Cluster, _ *workload, changes *changer) error {
+		changes.gap.Max, changes.changes = 100*time.Millisecond, []func(*changer, *wire.Route){(*changer).split, (*changer).merge}
+		faults := newInjector(c, duration)
+		faults.faults = []fault{repeated}
+		c.RunFor(duration)
+		faults.stop()
+		return c.Err()
+	})
+}
+
+func TestRandomFaultsDuringReplays(t *testing.T) {
+	var options Options
+	options.Store.CheckpointBytes = 32 << 10
+	runInjectorSeeds(t, options, fault{"restart a store with a slow replay", (*injector).restartWithSlowReplay})
+}
+
+// One store forgets a write, while the second lags, the third stays away and witnesses restart.
+func TestRandomFaultsWithAHiddenRollback(t *testing.T) {
+	runOutageSeeds(t, Options{}, func(c *Cluster, clients *workload, _ *changer) error {
+		random := c.Rand()
+		stores, client, key := sample(random, c.GetNodes(1, RoleStore), 3), c.NewPinnedClient(c.GetNodes(1, RoleCache)[0]), clients.keys[0]
+		stores[0].Kill()
+		err := client.PutAndWait(key)
+		image := stores[1].SaveDisk()
+		err = errors.Join(err, client.PutAndWait(key))
+		stores[1].RestoreDisk(image)
+		stores[2].Kill()
+		for _, node := range append(sample(random, c.GetNodes(1, RoleWitness), random.IntN(routing.WitnessCount+1)), stores[:2]...) {
+			pick(random, node.Kill, node.CutPower)()
+			node.Start()
+		}
+		c.RunFor(10 * time.Second)
+		return err
+	})
+}

@@ -7,7 +7,6 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
-	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -182,7 +181,7 @@ func (c *Collector) sendCall(s *source) {
 	s.peer.Call(&wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}, callTimeout, func(reply *wire.Message) {
 		s.isCalling = false
 		if !c.isClosed {
-			s.isEmptyWitness = s.storeID == 0 && member.IsNoClusterError(reply)
+			s.isEmptyWitness = s.storeID == 0 && rpc.IsNoClusterError(reply)
 			c.handleReply(s, round, request, reply.GetEvidenceResponse())
 		}
 	})
