@@ -45,7 +45,11 @@ func (s *Store) handleRaftMessage(fromStoreID uint32, message *wire.RaftMessage)
 			s.peers.SendNotice(fromStoreID, notice)
 		}
 	case r.GetID() < message.To: // The store was removed from the range and added again.
-		s.destroyWhenIdle(r, r.GetID())
+		if !r.HasUncommittedSplit() {
+			s.destroyWhenIdle(r, r.GetID())
+		} else if notice := replica.NewNoReplicaNotice(message, false); notice != nil {
+			s.peers.SendNotice(fromStoreID, notice) // The descriptor of the snapshot shows whether the split counts.
+		}
 	default:
 		if !r.CanCampaign() {
 			s.recovery.AddContact(message.RangeId, s.peers.GetMember(fromStoreID))

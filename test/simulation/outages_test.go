@@ -89,23 +89,22 @@ func TestRandomFaultsWithALongOutage(t *testing.T) {
 	})
 }
 
-// runInjectorSeeds repeats one fault of the injector, whose races are rare among all the others.
-func runInjectorSeeds(t *testing.T, options Options, repeated fault) {
-	const duration = 6 * time.Second
-	runOutageSeeds(t, options, func(c *Cluster, _ *workload, changes *changer) error {
-		changes.gap.Max, changes.changes = 100*time.Millisecond, []func(*changer, *wire.Route){(*changer).split, (*changer).merge}
-		faults := newInjector(c, duration)
-		faults.faults = []fault{repeated}
-		c.RunFor(duration)
-		faults.stop()
-		return c.Err()
-	})
-}
-
+// Stores replay many splits and merges so slowly that snapshots and removals arrive meanwhile.
 func TestRandomFaultsDuringReplays(t *testing.T) {
-	var options Options
-	options.Store.CheckpointBytes = 32 << 10
-	runInjectorSeeds(t, options, fault{"restart a store with a slow replay", (*injector).restartWithSlowReplay})
+	runOutageSeeds(t, Options{}, func(c *Cluster, clients *workload, changes *changer) error {
+		changes.gap.Max, changes.changes = 300*time.Millisecond, []func(*changer, *wire.Route){(*changer).split, (*changer).merge}
+		c.RunFor(5 * time.Second)
+		changes.isStopped = true
+		err := clients.stopAndCheckProgress()
+		for _, store := range sample(c.Rand(), c.GetNodes(1, RoleStore), 2) {
+			store.Kill()
+			store.Start()
+			store.Process.SetWorkDelay(simloop.Interval{Max: pick(c.Rand(), 300*time.Millisecond, 900*time.Millisecond)})
+			c.RunFor(15 * time.Second)
+			store.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+		}
+		return err
+	})
 }
 
 // One store forgets a write, while the second lags, the third stays away and witnesses restart.

@@ -1,0 +1,17 @@
+# Stalled leaders, and two waits in scenarios
+
+Three open points of earlier entries were tried again in the simulation.
+
+**A leader that runs a tenth of the time keeps its ranges.** With pauses of 90, 180 and 300 ms it still led after 30 s.
+That costs latency and no answer. A store could count late ticks as degradation, but an overloaded one has them too, and
+would pass its load on. It is not fixed. Packet loss without delay was not tried. Two clocks of three that are
+wrong alike cannot be told from one wrong clock.
+
+**Controllers that are elected without a fault.** In 10 minutes with 20 sudden pauses of the controller's store, pauses of up to
+300 ms caused no election, 350 ms one, and 400 ms 19. So the elections on 275 machines fit a stall of 0.35 s, and no other
+cause showed.
+
+**Waits that were added to two scenarios.** Without them, `TestPowerLossOfAllReplicasAfterTruncation` failed 1 of 30 seeds and
+`TestAbsorbedRangeServesNoReadWhereMergeIsUnapplied` 5. All six failed in the set-up: a follower had not truncated its log, or a
+transfer was requested before the successor had acknowledged an entry. The waits hide no fault of the product. The two changed scripts of
+`test/simulation` were not examined.
