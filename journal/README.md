@@ -114,6 +114,9 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
+- [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
+- [Stalled leaders, and two waits in scenarios](stalled-leaders.md)
+- [A majority did not serve because one of its voters was absent](bug-absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
@@ -121,12 +124,14 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
+- [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
+- [Errors during a backup](bug-errors-during-backup.md)
 - [Tests that failed by chance](bug-flaky-tests.md)
 - [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
 - [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
@@ -150,8 +155,10 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
 - [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
+- [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write commits after its retry window and after a read](bug-late-commit.md)
 - [Migrations between cells settle slowly](bug-migrations-settle-slowly.md)
+- [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
@@ -161,9 +168,11 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
+- [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
+- [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
