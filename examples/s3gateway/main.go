@@ -40,7 +40,8 @@ type options struct {
 	directory string
 	retention time.Duration
 	// isAdoption replaces serving with catalog.AdoptDirectory.
-	isAdoption, deletesMissing bool
+	isAdoption bool
+	adoption   catalog.Adoption
 }
 
 func main() {
@@ -67,7 +68,9 @@ func parseOptions(arguments []string) (options, error) {
 		"keep the bytes of replaced and deleted objects this long; an older backup of Zephyr may refer to deleted bytes")
 	flags.BoolVar(&parsed.isAdoption, "adopt", false,
 		"after a finished zephyr restore, bind --dir to the restored cluster and exit; the previous cluster loses the directory")
-	flags.BoolVar(&parsed.deletesMissing, "delete-missing", false, "with --adopt, delete the restored objects and parts whose bytes are not in --dir")
+	flags.BoolVar(&parsed.adoption.DeletesMissing, "delete-missing", false, "with --adopt, delete the restored objects and parts whose bytes are not in --dir")
+	flags.BoolVar(&parsed.adoption.FreesUnreferenced, "free-unreferenced", false,
+		"with --adopt after a complete restore, let the gateways delete the files that no record names once their --retention has passed")
 	_ = flags.Parse(arguments) // It exits after an error.
 	parsed.zephyr.Endpoints = strings.Split(*endpoints, ",")
 	parsed.gateway.AccessKey, parsed.gateway.SecretKey = os.Getenv(accessKeyVariable), os.Getenv(secretKeyVariable)
@@ -79,8 +82,8 @@ func parseOptions(arguments []string) (options, error) {
 		return parsed, errors.New("--dir is required")
 	case parsed.retention < 0:
 		return parsed, fmt.Errorf("--retention is %v; it must not be negative", parsed.retention)
-	case parsed.deletesMissing && !parsed.isAdoption:
-		return parsed, errors.New("--delete-missing requires --adopt")
+	case parsed.adoption != catalog.Adoption{} && !parsed.isAdoption:
+		return parsed, errors.New("--delete-missing and --free-unreferenced require --adopt")
 	case !parsed.isAdoption && (parsed.gateway.AccessKey == "" || parsed.gateway.SecretKey == ""):
 		return parsed, fmt.Errorf("set %s and %s to the credentials that S3 clients must use", accessKeyVariable, secretKeyVariable)
 	}
@@ -119,12 +122,12 @@ func run(options options) error {
 }
 
 func adoptDirectory(ctx context.Context, zephyr *client.Client, options options) error {
-	err := catalog.AdoptDirectory(ctx, zephyr, options.directory, options.deletesMissing)
+	unreferencedCount, err := catalog.AdoptDirectory(ctx, zephyr, options.directory, options.adoption)
 	if errors.Is(err, catalog.ErrMissingBlobs) {
 		return fmt.Errorf("%w; restore the files or a newer backup, or add --delete-missing", err)
 	}
 	if err == nil {
-		fmt.Printf("%s is bound to cluster %s\n", options.directory, zephyr.GetClusterID())
+		fmt.Printf("%s is bound to cluster %s, and has %d files that no record names\n", options.directory, zephyr.GetClusterID(), unreferencedCount)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 )
 
@@ -16,13 +17,20 @@ const clusterFileName = "CLUSTER"
 // ErrRestoredCluster means that the directory has the expected owner, but is bound to another cluster.
 var ErrRestoredCluster = errors.New("the two clusters share their origin, and each would free bytes that the other needs")
 
-// BindCluster binds an unbound directory to clusterID, and returns ErrRestoredCluster if it is bound to
-// another cluster. A shared lock keeps the binding from changing until Close.
-func (s *Store) BindCluster(clusterID string) error {
+// BindCluster returns ErrRestoredCluster if the directory is bound to another cluster than clusterID. It binds
+// an unbound one if its owner starts with clusterID, or else if validate succeeds. A shared lock keeps the
+// binding from changing until Close.
+func (s *Store) BindCluster(clusterID string, validate func() error) error {
 	if err := s.lockDirectory(syscall.LOCK_SH); err != nil {
 		return err
 	}
-	boundID, err := initializeLink(filepath.Join(s.directory, clusterFileName), clusterID)
+	path := filepath.Join(s.directory, clusterFileName)
+	if _, err := os.Lstat(path); err != nil && !strings.HasPrefix(s.owner, clusterID) {
+		if err := validate(); err != nil {
+			return err
+		}
+	}
+	boundID, err := initializeLink(path, clusterID)
 	if err != nil {
 		return err
 	}

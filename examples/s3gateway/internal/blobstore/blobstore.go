@@ -40,7 +40,7 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // Store is a directory of blobs. It is safe for concurrent use.
 type Store struct {
-	directory string
+	directory, owner string
 	// lockFile is the open directory. See BindCluster.
 	lockFile *os.File
 }
@@ -79,7 +79,7 @@ func Open(directory, owner string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{directory: directory, lockFile: lockFile}, nil
+	return &Store{directory: directory, owner: owner, lockFile: lockFile}, nil
 }
 
 // Close releases the lock on the directory.

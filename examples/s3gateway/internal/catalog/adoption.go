@@ -19,24 +19,77 @@ const adoptionKey = "adoption"
 // ErrMissingBlobs means that the directory lacks the bytes of some restored objects or parts.
 var ErrMissingBlobs = errors.New("the directory is incomplete, or the backup is older than the retention")
 
+// Adoption selects what AdoptDirectory may destroy. Neither a missing blob nor a missing record proves that
+// the other is not needed: the directory may be incomplete, or the restore unfinished or partial.
+type Adoption struct {
+	// DeletesMissing deletes the records whose bytes are missing.
+	DeletesMissing bool
+	// FreesUnreferenced makes the collector remove, after the retention, the blobs that nothing names then.
+	FreesUnreferenced bool
+}
+
 // AdoptDirectory binds directory to a cluster that was restored from a backup of the directory's cluster,
-// which can then no longer open it. It logs each record whose bytes are missing. With deletesMissing it
-// deletes those records, and otherwise it returns ErrMissingBlobs and changes nothing.
-func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, deletesMissing bool) error {
+// which can then no longer open it. It logs each record whose bytes are missing, and unless it may delete
+// those, returns ErrMissingBlobs and changes nothing.
+func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, adoption Adoption) (unreferencedCount int, err error) {
 	c, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	err = c.blobs.RebindCluster(metadata.GetClusterID(), func() error {
-		if err := c.checkBlobs(ctx, deletesMissing); err != nil {
+		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
 			return err
 		}
-		if _, err := metadata.Put(ctx, client.PutRequest{Bucket: settingsNamespace, Key: adoptionKey}); err != nil {
+		if err := c.cancelEarlierSweeps(ctx); err != nil {
+			return err
+		}
+		unreferenced, err := c.findUnreferencedBlobs(ctx)
+		if unreferencedCount = len(unreferenced); err != nil || !adoption.FreesUnreferenced {
+			return err
+		}
+		request := client.PutRequest{Bucket: settingsNamespace, Key: adoptionKey, Location: []byte(metadata.GetClusterID())}
+		if _, err := metadata.Put(ctx, request); err != nil {
 			return err
 		}
 		return keyspace{catalog: c, namespace: settingsNamespace}.remove(ctx, adoptionKey, nil)
 	})
-	return errors.Join(err, c.Close())
+	return unreferencedCount, errors.Join(err, c.Close())
+}
+
+// cancelEarlierSweeps acknowledges the entries of earlier adoptions, whose retention would end too soon.
+func (c *Catalog) cancelEarlierSweeps(ctx context.Context) error {
+	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Bucket: settingsNamespace}) {
+		if err == nil {
+			err = c.metadata.AckGarbage(ctx, client.AckGarbageRequest{Entries: entries})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sweepAfterAdoption removes the unreferenced blobs, unless record came from another cluster in a backup.
+func (c *Catalog) sweepAfterAdoption(ctx context.Context, record client.Object) error {
+	if string(record.Location) != c.metadata.GetClusterID() {
+		return nil
+	}
+	unreferenced, err := c.findUnreferencedBlobs(ctx)
+	if err != nil {
+		return err
+	}
+	return c.blobs.Remove(unreferenced...)
+}
+
+// requireOriginalCluster returns blobstore.ErrRestoredCluster unless the cluster was never restored. A
+// restore raises new versions by at least minRestoredVersion.
+func (c *Catalog) requireOriginalCluster(ctx context.Context) error {
+	const minRestoredVersion = 1 << 40
+	result, err := c.metadata.Put(ctx, client.PutRequest{Bucket: settingsNamespace, Key: "version-probe"})
+	if err == nil && result.Object.Version >= minRestoredVersion {
+		return fmt.Errorf("the directory names no cluster, and this one may be a restored copy: %w", blobstore.ErrRestoredCluster)
+	}
+	return err
 }
 
 func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
@@ -65,12 +118,12 @@ func (c *Catalog) hasBlob(location []byte) (bool, error) {
 	return c.blobs.HasBlob(id)
 }
 
-// removeUnreferencedBlobs is safe while gateways write. A blob is named first by its intent, then by a
+// findUnreferencedBlobs is safe while gateways write. A blob is named first by its intent, then by a
 // record and then by the garbage queue, without a gap, and this function reads them in the same order.
-func (c *Catalog) removeUnreferencedBlobs(ctx context.Context) error {
+func (c *Catalog) findUnreferencedBlobs(ctx context.Context) ([]blobstore.ID, error) {
 	unreferenced, err := c.blobs.ListBlobs()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	keepBlob := func(record *client.Object) {
 		// The records of buckets, of uploads and of other applications name no blob.
@@ -80,20 +133,20 @@ func (c *Catalog) removeUnreferencedBlobs(ctx context.Context) error {
 	}
 	visit := func(_ keyspace, record *client.Object) error { keepBlob(record); return nil }
 	if err := (keyspace{catalog: c, namespace: intentsNamespace}).visitRecords(ctx, visit); err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.visitBlobRecords(ctx, visit); err != nil {
-		return err
+		return nil, err
 	}
 	for entries, err := range c.listGarbage(ctx, client.ListGarbageRequest{Account: collectorAccount}) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, entry := range entries {
 			keepBlob(&entry.Object)
 		}
 	}
-	return c.blobs.Remove(slices.Collect(maps.Keys(unreferenced))...)
+	return slices.Collect(maps.Keys(unreferenced)), nil
 }
 
 // visitBlobRecords visits the objects and the parts of all buckets.

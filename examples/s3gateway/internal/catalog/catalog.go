@@ -73,7 +73,7 @@ func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, e
 	if err != nil {
 		return nil, err
 	}
-	if err := c.blobs.BindCluster(metadata.GetClusterID()); err != nil {
+	if err := c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil

@@ -82,7 +82,7 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 		case entry.Bucket == bucketsNamespace:
 			err = (&Bucket{catalog: c, record: entry.Object}).abortUploads(ctx)
 		case entry.Bucket == settingsNamespace && entry.Object.Key == adoptionKey:
-			err = c.removeUnreferencedBlobs(ctx)
+			err = c.sweepAfterAdoption(ctx, entry.Object)
 		case suffix == uploadsSuffix:
 			err = bucket.removeParts(ctx, entry.Object.Key)
 		case bucket != nil || entry.Bucket == intentsNamespace:

@@ -13,8 +13,9 @@ import (
 	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
-// halfCloseTimeout is how long after its last byte a client that has ended its half of the connection is
-// assumed to wait for the response. TCP does not tell it from one that has gone.
+// halfCloseTimeout is how long a client that has ended its half of the connection is assumed to wait for the
+// response. TCP does not tell it from one that has gone. The time counts from the connection's start or the
+// gateway's last output, because the kernel of a client that has gone still delivers the rest of a body.
 const halfCloseTimeout = time.Second
 
 // rejectAbandoned keeps a request from starting a write after its client has gone. A long copy, a slow disk
@@ -34,7 +35,8 @@ func checkClient(socket syscall.RawConn) (err error) {
 	if cmp.Or(controlErr, err) != nil {
 		return controlErr // A Unix socket has no TCP_INFO.
 	}
-	if info.State == unix.BPF_TCP_ESTABLISHED || time.Duration(info.Last_data_recv)*time.Millisecond < halfCloseTimeout {
+	isRecent := time.Duration(info.Last_data_sent)*time.Millisecond < halfCloseTimeout
+	if info.State == unix.BPF_TCP_ESTABLISHED || info.State == unix.BPF_TCP_CLOSE_WAIT && isRecent {
 		return nil
 	}
 	return s3err.APIError{Code: "RequestTimeout", Description: "the client has closed the connection", HTTPStatusCode: http.StatusBadRequest}

@@ -5,8 +5,10 @@ import (
 	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -19,6 +21,8 @@ import (
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/client"
 )
 
 const payloadHashHeader = "X-Amz-Content-Sha256"
@@ -171,4 +175,33 @@ func TestTruncatedBlobIsNeitherServedNorCopied(t *testing.T) {
 	})))
 	require.Equal(t, "InternalError", getErrorCode(f.first.CompleteMultipartUpload(ctx, completion)))
 	require.Equal(t, "InternalError", getErrorCode(f.first.GetObject(ctx, &s3.GetObjectInput{Bucket: f.bucket, Key: new("key")})))
+}
+
+// The kernel of a client that has gone delivers the rest of a large body when the gateway reads again.
+func TestAbandonedPutWhoseBodyEndsLateStartsNoWrite(t *testing.T) {
+	const halfCloseTimeout = time.Second
+	f := newFixture(t)
+	f.putObject("key", "later")
+	isClosed := make(chan struct{})
+	f.first = f.startGateway(interceptedMetadata{beforePut: func(*client.PutRequest) { <-isClosed }})
+	request := f.newRawPut("key")
+	request.Body, request.ContentLength = io.NopCloser(strings.NewReader("abandoned")), int64(len("abandoned"))
+	request.Header.Set(payloadHashHeader, "UNSIGNED-PAYLOAD")
+	require.NoError(t, signer.NewSigner().SignHTTP(t.Context(), testCredentials, request, "UNSIGNED-PAYLOAD", "s3", region, time.Now()))
+	var encoded bytes.Buffer
+	require.NoError(t, request.Write(&encoded))
+
+	conn, err := net.Dial("tcp", request.Host)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(encoded.Next(encoded.Len() - 1))
+	require.NoError(t, err)
+	time.Sleep(halfCloseTimeout + 100*time.Millisecond)
+	_, err = encoded.WriteTo(conn)
+	require.NoError(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
+	close(isClosed)
+	response, err := io.ReadAll(conn)
+	require.NoError(t, err)
+	require.Contains(t, string(response), "RequestTimeout")
+	require.Equal(t, "later", f.readObject("key"))
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -48,7 +49,14 @@ func TestRestoredClusterMustAdoptDirectory(t *testing.T) {
 	require.NoError(t, process.Wait())
 	requireRefusal("key=freed\n.* 1 objects or parts have no bytes")
 
-	runCommand(t, binary, append(adoption, "--delete-missing")...)
+	// Only the latest adoption counts, and it frees nothing unless it is asked to.
+	runCommand(t, binary, append(adoption, "--delete-missing", "--free-unreferenced")...)
+	runCommand(t, binary, adoption...)
+	collector := restored.openCatalog(interceptedMetadata{})
+	require.NoError(t, errors.Join(collector.CollectGarbage(ctx, 0), collector.Close()))
+	require.Len(t, restored.listFiles(), 3)
+
+	runCommand(t, binary, append(adoption, "--free-unreferenced")...)
 	_, err = catalog.Open(ctx, original.dialZephyr(), original.directory)
 	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
 	restored.startGateways()

@@ -6,6 +6,9 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/blobstore"
+	"github.com/zephyrline/zephyr/examples/s3gateway/internal/catalog"
 )
 
 // The archive has the blob directory of a gateway of commit 07d79ff, and a backup of its records.
@@ -14,6 +17,12 @@ func TestDataOfSecondReleaseOpensWhole(t *testing.T) {
 	runCommand(t, "tar", "--no-same-owner", "-xzf", "testdata/07d79ff.tar.gz", "-C", root)
 	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: filepath.Join(root, "blobs"), bucket: new("clips")}
 	runCommand(t, zephyrBinary, "restore", "--endpoint", f.endpoint, "--from", "file://"+filepath.Join(root, "backup"))
+	// The directory names no cluster. Only one that was never restored binds it unasked, as in newFixture.
+	_, err := catalog.Open(ctx, f.dialZephyr(), f.directory)
+	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
+	unreferencedCount, err := catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{FreesUnreferenced: true})
+	require.NoError(t, err)
+	require.Zero(t, unreferencedCount)
 	f.startGateways()
 
 	require.Len(t, f.listFiles(), 8)
