@@ -13,14 +13,6 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// holdChildSnapshots lets only the range with parentID send snapshots.
-func (s *scenario) holdChildSnapshots(parentID uint64) *interceptor {
-	return s.holdMessages(func(p *simloop.Packet) bool {
-		offer := p.Message.GetStoreRequest().GetOfferSnapshot()
-		return offer != nil && offer.State.Range.RangeId > parentID
-	})
-}
-
 // One follower acknowledges a split and misses its commit. The other gets the parent by a snapshot.
 // The leader then loses the only replica of the child.
 func TestUnappliedSplitOutlastsItsParentReplica(t *testing.T) {
@@ -30,7 +22,10 @@ func TestUnappliedSplitOutlastsItsParentReplica(t *testing.T) {
 			leader, acknowledger, lagging := s.getReplicas(leftKey)
 			parentID, latest := s.getRangeID(leftKey), s.putValue(rightKey)
 			s.RunFor(settleDelay)
-			appends, snapshots := s.holdAppends(leftKey, lagging), s.holdChildSnapshots(parentID)
+			appends := s.holdAppends(leftKey, lagging)
+			s.holdMessages(func(p *simloop.Packet) bool {
+				return p.From != acknowledger.Address && p.Message.GetStoreRequest().GetOfferSnapshot().GetState().GetRange().GetRangeId() > parentID
+			})
 			commitIndex := s.readGroup(leader, leftKey).Commit
 			commits := s.holdRaftMessages(func(m raftMessage) bool {
 				return m.RangeId == parentID && m.isTo(acknowledger) && m.Commit > commitIndex
@@ -50,7 +45,6 @@ func TestUnappliedSplitOutlastsItsParentReplica(t *testing.T) {
 			s.RunFor(settleDelay)
 
 			leader.Wipe()
-			snapshots.stop()
 			s.StartAll()
 			require.Equal(t, latest, s.getValue(rightKey))
 		})

@@ -43,7 +43,10 @@ func TestRestartNeedsNoLogOfARemovedVoter(t *testing.T) {
 	s.finishChange(s.startMove(leftKey, leader, lagging, added))
 	s.RunFor(settleDelay)
 	removed.Kill()
-	restartNodes(append(s.GetNodes(1, simulation.RoleWitness), added)...)
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness)[1:] { // One witness proves nothing.
+		s.SetPartition(added.Address, witness.Address, true)
+	}
+	restartNodes(added)
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
