@@ -14,10 +14,14 @@ A draining store refuses the snapshots of learners. Its drain ends once it has i
 
 A cell also reports its removal to the root only after the commit, because the root never takes a removal back.
 
+## Wrong guesses
+
+The first fix trusted a running store's own report. A model-run test of that fix booted three stores on unmounted directories, and drained their new, empty IDs while the disks had the only copies. So every drain of a store now also requires that all ranges are confirmed, and that none names its address. That test also got `not_found` for a draining store that had been retired, which now counts as drained on the same evidence.
+
 ## Cost
 
-A drain takes about two heartbeats longer, and that of a store which is down waits for the dead timeout. The command names what it waits for.
+A drain takes about two heartbeats longer, and that of a store which is down waits for the dead timeout. No store is drained while a range of its cell lacks a majority or the root controller is unreachable. The command names what it waits for.
 
 ## Tests
 
-`TestDrainedStoresRefuseAMoveThatWasPlannedEarlier`, `TestUnreachableStoresWithTheOnlyCopiesAreNotDrained`, `TestOutgoingVoterIsNotDrained`, and the mutants `drain-ends-at-a-count-of-zero` and `drained-store-accepts-learners`. The order of a cell's commit and report has no test, and no run has shown it to fail.
+`TestDrainedStoresRefuseAMoveThatWasPlannedEarlier`, `TestUnreachableStoresWithTheOnlyCopiesAreNotDrained`, `TestOutgoingVoterIsNotDrained`, `TestStoreOnAnEmptyDirectoryIsNotDrainedWhileARangeNeedsItsDisk`, `TestDrainOfANodeThatHasBeenRetiredIsFinished`, and the mutants `drain-ends-at-a-count-of-zero` and `drained-store-accepts-learners`. The order of a cell's commit and report has no test, and no run has shown it to fail.

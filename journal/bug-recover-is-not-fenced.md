@@ -16,6 +16,8 @@ The survivors first answer a dry run, which changes nothing. The controller then
 
 Revoking the range's witnesses does the opposite of a fence, because a leader stops waiting for them. A fence by range ID alone misses the ranges that the lost stores have split off.
 
+At first only the witnesses enforced the fence. A model-run test of the fix had all three revoked, and a new controller then published the old range, which served. Now the roster names the fenced stores, which adopt no revocation and confirm no read, and each controller starts with the recovered descriptors.
+
 ## Cost
 
 Each recovery invalidates all cached entries of the cell. A store that was down during a recovery can lead no write for a few seconds after its return. The system range keeps one record per recovered range.
@@ -24,4 +26,4 @@ Each recovery invalidates all cached entries of the cell. A store that was down 
 
 ## Tests
 
-`TestRecoverFencesAMajorityThatIsOnlyCutOff`, `TestRepeatedRecoveryOutranksAnInterruptedOne`, `TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow`, `TestRefusedRecoveryLeavesTheWitnessesUnchanged`, and the mutants `recovery-fences-no-store` and `recovery-keeps-tags`.
+`TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked`, `TestRecoverFencesAMajorityThatIsOnlyCutOff`, `TestRepeatedRecoveryOutranksAnInterruptedOne`, `TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow`, `TestRefusedRecoveryLeavesTheWitnessesUnchanged`, and the mutants `recovery-fences-no-store` and `recovery-keeps-tags`.

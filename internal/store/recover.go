@@ -78,3 +78,8 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 		c.Reply(&wire.Message{Body: &wire.Message_Route{Route: route}})
 	})
 }
+
+// isFenced reports whether a recovery may have superseded a local replica that has these witnesses.
+func (s *Store) isFenced(witnesses []*wire.Member) bool {
+	return len(witnesses) > 0 && s.peers.IsFenced() || s.announcer.IsFenced(witnesses)
+}

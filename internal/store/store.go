@@ -114,7 +114,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.applier = newApplier(s.resources, s.log, applyHandlers{
 		onApplied: s.finishApplyTask, onDamage: s.handleApplyDamage, onUploadMissing: s.awaitSnapshot,
 	})
-	s.confirmer = newConfirmer(s.loop, s.announcer.IsFenced)
+	s.confirmer = newConfirmer(s.loop, s.isFenced)
 	s.reader = newReader(s.resources, s.confirmer, s.applier, s.load)
 
 	// Background work.

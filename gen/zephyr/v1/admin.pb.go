@@ -135,7 +135,8 @@ type CellStatus struct {
 	// replicas is unfinished, the reason and the operator's choice, in sentences.
 	BlockedRevocations []string `protobuf:"bytes,30,rep,name=blocked_revocations,json=blockedRevocations,proto3" json:"blocked_revocations,omitempty"`
 	// The last nodes that have left the cell and have no successor. The state is "dead" for a witness or
-	// cache that has failed within the last ten dead timeouts, and otherwise "removed".
+	// cache that has failed within the last ten dead timeouts, "drained" for a draining node that no range
+	// needs, and otherwise "removed".
 	DepartedNodes []*NodeStatus `protobuf:"bytes,40,rep,name=departed_nodes,json=departedNodes,proto3" json:"departed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

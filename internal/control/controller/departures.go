@@ -57,7 +57,11 @@ func (m *membership) listDepartedNodes(present []*zephyrv1.NodeStatus) (departed
 		}
 	}
 	for _, record := range m.record.DepartedMembers {
-		addNode(record.Node, "removed")
+		if record.IsDraining && !m.isNeeded(record.Id) && !m.cell.isAddressNeeded(record.Node.Address) {
+			addNode(record.Node, "drained")
+		} else {
+			addNode(record.Node, "removed")
+		}
 	}
 	return departed
 }

@@ -186,7 +186,24 @@ func (t memberTarget) findObstacle() string {
 	if c.ranges.isStoreNamed(n.Id) || c.members.isStoreInAppliedConfiguration(n.Id) {
 		return fmt.Sprintf("a range has yet to finish its move off %s", n.getName())
 	}
+	if c.isAddressNeeded(n.Node.Address) {
+		return fmt.Sprintf("a range without a majority, or with an earlier ID of %s, may need its disk; or the root controller does not answer", n.getName())
+	}
 	return ""
+}
+
+// isAddressNeeded reports whether a range may have a replica at address, under any ID. The disk of an
+// earlier ID may be unmounted or quarantined there.
+func (c *cellController) isAddressNeeded(address string) bool {
+	if !c.coverage.isConfirmed() {
+		return true
+	}
+	for _, record := range c.ranges.records {
+		if slices.ContainsFunc(record.route.GetRange().GetReplicas(), func(replica *wire.Replica) bool { return replica.Store.GetAddress() == address }) {
+			return true
+		}
+	}
+	return false
 }
 
 type cacheTarget struct {

@@ -333,3 +333,19 @@ func TestOutdatedRootReplicaDoesNotCutItsCellOffFromTheRoot(t *testing.T) {
 	f.StartAll()
 	f.waitUntil("the removal of the cell", func() bool { return !slices.Contains(f.listCells(), 1) })
 }
+
+func TestStoreOnAnEmptyDirectoryIsNotDrainedWhileARangeNeedsItsDisk(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.moveRange("key", stores[3:]...)
+	for _, store := range stores[3:] {
+		store.Wipe()
+		store.Start()
+	}
+	f.RunFor(5 * time.Second)
+	require.Nil(t, f.drain(stores[3]).GetError())
+	for range 2 { // The second controller has no report of the range.
+		f.RunFor(5 * time.Second)
+		require.Contains(t, f.observeDrain(stores[3]).Obstacle, "may need its disk")
+		f.transferController(1)
+	}
+}

@@ -135,7 +135,9 @@ func sendRosterChange(conn event.Conn) {
 
 // getStoreRoster returns the roster that omits the revoked witnesses.
 func (m *membership) getStoreRoster() *wire.Roster {
-	return m.getRoster(func(*node) bool { return true })
+	roster := m.getRoster(func(*node) bool { return true })
+	roster.FencedStoreIds = m.record.RecoveryFence.GetStoreIds()
+	return roster
 }
 
 // getCacheRoster returns the roster that also omits the witnesses that are about to be revoked.

@@ -358,3 +358,46 @@ func TestKnownBugRecoverCannotFenceAMajorityThatHasItsOwnWitnesses(t *testing.T)
 	})
 	require.NoError(t, far.PutAndWait("key"), "the old majority still acknowledges writes")
 }
+
+func TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 8})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	lost := stores[6:]
+	f.moveRange("key", stores[5:]...)
+	f.requireService("key")
+	f.RunFor(time.Second)
+	old := f.findRoute("key")
+	for _, store := range lost {
+		f.SetIsolated(store, true)
+		store.Process.Pause()
+	}
+	f.waitUntilDead(lost...)
+	// The second cache keeps the old route, and the old replicas are not removed.
+	f.Filter = func(packet *simloop.Packet) bool {
+		request := packet.Message.GetStoreRequest()
+		return request.GetRemoveReplica() == nil && (request.GetReconfigure() == nil || request.RangeId != old.Range.RangeId) &&
+			(packet.To != caches[1].Address || packet.Message.GetRoutingUpdate() == nil)
+	}
+	newID := f.sendRecover(&zephyrv1.RecoverRequest{RangeId: old.Range.RangeId, Confirm: true}).GetControlResponse().GetRecover().GetNewRangeId()
+	f.moveRange("key", stores[3:6]...)
+	for _, witness := range f.GetNodes(1, simulation.RoleWitness) {
+		witness.Wipe()
+		witness.Start()
+		f.RunFor(5 * time.Second)
+	}
+
+	for _, store := range stores[3:6] {
+		store.Kill()
+	}
+	f.transferController(1)
+	f.Heal()
+	for _, store := range lost {
+		store.Process.Resume()
+	}
+	f.RunFor(10 * time.Second)
+	lookup := &wire.Control{Cell: 1, Body: &wire.Control_LookupRange{LookupRange: &wire.LookupRange{Key: old.Range.StartKey}}}
+	outdated := f.NewPinnedClient(caches[1])
+	require.Error(t, outdated.PutAndWait("key"))
+	require.Error(t, outdated.GetAndWait("key"))
+	require.Equal(t, newID, f.requireCall(lookup).GetLookupRange().Range.RangeId)
+}

@@ -41,6 +41,7 @@ func newRecoverySet(c *cellController, records []*wire.RecoveryRecord) *recovery
 	s := &recoverySet{cell: c}
 	for _, record := range records {
 		s.attempts = append(s.attempts, &recoveryAttempt{RecoveryRecord: record, cell: c})
+		c.ranges.updateRoute(&wire.Route{Range: record.NewRange}) // The superseded replicas may be the first to report.
 	}
 	return s
 }
@@ -198,7 +199,7 @@ func (a *recoveryAttempt) advance() {
 	c := a.cell
 	a.waiters = slices.DeleteFunc(a.waiters, func(r request) bool { return r.deadline < c.loop.Now() })
 	if d := c.ranges.routes.Find(a.Range.StartKey).GetRange(); d.GetGeneration() >= a.getGeneration() {
-		a.Response.NewRangeId = d.RangeId
+		a.Response.NewRangeId, a.NewRange = d.RangeId, d
 		c.events.add("recover", d.RangeId, "%s", a.Response.Description)
 		c.storage.commit(a.encodeRecord())
 		a.answerWaiters()

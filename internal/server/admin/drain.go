@@ -34,7 +34,11 @@ func (s *service) Drain(
 }
 
 func (s *service) drainNode(ctx context.Context, drain *zephyrv1.DrainRequest) (*zephyrv1.DrainResponse, error) {
-	target, err := findNode(s.getCellStatuses(ctx), drain.Node, (*zephyrv1.NodeStatus).GetIsUp)
+	statuses := s.getCellStatuses(ctx)
+	target, err := findNode(statuses, drain.Node, (*zephyrv1.NodeStatus).GetIsUp)
+	if connect.CodeOf(err) == connect.CodeNotFound && !drain.Cancel && findDepartedNode(statuses, drain.Node).GetState() == "drained" {
+		return &zephyrv1.DrainResponse{IsDraining: true, IsFinished: true}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ func (s *service) Remove(
 ) (*connect.Response[zephyrv1.RemoveResponse], error) {
 	statuses := s.getCellStatuses(ctx)
 	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
-	if connect.CodeOf(err) == connect.CodeNotFound && hasDeparted(statuses, request.Msg.Node) {
+	if connect.CodeOf(err) == connect.CodeNotFound && findDepartedNode(statuses, request.Msg.Node) != nil {
 		return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
 	}
 	if err == nil {
@@ -43,10 +43,16 @@ func (s *service) Remove(
 	return connect.NewResponse(response), nil
 }
 
-func hasDeparted(statuses []*zephyrv1.CellStatus, name string) bool {
-	return slices.ContainsFunc(statuses, func(status *zephyrv1.CellStatus) bool {
-		return slices.ContainsFunc(status.DepartedNodes, func(n *zephyrv1.NodeStatus) bool { return n.Name == name || n.Address == name })
-	})
+// findDepartedNode returns the departed node with the given name or address, or nil.
+func findDepartedNode(statuses []*zephyrv1.CellStatus, name string) *zephyrv1.NodeStatus {
+	for _, status := range statuses {
+		for _, n := range status.DepartedNodes {
+			if n.Name == name || n.Address == name {
+				return n
+			}
+		}
+	}
+	return nil
 }
 
 func (s *service) checkRemovable(ctx context.Context, target cellNode) error {

@@ -225,3 +225,18 @@ func TestRemoveIsIdempotent(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainOfANodeThatHasBeenRetiredIsFinished(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		service := startService(t, func(cluster *simulation.Cluster) {
+			cluster.Call(func(done func(*wire.Message)) {
+				cluster.Operator.SetDraining(cluster.GetNodes(1, simulation.RoleWitness)[3], true, done)
+			})
+			killNodes(cluster, "witness-1d")
+			cluster.RunFor(time.Minute)
+		})
+		response, err := service.Drain(t.Context(), connect.NewRequest(&zephyrv1.DrainRequest{Node: "witness-1d"}))
+		require.NoError(t, err)
+		require.True(t, response.Msg.IsFinished)
+	})
+}

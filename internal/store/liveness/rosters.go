@@ -1,6 +1,8 @@
 package liveness
 
 import (
+	"slices"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
@@ -9,6 +11,8 @@ import (
 type rosterTable struct {
 	rosters  map[uint32]*wire.Roster
 	onChange func()
+	// fencedVersion is that of the newest roster that has fenced this store, or 0.
+	fencedVersion uint64
 }
 
 func newRosterTable(onChange func()) rosterTable {
@@ -20,10 +24,23 @@ func (t *rosterTable) IsWitnessRevoked(witnessID uint32) bool {
 	return witnessID != 0 && routing.IsRevoked(t.rosters[routing.GetIssuingCell(witnessID)], witnessID)
 }
 
-// LearnRoster keeps roster, which may be nil, if it is the newest of its cell.
-func (t *rosterTable) LearnRoster(roster *wire.Roster) {
+// keepRoster keeps roster, which may be nil, if it is the newest of its cell.
+func (t *rosterTable) keepRoster(roster *wire.Roster) {
 	if known := t.rosters[roster.GetCell()]; roster != nil && (known == nil || roster.Version > known.Version) {
 		t.rosters[roster.Cell] = roster
 		t.onChange()
 	}
 }
+
+// LearnRoster takes a roster of any cell, or nil. A store that a recovery has fenced learns of no
+// revocation, because its superseded replicas would then commit without the witnesses that refuse them.
+func (t *Tracker) LearnRoster(roster *wire.Roster) {
+	if slices.ContainsFunc(roster.GetFencedStoreIds(), t.isSelf) {
+		t.fencedVersion = max(t.fencedVersion, roster.Version)
+	} else {
+		t.keepRoster(roster)
+	}
+}
+
+// IsFenced reports whether the newest roster of the store's cell says that it may have superseded replicas.
+func (t *Tracker) IsFenced() bool { return t.fencedVersion > t.rosters[t.config.Cell].GetVersion() }

@@ -2650,7 +2650,9 @@ type RecoveryRecord struct {
 	// new_range_id is 0 until the recovery has finished.
 	Response *v1.RecoverResponse `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
 	// The version of the RecoveryFence that the witnesses need before the request is sent.
-	FenceVersion  uint64 `protobuf:"varint,4,opt,name=fence_version,json=fenceVersion,proto3" json:"fence_version,omitempty"`
+	FenceVersion uint64 `protobuf:"varint,4,opt,name=fence_version,json=fenceVersion,proto3" json:"fence_version,omitempty"`
+	// Set once the recovery has finished.
+	NewRange      *Descriptor `protobuf:"bytes,5,opt,name=new_range,json=newRange,proto3" json:"new_range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2711,6 +2713,13 @@ func (x *RecoveryRecord) GetFenceVersion() uint64 {
 		return x.FenceVersion
 	}
 	return 0
+}
+
+func (x *RecoveryRecord) GetNewRange() *Descriptor {
+	if x != nil {
+		return x.NewRange
+	}
+	return nil
 }
 
 // DrainOrder is the last order of an operator for an address. It outlasts the node's ID.
@@ -3241,12 +3250,13 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
 	"\tstore_ids\x18\x03 \x03(\rR\bstoreIds\x12\x1b\n" +
-	"\trange_ids\x18\x04 \x03(\x06R\brangeIds\"\xd2\x01\n" +
+	"\trange_ids\x18\x04 \x03(\x06R\brangeIds\"\x8b\x02\n" +
 	"\x0eRecoveryRecord\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.zephyr.wire.v1.RecoverR\arequest\x126\n" +
 	"\bresponse\x18\x03 \x01(\v2\x1a.zephyr.v1.RecoverResponseR\bresponse\x12#\n" +
-	"\rfence_version\x18\x04 \x01(\x04R\ffenceVersion\"\x85\x01\n" +
+	"\rfence_version\x18\x04 \x01(\x04R\ffenceVersion\x127\n" +
+	"\tnew_range\x18\x05 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\bnewRange\"\x85\x01\n" +
 	"\n" +
 	"DrainOrder\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
@@ -3418,13 +3428,14 @@ var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	52, // 63: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
 	54, // 64: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
 	40, // 65: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	47, // 66: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 67: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	52, // 66: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	47, // 67: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 68: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }

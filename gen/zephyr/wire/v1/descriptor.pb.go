@@ -836,9 +836,11 @@ type Roster struct {
 	// The highest node ID that the cell has issued.
 	LastIssuedId uint32 `protobuf:"varint,3,opt,name=last_issued_id,json=lastIssuedId,proto3" json:"last_issued_id,omitempty"`
 	// A witness ID of this cell, up to last_issued_id and absent here, is revoked.
-	WitnessIds    []uint32 `protobuf:"varint,4,rep,packed,name=witness_ids,json=witnessIds,proto3" json:"witness_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WitnessIds []uint32 `protobuf:"varint,4,rep,packed,name=witness_ids,json=witnessIds,proto3" json:"witness_ids,omitempty"`
+	// The stores of the cell's RecoveryFence.
+	FencedStoreIds []uint32 `protobuf:"varint,10,rep,packed,name=fenced_store_ids,json=fencedStoreIds,proto3" json:"fenced_store_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Roster) Reset() {
@@ -895,6 +897,13 @@ func (x *Roster) GetLastIssuedId() uint32 {
 func (x *Roster) GetWitnessIds() []uint32 {
 	if x != nil {
 		return x.WitnessIds
+	}
+	return nil
+}
+
+func (x *Roster) GetFencedStoreIds() []uint32 {
+	if x != nil {
+		return x.FencedStoreIds
 	}
 	return nil
 }
@@ -962,13 +971,15 @@ const file_zephyr_wire_v1_descriptor_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12*\n" +
 	"\x05cells\x18\x03 \x03(\v2\x14.zephyr.wire.v1.CellR\x05cells\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"}\n" +
+	"isComplete\"\xa7\x01\n" +
 	"\x06Roster\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x03 \x01(\rR\flastIssuedId\x12\x1f\n" +
 	"\vwitness_ids\x18\x04 \x03(\rR\n" +
-	"witnessIds*\x93\x01\n" +
+	"witnessIds\x12(\n" +
+	"\x10fenced_store_ids\x18\n" +
+	" \x03(\rR\x0efencedStoreIds*\x93\x01\n" +
 	"\vReplicaRole\x12\x1c\n" +
 	"\x18REPLICA_ROLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x01\x12\x18\n" +
