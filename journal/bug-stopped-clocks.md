@@ -29,7 +29,7 @@ for good, and every later revocation beside a silent cache would have needed an 
 
 While two witnesses of a range and a cache are all silent, its writes wait without a limit, where they resumed after 14 s.
 `status` prints a `WAITING:` line with the command that ends the wait. Killed processes on running machines cost nothing
-new. Seven scripted tests expected writes to resume in that state. They now let an operator remove one witness, and keep
+new. Seven scripted tests and one fault of the promise check expected writes to resume in that state. They now let an operator remove one witness, and keep
 all their assertions.
 
 ## Tests

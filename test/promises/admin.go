@@ -2,14 +2,17 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 )
 
 const (
@@ -129,4 +132,18 @@ func (e *environment) verifyReplicas() error {
 		}
 		return lastError
 	})
+}
+
+var removalAdvice = regexp.MustCompile(`"zephyr remove (\S+)"`)
+
+// removeBlockingWitnesses follows the advice that the status gives for each blocked revocation.
+func removeBlockingWitnesses(admin zephyrv1connect.AdminServiceClient) error {
+	status, err := callAdmin(admin.GetStatus, &zephyrv1.GetStatusRequest{})
+	for _, cell := range status.GetCells() {
+		for _, description := range cell.BlockedRevocations {
+			_, removalError := callAdmin(admin.Remove, &zephyrv1.RemoveRequest{Node: removalAdvice.FindStringSubmatch(description)[1]})
+			err = errors.Join(err, removalError)
+		}
+	}
+	return err
 }

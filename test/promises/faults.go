@@ -208,14 +208,22 @@ func (i *injector) loseWitnesses() error {
 
 // revokeReachableWitnesses cuts two witnesses of a range off from the stores until the range accepts
 // writes without them. They still answer caches, so a cache that asks them too long reads stale
-// values. Either all caches confirm the revocation, or one is silent and its lease must expire.
+// values. Either all caches confirm the revocation, or one is silent. Then an operator removes the
+// witness that the status names, and the leases must still expire.
 func (i *injector) revokeReachableWitnesses() error {
 	p := pickElement(i.random, i.buildSettledProbes())
 	caches := i.pickNodes(p.target.Cell, localcluster.RoleCache)
 	undo, err := i.startDisturbances(shuffleCopy(i.random, p.target.Witnesses)[:2], i.partitionFromStores)
-	undoCache, cacheError := i.startDisturbances(caches[1:1+i.random.IntN(2)], i.partitionFromStores, i.pauseNode)
-	connected := i.httpEndpoints[slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == caches[0] })]
-	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error { return i.attemptProbe(p, connected) }))
+	silentCaches := caches[1 : 1+i.random.IntN(2)]
+	undoCache, cacheError := i.startDisturbances(silentCaches, i.partitionFromStores, i.pauseNode)
+	connectedIndex := slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == caches[0] })
+	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error {
+		probeError := i.attemptProbe(p, i.httpEndpoints[connectedIndex])
+		if probeError == nil || len(silentCaches) == 0 {
+			return probeError
+		}
+		return errors.Join(probeError, removeBlockingWitnesses(i.admins[connectedIndex]))
+	}))
 	i.logAction("range %d accepts writes", p.target.Id)
 	time.Sleep(pickDuration(i.random, i.maxHoldTime/2))
 	return errors.Join(err, undoCache(), undo())
