@@ -26,4 +26,4 @@ Each recovery invalidates all cached entries of the cell. A store that was down 
 
 ## Tests
 
-`TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked`, `TestRecoverFencesAMajorityThatIsOnlyCutOff`, `TestRepeatedRecoveryOutranksAnInterruptedOne`, `TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow`, `TestRefusedRecoveryLeavesTheWitnessesUnchanged`, and the mutants `recovery-fences-no-store` and `recovery-keeps-tags`.
+`TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked` shows only the need for the recovered descriptors, and `TestFencedStoreLearnsOfNoRevocation` covers the rule for rosters. The others are `TestRecoverFencesAMajorityThatIsOnlyCutOff`, `TestRepeatedRecoveryOutranksAnInterruptedOne`, `TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow`, `TestRefusedRecoveryLeavesTheWitnessesUnchanged`, and the mutants `recovery-fences-no-store` and `recovery-keeps-tags`.
