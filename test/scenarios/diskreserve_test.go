@@ -98,21 +98,30 @@ func TestLogIsSmallOnASmallDisk(t *testing.T) {
 	require.Less(t, logBytes, smallDiskBytes/4)
 }
 
-func TestFullStoreCatchesUpBySnapshot(t *testing.T) {
+// startFullStoreThatNeedsSnapshot also returns a function that reports whether that store has caught up.
+func startFullStoreThatNeedsSnapshot(t *testing.T, availableBytes uint64) (*scenario, *node, func() bool) {
 	s := newScenario(t, simulation.Options{Store: store.Config{MaxLogMemoryBytes: 1}})
 	leader, full, _ := s.getReplicas(leftKey)
 	full.Kill()
 	s.fillLargeBucket(10)
-	s.setFreeSpace(full, reserveBytes/100)
+	s.setFreeSpace(full, availableBytes)
 	offers := s.observeSnapshotOffers(full)
 	full.Start()
 	s.waitUntil("the leader offers a snapshot", offers.hasMatched)
-	s.RunFor(settleDelay)
-	hasCaughtUp := func() bool { return s.getAppliedPosition(full, leftKey) == s.getAppliedPosition(leader, leftKey) }
-	require.False(t, hasCaughtUp(), "the log needs the last of the reserve")
+	return s, full, func() bool { return s.getAppliedPosition(full, leftKey) == s.getAppliedPosition(leader, leftKey) }
+}
 
-	s.setFreeSpace(full, reserveBytes*3/4)
+func TestFullStoreCatchesUpBySnapshot(t *testing.T) {
+	s, _, hasCaughtUp := startFullStoreThatNeedsSnapshot(t, reserveBytes*3/4)
 	s.pollUntil("the full store has caught up", hasCaughtUp)
+}
+
+// The store does not delete the outdated replica to make space for its snapshot.
+func TestKnownBugSnapshotNeedsSpaceBesideOutdatedReplica(t *testing.T) {
+	s, full, hasCaughtUp := startFullStoreThatNeedsSnapshot(t, reserveBytes/20)
+	s.RunFor(4 * settleDelay)
+	require.False(t, hasCaughtUp())
+	s.setFreeSpace(full, diskBytes)
 }
 
 func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {

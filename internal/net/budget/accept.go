@@ -30,7 +30,7 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
 // connection's reads and writes, after which the caller closes it and the lease.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
-	tcp, err := listener.AcceptTCP()
+	tcp, err := acceptLiveConnection(listener)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -101,7 +101,6 @@ func LimitUnsentOutput(fd int) {
 // inspectSocket returns the age of a connection that has been neither read nor written, and whether its
 // input is more than a proper prefix of a TLS handshake record.
 func inspectSocket(tcp *net.TCPConn) (age time.Duration, hasFirstRecord bool) {
-	const handshakeRecordType = 22
 	if raw, err := tcp.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)

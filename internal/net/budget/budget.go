@@ -47,6 +47,10 @@ type Budget struct {
 	// leaseClosed wakes an Accept that waits for capacity.
 	leaseClosed chan struct{}
 
+	// openMutex is taken before mutex, so that an event loop which closes a lease waits for one call of Open at
+	// most. Behind thousands, it would close connections more slowly than their clients dial again.
+	openMutex sync.Mutex
+
 	mutex sync.Mutex
 	// leases holds the open leases, including evicted ones whose owner has yet to close them.
 	leases  map[*Lease]struct{}
@@ -71,6 +75,8 @@ func New(config Config) *Budget {
 //
 // evict must close the connection, and soon the lease. It must neither block nor call the budget.
 func (b *Budget) Open(address netip.Addr, fixedBytes int, evict func()) (*Lease, error) {
+	b.openMutex.Lock()
+	defer b.openMutex.Unlock()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for b.connectionCount >= b.config.MaxConnectionCount || b.fixedBytes+fixedBytes > b.config.CapacityBytes/4*3 {

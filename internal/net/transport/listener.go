@@ -132,10 +132,12 @@ func (l *Listener) acceptConnection(tcp *net.TCPConn, lease *budget.Lease, loopI
 		set: loop.conns, handler: handler, socket: noSocket,
 		peerAddress: result.peerAddress, role: result.role, isInbound: true,
 	}
+	// The handshake's lease bounds the connections that wait for their admission.
+	refusal := l.limits.admit(c, result.socket, budget.GetSourceAddress(tcp))
 	if c.role != event.RoleClient || l.limits.ServesClients {
 		lease.FinishHandshake()
 	}
-	if refusal := l.limits.admit(c, result.socket, budget.GetSourceAddress(tcp)); refusal != nil {
+	if refusal != nil {
 		l.logWarning(loop, "refused a connection", "remote", tcp.RemoteAddr().String(), "error", refusal)
 		result.refuse(rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "%v", refusal))
 	} else if !loop.inbox.push(func() { c.attach(result) }) {
