@@ -35,9 +35,7 @@ type storeClient struct {
 	remote
 	limit   *admission.AdaptiveLimit
 	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
-	// writeLimiter shares writeLimit among the accounts. Both hold the bytes of a write until the store has answered it.
-	writeLimiter *admission.FairLimiter
-	writeLimit   admission.DelayLimit
+	writes  writeLimiter
 }
 
 func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
@@ -45,7 +43,7 @@ func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit.SetPauseTolerance(storePauseTolerance)
 	return &storeClient{
 		remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get()),
-		writeLimiter: admission.NewFairLimiter(maxStoreWriteBytes),
+		writes: newWriteLimiter(peer),
 	}
 }
 

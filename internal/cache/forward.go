@@ -95,7 +95,11 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 	if timeout := o.deadline - o.worker.loop.Now(); hop.cache != nil {
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1
-		hop.cache.forwardRequest(message, timeout, handleReply)
+		if !o.isWrite() {
+			hop.cache.forwardRequest(message, timeout, 0, handleReply)
+		} else if !hop.cache.tryForwardWrite(o.account, message, timeout, handleReply) {
+			o.shed(shedByStoreLimit)
+		}
 	} else {
 		message.HopCount = max(o.hopCount, 1) // This worker has counted the request as a client's.
 		o.worker.relay.callWorker(hop.workerIndex, message, timeout, handleReply)

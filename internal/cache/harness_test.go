@@ -96,7 +96,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Zero(h.t, w.requestLimiter.GetTotalCost()+w.stallLimiter.GetTotalCost()+w.fetcher.fallbackLimiter.GetTotalCost())
 		require.Zero(h.t, w.accountStallLimiter.GetTotalCost())
 		for _, store := range w.router.stores {
-			require.Zero(h.t, store.limiter.GetTotalCost()+store.writeLimiter.GetTotalCost())
+			require.Zero(h.t, store.limiter.GetTotalCost()+store.writes.accounts.GetTotalCost())
 		}
 		started.Close()
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 )
@@ -179,4 +180,21 @@ func TestLateLoopLowersItsRequestLimitAndRestoresIt(t *testing.T) {
 		h.world.RunFor(time.Millisecond)
 	}
 	require.Equal(t, maxCost/2, countAdmitted())
+}
+
+func TestPageThatIsForwardedBackDoesNotShedItself(t *testing.T) {
+	config := Config{MaxInFlightCost: 64}
+	h := newHarness(t, config)
+	right, middle := h.splitAt("t", 1), h.splitAt("m", 2)
+	other := h.startCache("cache2", 2, config)
+	other.membership.registrar.register(1) // whose witnesses the moved range keeps
+	h.assignSpan(h.cache, middle, 2)
+	h.assignSpan(other, right, 1)
+	expected := []string{"a", "n", "x"}
+	for _, key := range expected {
+		h.commitPut(key)
+	}
+	items, _ := h.listPage(&zephyrv1.ListRequest{})
+	require.Equal(t, expected, items)
+	require.EqualValues(t, 1, other.workers[0].stats.forwards.Load())
 }

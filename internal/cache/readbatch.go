@@ -117,7 +117,7 @@ func (f *fetcher) flushBatches() {
 		if batch.request.Scan != nil {
 			gracePeriod = scanGracePeriod
 		}
-		batch.store.peer.CallWithGracePeriod(&batch.message, timeout, gracePeriod, batch.onReply)
+		batch.store.peer.CallWithGracePeriod(&batch.message, 0, timeout, gracePeriod, batch.onReply)
 	}
 	f.open = resetSlice(f.open)
 }

@@ -13,19 +13,38 @@ import (
 type remoteCache struct {
 	loop       event.Loop
 	peer       *rpc.Peer
+	writes     writeLimiter
 	congestion rpc.CongestionEstimator
 	// writeAt is the time of the latest write. Until it has passed, further requests join that write.
 	writeAt time.Duration
 }
 
-// forwardRequest is like rpc.Peer.Call.
-func (c *remoteCache) forwardRequest(request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) {
+func newRemoteCache(loop event.Loop, peer *rpc.Peer) *remoteCache {
+	return &remoteCache{loop: loop, peer: peer, writes: newWriteLimiter(peer)}
+}
+
+// tryForwardWrite is like forwardRequest, unless account has its share of the writes in flight.
+func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) bool {
+	byteCount, admittedAt := request.SizeVT(), c.loop.Now()
+	if !c.writes.tryAcquire(account, byteCount, admittedAt) {
+		return false
+	}
+	c.forwardRequest(request, timeout, writeGracePeriod, func(reply *wire.Message) {
+		c.writes.limit.RecordCompletion(writePolicy, admittedAt, c.loop.Now(), byteCount)
+		c.writes.release(account, byteCount)
+		done(reply)
+	})
+	return true
+}
+
+// forwardRequest is like rpc.Peer.CallWithGracePeriod.
+func (c *remoteCache) forwardRequest(request *wire.Message, timeout, gracePeriod time.Duration, done func(reply *wire.Message)) {
 	now := c.loop.Now()
 	if now > c.writeAt {
 		c.writeAt = max(now, c.writeAt+c.congestion.GetSendInterval())
 	}
 	sentAt, isGet := c.writeAt, request.GetGet() != nil
-	c.peer.CallWithin(request, sentAt-now, timeout, func(reply *wire.Message) {
+	c.peer.CallWithGracePeriod(request, sentAt-now, timeout, gracePeriod, func(reply *wire.Message) {
 		if isGet {
 			c.congestion.RecordReply(reply, sentAt, c.loop.Now())
 		}

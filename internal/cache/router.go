@@ -177,7 +177,7 @@ func (r *router) listNodeAddresses() (addresses []string) {
 func (r *router) getCache(address string) *remoteCache {
 	if r.caches[address] == nil {
 		peer := r.peers.Get(address)
-		r.caches[peer.Address()] = &remoteCache{loop: r.loop, peer: peer}
+		r.caches[peer.Address()] = newRemoteCache(r.loop, peer)
 	}
 	return r.caches[address]
 }

@@ -142,7 +142,7 @@ func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) b
 	case w.getClusterID() == 0:
 		// The request would wait for routes, and then run in whichever cluster the cache has joined.
 		w.sendReply(*r, w.replies.buildError(wire.Code_CODE_UNAVAILABLE, "the cache has not found its cluster yet"), 0)
-	case !w.requestLimiter.TryAcquire(account, cost):
+	case !w.tryAcquireCost(r, account, cost):
 		w.sendReply(*r, w.refuse(shedByCache), 0)
 	case !r.client.TryReserve(r.reservedBytes):
 		w.requestLimiter.Release(account, cost)
@@ -151,6 +151,16 @@ func (w *worker) admitRequest(r *request, account uint32, cost, dataBytes int) b
 		return true
 	}
 	return false
+}
+
+// tryAcquireCost refuses no request that two caches have admitted already. One of them may be this one, where
+// the request would compete with itself.
+func (w *worker) tryAcquireCost(r *request, account uint32, cost int) bool {
+	if r.hopCount < 2 {
+		return w.requestLimiter.TryAcquire(account, cost)
+	}
+	w.requestLimiter.Acquire(account, cost)
+	return true
 }
 
 func (w *worker) getClusterID() uint64 { return w.loop.GetIdentity().ClusterID }

@@ -16,17 +16,7 @@ const (
 	maxWriteBatchBytes = 64 << 10
 	// writeOverheadBytes is at least the encoded size of a write without its key and body.
 	writeOverheadBytes = 80
-	// maxStoreWriteBytes bounds one loop's unanswered writes at one store. No store admits more.
-	maxStoreWriteBytes = 64 << 20
-	// maxUnsentWriteBytes bounds the output that waits for the connection to one store.
-	maxUnsentWriteBytes = 8 << 20
-	// writeGracePeriod is how long after its deadline an unanswered write still counts as in flight.
-	writeGracePeriod = 5 * time.Second
 )
-
-// writePolicy bounds the queue before a store's own admission: in the connection, the network and the
-// store's socket. Its target is above those of the store, which sees the accounts of all caches.
-var writePolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 384 << 10}
 
 // writer sends each range's leader one WriteRequest per iteration.
 type writer struct {
@@ -66,23 +56,6 @@ func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
 
 func (h writeHandle) prefetch() { prefetch.ForWrite(h.write) }
 
-func (s *storeClient) tryAcquireWrite(account uint32, cost int, now time.Duration) bool {
-	freeCost := s.writeLimit.GetFreeCost(writePolicy, now)
-	if unsentBytes := s.peer.BufferedBytes(); unsentBytes > maxUnsentWriteBytes/2 {
-		freeCost = min(freeCost, maxUnsentWriteBytes-unsentBytes)
-	}
-	if !s.writeLimiter.TryAcquireWithin(account, cost, freeCost) {
-		return false
-	}
-	s.writeLimit.Acquire(cost)
-	return true
-}
-
-func (s *storeClient) releaseWrite(waiter writeHandle) {
-	s.writeLimiter.Release(waiter.account, int(waiter.cost))
-	s.writeLimit.Release(int(waiter.cost))
-}
-
 func newWriter(loop event.Loop, router *router) *writer {
 	w := &writer{loop: loop, router: router}
 	w.flusher = event.NewTrigger(loop, w.flushBatches)
@@ -93,7 +66,7 @@ func newWriter(loop event.Loop, router *router) *writer {
 // store is at its limit, it calls handleShed instead.
 func (w *writer) enqueueWrite(pending *write) {
 	cost := writeOverheadBytes + len(pending.encoded.Key) + len(pending.encoded.Body)
-	if !pending.store.tryAcquireWrite(pending.account, cost, w.loop.Now()) {
+	if !pending.store.writes.tryAcquire(pending.account, cost, w.loop.Now()) {
 		pending.handleShed(shedByStoreLimit)
 		return
 	}
@@ -145,7 +118,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 			batch.request.Writes = append(batch.request.Writes, &waiter.write.encoded)
 			deadline = max(deadline, waiter.write.deadline)
 		} else {
-			batch.store.releaseWrite(waiter)
+			batch.store.writes.release(waiter.account, int(waiter.cost))
 		}
 	}
 	batch.waiters = current
@@ -154,7 +127,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 		return
 	}
 	batch.sentAt = w.loop.Now()
-	batch.store.peer.CallWithGracePeriod(&batch.message, deadline-batch.sentAt, writeGracePeriod, batch.onReply)
+	batch.store.peer.CallWithGracePeriod(&batch.message, 0, deadline-batch.sentAt, writeGracePeriod, batch.onReply)
 	batch.request.Writes = resetSlice(batch.request.Writes)
 }
 
@@ -198,11 +171,11 @@ func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.E
 			shedCost += int(waiter.cost)
 		}
 	}
-	b.store.writeLimit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
+	b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
 	if shedCost > 0 {
-		b.store.writeLimit.RecordRefusal(writePolicy, shedCost)
+		b.store.writes.limit.RecordRefusal(writePolicy, shedCost)
 	}
 	for _, waiter := range b.waiters {
-		b.store.releaseWrite(waiter)
+		b.store.writes.release(waiter.account, int(waiter.cost))
 	}
 }

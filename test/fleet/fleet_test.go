@@ -24,6 +24,8 @@ const (
 	rangesPerCell = 1143
 	// recoverySeconds is how long errors may outlast their cause.
 	recoverySeconds = 5
+	// oneCoreCapacity is the highest rate at which newOneCoreCell has no failures.
+	oneCoreCapacity = 90_000
 )
 
 // assertRecovery asserts that all arrivals succeed from recoverySeconds on, and returns the period that shows it.
@@ -79,17 +81,25 @@ func newOneCoreCell(t *testing.T, rate int) *fleet {
 }
 
 func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T) {
-	const capacity = 90_000 // The highest rate without failures.
 	f := newOneCoreCell(t, 40_000)
 	f.startClients(oneCoreMachine)
 	f.assertRecovery("the cold start")
 	// Goodput is below the capacity, because a simulated refusal costs as much as an answer.
-	f.floodRate = 2*capacity - f.rate
+	f.floodRate = 2*oneCoreCapacity - f.rate
 	assert.Greater(t, f.runPeriod("twice the capacity", 2*time.Second).successCount, 60_000)
-	f.floodRate += capacity
-	f.runPeriod("three times the capacity", time.Second)
+	f.floodRate += oneCoreCapacity
+	assert.Greater(t, f.runPeriod("three times the capacity", time.Second).successCount, 20_000)
 	f.floodRate = 0
 	f.assertRecovery("the overload")
+}
+
+// Clients send every first attempt, so a cache that spends its CPU on packets has none left for answers.
+func TestKnownBugCachesWithoutCPUForPacketsLoseGoodputInOverload(t *testing.T) {
+	f := newOneCoreCell(t, 15_000)
+	f.startClients(oneCoreMachine)
+	f.runPeriod("the cold start", 3*time.Second)
+	f.floodRate = 4*oneCoreCapacity - f.rate
+	assert.Less(t, f.runPeriod("four times the capacity", time.Second).successCount, oneCoreCapacity*7/10)
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {

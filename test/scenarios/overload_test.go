@@ -16,6 +16,9 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
+// tenantTimeout is about that of one attempt of the Go client.
+const tenantTimeout = time.Second
+
 // tenant sends requests to a cache, without retries, and counts their outcomes.
 type tenant struct {
 	peer       *rpc.Peer
@@ -28,7 +31,7 @@ type tenant struct {
 
 func (t *tenant) sendRequest(done func()) {
 	t.sentCount++
-	t.peer.Call(t.newRequest(t.sentCount), rpc.DefaultTimeout, func(reply *wire.Message) {
+	t.peer.Call(t.newRequest(t.sentCount), tenantTimeout, func(reply *wire.Message) {
 		if reply.GetError() == nil {
 			t.successCount++
 		} else {
@@ -130,6 +133,13 @@ func TestFloodOfWritesIsShedWithoutCollapse(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFloodOfForwardedWritesIsShedWithoutCollapse(t *testing.T) {
+	s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{DisableLoadSplits: true}})
+	s.writerCache = s.GetNodes(2, simulation.RoleCache)[0]
+	s.limitLinks([]*node{s.writerCache}, s.GetNodes(1, simulation.RoleCache), 1<<20)
+	s.requireGracefulOverload(16, func(index int) *wire.Message { return newLargePut(index % 50) })
 }
 
 func TestFloodOfListingsIsShedWithoutCollapse(t *testing.T) {

@@ -149,10 +149,7 @@ func chooseDatagramFaults(random *rand.Rand, options *Options) *simloop.Datagram
 	if isChosen(random, 50) {
 		return nil
 	}
-	// One LIST exceeds this limit. With two cells, a page that is forwarded back would shed itself.
-	if options.CellCount == 1 {
-		options.Cache.MaxInFlightCost = pick(random, 0, 0, 4)
-	}
+	options.Cache.MaxInFlightCost = pick(random, 0, 0, 4) // One LIST exceeds this limit.
 	return &simloop.DatagramFaults{
 		LossProbability: pick(random, 0.01, 0.1, 0.3),
 		ExtraDelay:      simloop.Interval{Max: pick(random, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond)},

@@ -47,7 +47,13 @@ func (l *FairLimiter) TryAcquireWithin(account uint32, cost, freeCost int) bool 
 	return true
 }
 
-// Release ends work that TryAcquire admitted.
+// Acquire records work that must not be refused.
+func (l *FairLimiter) Acquire(account uint32, cost int) {
+	l.heldCosts.Set(uint64(account), l.heldCosts.Get(uint64(account))+cost)
+	l.totalCost += cost
+}
+
+// Release ends work that was admitted.
 func (l *FairLimiter) Release(account uint32, cost int) {
 	heldCost := l.heldCosts.Get(uint64(account))
 	if cost > heldCost {

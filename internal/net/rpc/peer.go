@@ -128,16 +128,12 @@ func (p *Peer) Call(request *wire.Message, timeout time.Duration, done func(repl
 
 // CallWithin is like Call, but request may wait up to delay for others to share a write with.
 func (p *Peer) CallWithin(request *wire.Message, delay, timeout time.Duration, done func(reply *wire.Message)) {
-	p.startCall(request, delay, timeout, 0, done)
+	p.CallWithGracePeriod(request, delay, timeout, 0, done)
 }
 
-// CallWithGracePeriod is like Call, but waits for the reply until gracePeriod after the timeout that the peer
+// CallWithGracePeriod is like CallWithin, but waits for the reply until gracePeriod after the timeout that the peer
 // is told. It is for a caller that must learn when the request has stopped using the connection and the peer.
-func (p *Peer) CallWithGracePeriod(request *wire.Message, timeout, gracePeriod time.Duration, done func(reply *wire.Message)) {
-	p.startCall(request, 0, timeout, gracePeriod, done)
-}
-
-func (p *Peer) startCall(request *wire.Message, delay, timeout, gracePeriod time.Duration, done func(reply *wire.Message)) {
+func (p *Peer) CallWithGracePeriod(request *wire.Message, delay, timeout, gracePeriod time.Duration, done func(reply *wire.Message)) {
 	if !p.connect() {
 		reply := p.newConnectionError()
 		p.loop.Post(func() { done(reply) })

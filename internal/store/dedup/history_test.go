@@ -112,6 +112,18 @@ func TestExcessOfFutureWritesRefusesOnlyTheirOwnDates(t *testing.T) {
 	c.requireNoSecondApplication()
 }
 
+// The history keeps only the dates of the writes beyond MaxHistoryWrites, and refuses new writes with those dates.
+func TestKnownBugExcessOfFutureWritesRefusesNewOnesAtTheirDates(t *testing.T) {
+	const offset = 8 * time.Hour
+	c := newLoadedTable(t)
+	c.clockOffset = offset
+	firstDate := c.getWallTime()
+	c.runLoad(2*time.Minute, 1000)
+	c.clockOffset = 0
+	c.runLoad(3*time.Minute, 1000)
+	require.Equal(t, wire.Code_CODE_DEADLINE_EXCEEDED, c.Lookup(newWrite(uint64(len(c.firstSentTimes)), firstDate), firstDate).GetCode())
+}
+
 func TestNoWriteIsAdmittedTwiceUnderRandomClocks(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawOffset := func() time.Duration {

@@ -48,3 +48,19 @@ func countDataBytes(entries []raft.Entry) (byteCount int) {
 	}
 	return byteCount
 }
+
+// A store that restarts with less memory after a crash can therefore exceed it during the replay.
+func TestKnownBugRecoveryLoadsAllUnappliedEntries(t *testing.T) {
+	const maxBytes = 100
+	fs := vfs.NewMem()
+	log, _ := openLog(t, fs)
+	writeBatch(t, log, true, func(batch *Batch) {
+		batch.Reset(testGroup, routing.NewPosition(1, 1))
+		batch.Append(testGroup, newEntries(1, 2, 1000))
+	})
+	require.NoError(t, log.Close())
+	log, groups, err := Open(fs, testDirectory, Retention{AppliedIndexes: map[GroupID]uint64{testGroup: 1}, MaxBytes: maxBytes})
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	require.Greater(t, countDataBytes(groups[testGroup].Entries), 10*maxBytes)
+}
