@@ -120,6 +120,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
+- [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
@@ -129,11 +130,15 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
+- [Stores used up their own disk reserve](bug-disk-reserve.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
 - [Errors during a backup](bug-errors-during-backup.md)
 - [Tests that failed by chance](bug-flaky-tests.md)
+- [A forwarded List could shed itself](bug-forwarded-list-sheds-itself.md)
 - [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
+- [A clock that was ahead causes a later write outage](bug-future-dates-refuse-writes.md)
+- [ListGarbage never answered behind large, recent entries](bug-garbage-listing-timeout.md)
 - [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
 - [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
 - [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
@@ -147,6 +152,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
 - [The Go client delayed or refused calls without need](bug-go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
+- [A cold start of thousands of clients collapses](bug-handshake-storm.md)
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
@@ -163,15 +169,18 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
+- [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
+- [A store that restarts with less memory can exceed it](bug-replay-exceeds-memory.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
+- [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
@@ -179,3 +188,4 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
 - [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
 - [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
+- [A flood of writes left the stores working on abandoned ones](bug-write-overload.md)
