@@ -14,3 +14,13 @@ lacks the files of an import. It keeps its log and its vote.
 **Cost.** If no other replica can send a snapshot, the replica waits and keeps its data.
 
 **Test.** `TestDamageDuringReplayCostsOnlyItsReplica`.
+
+## Still open: damage before a split
+
+An independent model-run test of the fix lost a write with it. The snapshot of a parent skipped a split that was not
+replayed, so the store dropped the child's log, and voted for the child without the entries that it had acknowledged. With
+two such stores, a lagging third replica won.
+
+For that case the fix is undone: the store gives up its ID, and two such stores stop their cell, with their data in
+quarantine. A complete fix keeps the child's log across checkpoints, reports it as evidence, and lets the child's snapshot
+continue it. `TestKnownBugDamageBeforeAReplayedSplitCostsTheStore` shows the case.

@@ -69,3 +69,9 @@ one range, none of which committed an entry or reached the third voter.
 ## Tests
 
 `test/scenarios/proof_test.go`, and the mutants in `test/simulation/recoverymutants_test.go`.
+
+## Still open: one outdated witness
+
+An independent model-run test of the fix showed that a cell whose stores are all rolled back serves old data if the only
+witness that answers was down during the lost writes, or was rolled back too. Waiting for two witnesses fixes it, at the cost
+in the table above. `TestKnownBugOutdatedWitnessVerifiesARolledBackCell` shows it.

@@ -20,7 +20,8 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | `heartbeat.go` | Quarantines a retired store. | The controller has seen all its replicas and needs none. None has diverged. | Ignored. | Rests on the controller's confirmed coverage. |
 | `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. | Waits. | Rests on the controller's coverage. |
 
-A blocked merge, and damage that a repair could not start on, no longer quarantine a store.
+A blocked merge, and damage that a repair could not start on, quarantine a store only if they precede a split whose
+child has a log (`applied.go`).
 
 One suspicion remains, from reading. The notice of a destroyed outgoing voter counts as its acknowledgement before the
 tombstone is flushed. After a crash the replica returns, and the leader's heartbeat could look like a forgotten

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // A store boots with the state of its last flush, and replays the entries that it had committed since.
@@ -45,6 +46,21 @@ func (s *replicaSet) mayReplay(rangeID uint64) bool {
 	for id := range s.recoveredLogs {
 		if id.RangeID == rangeID && id.ReplicaID > s.tombstones[rangeID] {
 			return s.mayClaimRecoveredLog()
+		}
+	}
+	return false
+}
+
+// hasUnclaimedChildLog reports whether an unapplied split of r creates a range that has a recovered log.
+func (s *replicaSet) hasUnclaimedChildLog(r *localReplica) bool {
+	for _, entry := range r.GetLog().GetEntriesAfter(r.GetApplied().Index()) {
+		if !replica.IsAdminEntry(entry) {
+			continue
+		}
+		for _, child := range replica.MustDecodeCommand(entry).GetChange().GetChildren() {
+			if s.mayReplay(child.RangeId) {
+				return true
+			}
 		}
 	}
 	return false

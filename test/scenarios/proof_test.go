@@ -222,3 +222,25 @@ func TestRolledBackCellWaitsForItsWitnesses(t *testing.T) {
 		store.RestoreDisk(current[store])
 	}
 }
+
+// This test must fail once the cell waits for a second witness: see journal/bug-skip-without-proof.md.
+func TestKnownBugOutdatedWitnessVerifiesARolledBackCell(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	stores, witnesses := s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)
+	witnesses[0].Kill()
+	images := map[*node]*vfs.MemFS{}
+	for _, store := range stores {
+		images[store] = store.SaveDisk()
+	}
+	s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
+	s.RunFor(settleDelay)
+	witnesses[1].Kill()
+	witnesses[2].Kill()
+	witnesses[0].Start()
+	for _, store := range stores {
+		s.restartWithDisk(store, images[store])
+	}
+	s.putValue(leftKey)
+	witnesses[1].Wipe() // They would stop the cell, which the end of a scenario does not allow.
+	witnesses[2].Wipe()
+}
