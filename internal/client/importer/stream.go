@@ -172,7 +172,7 @@ func (s *streamLoader) finishPart() error {
 	if err != nil {
 		return err
 	}
-	load.Run, load.StartKey = s.Run, s.resumeKey
+	load.Run, load.StartKey = s.Run, s.getStartKey(s.upload.lastKey)
 	if _, err := s.sendImport(s.target, load); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (s *streamLoader) sendRecords() (err error) {
 		if recordCount++; end-start < maxEntryBytes && end < len(s.records) {
 			continue
 		}
-		load := &wire.Import{Records: s.records[start:end], KeepsVersions: s.KeepsVersions, Run: s.Run, StartKey: s.resumeKey}
+		load := &wire.Import{Records: s.records[start:end], KeepsVersions: s.KeepsVersions, Run: s.Run, StartKey: s.getStartKey(key)}
 		if _, err := s.sendImport(s.target, load); err != nil {
 			return err
 		}
@@ -204,6 +204,15 @@ func (s *streamLoader) sendRecords() (err error) {
 	}
 	s.records = s.records[:0]
 	return nil
+}
+
+// getStartKey returns the StartKey of an import that ends at lastKey. It is nil for the first garbage
+// records of the stream, because the garbage of other streams lies between them and resumeKey.
+func (s *streamLoader) getStartKey(lastKey []byte) []byte {
+	if keys.IsGarbage(lastKey) && !keys.IsGarbage(s.resumeKey) {
+		return nil
+	}
+	return s.resumeKey
 }
 
 func (s *streamLoader) recordProgress(lastKey []byte, recordCount int) {
