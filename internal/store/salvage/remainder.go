@@ -54,7 +54,7 @@ func (r *replayer) listRemainingCommands() (commands []*wire.Command, _ error) {
 	return commands, nil
 }
 
-// applyRemainders applies each write to the incomplete copy that has its key. A lost entry may be a split
+// applyRemainders applies each unconditional write to the incomplete copy that has its key. A lost entry may be a split
 // or a merge, so the descriptors no longer tell the range of a key.
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
@@ -65,6 +65,10 @@ func (r *replayer) applyRemainders(ctx context.Context) error {
 	for index := 0; index < len(commands) && err == nil; index++ {
 		command := commands[index]
 		for _, write := range command.Writes {
+			// A lost entry may have changed the key, so the range may have refused a conditional write.
+			if write.IfAbsent || (write.IfVersion != 0 && !write.AcknowledgesGarbage) {
+				continue
+			}
 			err = cmp.Or(err, r.applyAtKey(copies, write.Key, &wire.Command{UnixNanoseconds: command.UnixNanoseconds, Writes: []*wire.Write{write}}))
 		}
 		if load := command.Import; len(load.GetRecords()) > 0 {
