@@ -178,6 +178,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
 - [A store that restarts with less memory can exceed it](bug-replay-exceeds-memory.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
+- [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
+- [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
