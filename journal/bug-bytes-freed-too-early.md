@@ -18,7 +18,17 @@ An entry must now have `min_age` by the clocks of both the cache and the replica
 
 ## What remains
 
-The bytes themselves do not come back. A backup has only records, a client has replaced or deleted the object, and `--retention` promises to free its bytes afterwards. Keeping them for every backup would break that promise, and the cluster cannot learn that a backup's files were deleted.
+The bytes themselves do not come back, and no default can change that. Take a backup, replace an object, and wait for longer than the retention. The gateway promises that the old bytes are then gone, and a backup holds only records. So a restore can return them only if one of three things changes:
+
+| Change | Why not |
+| --- | --- |
+| The default retention is unlimited | Deleted bytes stay for ever and fill the disk, also for those who take no backup. Any finite default has the same gap, later. |
+| The collector spares what a backup names | Backups are kept for ever by default, so one backup has that same effect. The cluster cannot see that a backup was deleted or expired by its bucket, and a hold that ends by time is a retention again. |
+| `zephyr backup` deletes backups at that age | That destroys the last backup of a cluster whose backups have stopped, in which every object that was not replaced is still readable. |
+
+The bytes need a backup of their own. Blobs are immutable, so a copy of the directory by hard links is one, and copies no bytes. The gateway's README has the steps.
+
+A restored cluster cannot take the directory without `--adopt` either. From its side, a lost cluster looks exactly like a live one whose gateways are stopped during a drill.
 
 The time of replacement is the leader's. A leader accepts a write only within 30 s of its `first_sent_at`, so its error shortens the age by at most that, unless the writer's clock is wrong too.
 
@@ -28,4 +38,4 @@ A clock that is behind delays collection. `GarbageScan` has one more field.
 
 ## Tests
 
-`TestRestoredClusterMustAdoptDirectory`, `TestRetentionHoldsWhenClocksOfClusterAreAhead`, `TestMinAgeHoldsUnlessTheClocksOfCacheAndStoreAreBothAhead`.
+`TestRestoredClusterMustAdoptDirectory`, `TestLinkedCopyOfDirectoryKeepsBackupRestorableBeyondRetention`, `TestRetentionHoldsWhenClocksOfClusterAreAhead`, `TestMinAgeHoldsUnlessTheClocksOfCacheAndStoreAreBothAhead`.

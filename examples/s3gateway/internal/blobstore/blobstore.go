@@ -19,6 +19,9 @@ const (
 	ownerFileName     = "OWNER"
 )
 
+// ErrDamaged means that the size of a blob differs from that in its record.
+var ErrDamaged = errors.New("damaged")
+
 // ID names a blob.
 type ID [16]byte
 
@@ -47,7 +50,7 @@ type Store struct {
 
 // Create initializes directory for owner, unless it is initialized, and returns the owner that it then has.
 func Create(directory, owner string) (actualOwner string, err error) {
-	if err := os.MkdirAll(directory, 0o750); err != nil {
+	if err := createDirectory(directory); err != nil {
 		return "", err
 	}
 	actualOwner, err = initializeLink(filepath.Join(directory, ownerFileName), owner)
@@ -108,7 +111,7 @@ func (s *Store) OpenBlob(id ID, expectedSize uint64) (*os.File, error) {
 	}
 	info, err := file.Stat()
 	if err == nil && uint64(info.Size()) != expectedSize {
-		err = fmt.Errorf("blob %s is damaged: it has %d bytes, expected %d", file.Name(), info.Size(), expectedSize)
+		err = fmt.Errorf("blob %s is %w: it has %d bytes, expected %d", file.Name(), ErrDamaged, info.Size(), expectedSize)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -163,6 +166,21 @@ func (s *Store) Remove(ids ...ID) error {
 func (s *Store) getPath(id ID) string {
 	name := id.String()
 	return filepath.Join(s.directory, name[:2], name)
+}
+
+// createDirectory is os.MkdirAll that fsyncs the entry of each directory that it creates.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
 }
 
 func syncDirectory(path string) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -22,7 +23,7 @@ var ErrMissingBlobs = errors.New("the directory is incomplete, or the backup is 
 // Adoption selects what AdoptDirectory may destroy. Neither a missing blob nor a missing record proves that
 // the other is not needed: the directory may be incomplete, or the restore unfinished or partial.
 type Adoption struct {
-	// DeletesMissing deletes the records whose bytes are missing.
+	// DeletesMissing deletes the records whose file is missing or has another size.
 	DeletesMissing bool
 	// FreesUnreferenced makes the collector remove, after the retention, the blobs that nothing names then.
 	FreesUnreferenced bool
@@ -95,10 +96,14 @@ func (c *Catalog) requireOriginalCluster(ctx context.Context) error {
 func (c *Catalog) checkBlobs(ctx context.Context, deletesMissing bool) error {
 	var missingCount int
 	err := c.visitBlobRecords(ctx, func(keys keyspace, record *client.Object) error {
-		if isPresent, err := c.hasBlob(record.Location); isPresent || err != nil {
+		file, err := c.openBlob(record)
+		if err == nil {
+			return file.Close()
+		}
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, blobstore.ErrDamaged) {
 			return err
 		}
-		slog.Warn("the bytes of a record are missing", "namespace", keys.namespace, "key", record.Key)
+		slog.Warn("the bytes of a record are missing", "error", err, "namespace", keys.namespace, "key", record.Key)
 		if missingCount++; deletesMissing {
 			return keys.remove(ctx, record.Key, nil)
 		}

@@ -109,6 +109,8 @@ func (u *Upload) findClaimedObject(ctx context.Context) (bool, error) {
 	switch current, err := objects.get(ctx, u.Key); {
 	case err == nil && bytes.Equal(current.Location, u.Claim.Location):
 		return true, nil
+	case err == nil && current.Version == u.Claim.ReplacedVersion:
+		return false, nil // Nothing has written the key since the claim, even if the disk has lost the blob.
 	case err != nil && !errors.Is(err, client.ErrNotFound):
 		return false, err
 	}

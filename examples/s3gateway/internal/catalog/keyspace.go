@@ -58,11 +58,7 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 		if err != nil {
 			return nil, nil, err
 		}
-		id, err := blobstore.ParseID(record.Location)
-		if err != nil {
-			return nil, nil, err
-		}
-		file, err := k.catalog.blobs.OpenBlob(id, record.Size)
+		file, err := k.catalog.openBlob(record)
 		// Reads are linearizable, so the same version twice means that the blob is lost.
 		if !errors.Is(err, fs.ErrNotExist) || record.Version == staleVersion {
 			return record, file, err
@@ -70,6 +66,14 @@ func (k keyspace) open(ctx context.Context, key string) (*client.Object, *os.Fil
 		staleVersion = record.Version
 	}
 	return nil, nil, fmt.Errorf("every version of %q was replaced before it was opened: %w", key, client.ErrDeadlineExceeded)
+}
+
+func (c *Catalog) openBlob(record *client.Object) (*os.File, error) {
+	id, err := blobstore.ParseID(record.Location)
+	if err != nil {
+		return nil, err
+	}
+	return c.blobs.OpenBlob(id, record.Size)
 }
 
 // writeBlob stores the bytes of content, and returns the request that makes key refer to them.

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -205,4 +207,18 @@ func TestAbandonedRequestStartsNoWrite(t *testing.T) {
 		<-hasEnded
 		require.Equal(t, "later", f.readObject(operation.name))
 	}
+}
+
+func TestLostBlobOfUnappliedClaimKeepsUploadOpen(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	input := f.crashCompletion("key", false, time.Hour)
+	for item, err := range f.dialZephyr().ListAll(t.Context(), client.ListRequest{Bucket: "_s3gateway_intents"}) {
+		require.NoError(t, err)
+		if name := item.Object.Key; item.Object.UserMetadata["upload-id"] == *input.UploadId {
+			require.NoError(t, os.Remove(filepath.Join(f.directory, name[:2], name)))
+		}
+	}
+	require.Empty(t, completeOperation.call(t.Context(), f.first, *input))
+	require.Equal(t, "uploaded", f.readObject("key"))
 }

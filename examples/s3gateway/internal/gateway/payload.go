@@ -26,6 +26,7 @@ func guardPayload(ctx fiber.Ctx) error {
 	case isPresigned && utils.HasAwsChunkedEncoding(ctx.Get(fiber.HeaderContentEncoding)):
 		return newNotImplementedError("a presigned URL does not support the Content-Encoding aws-chunked")
 	}
+	removeImpliedContentLength(ctx)
 	body, isStreamed := utils.ContextKeyBodyStream.Get(ctx).(io.Reader)
 	if !isStreamed {
 		body = bytes.NewReader(ctx.Request().Body())
@@ -41,6 +42,20 @@ func guardPayload(ctx fiber.Ctx) error {
 	}
 	utils.ContextKeyBodyReader.Set(ctx, body)
 	return nil
+}
+
+// removeImpliedContentLength lets versitygw answer MissingContentLength. fasthttp gives a request without
+// that header the length 0, so a PUT would replace its object with an empty one.
+func removeImpliedContentLength(ctx fiber.Ctx) {
+	header := &ctx.Request().Header
+	for name := range header.AllInOrder() { // It parses the headers as they were received.
+		if bytes.EqualFold(name, []byte(fiber.HeaderContentLength)) {
+			return
+		}
+	}
+	if header.ContentLength() == 0 {
+		header.Del(fiber.HeaderContentLength)
+	}
 }
 
 // newPresignedBodyReader verifies payloadHash. versitygw neither verifies nor decodes a presigned body.

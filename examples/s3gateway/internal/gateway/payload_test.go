@@ -50,9 +50,23 @@ func (f *fixture) newStreamingPut(target, payloadType string, decodedLength int)
 	return request
 }
 
-// sendRawRequest sends the headers of request, framingHeader and body, and returns the status of the
-// response. After an incomplete chunked body it ends its half of the connection.
+// sendRawRequest sends the headers of request, framingHeader and body, ends its half of the connection, and
+// returns the status of the response. It repeats a request that the gateway has rightly taken for abandoned.
 func (f *fixture) sendRawRequest(request *http.Request, framingHeader, body string) int {
+	const halfCloseTimeout, kernelTick, maxAttemptCount = time.Second, 10 * time.Millisecond, 10
+	for range maxAttemptCount {
+		startedAt := time.Now()
+		status, responseBody := f.exchangeRawRequest(request, framingHeader, body, true)
+		if !strings.Contains(responseBody, "RequestTimeout") {
+			return status
+		}
+		require.GreaterOrEqual(f.t, time.Since(startedAt), halfCloseTimeout-kernelTick, responseBody)
+	}
+	require.FailNow(f.t, "every attempt got RequestTimeout")
+	return 0
+}
+
+func (f *fixture) exchangeRawRequest(request *http.Request, framingHeader, body string, closesWrite bool) (status int, responseBody string) {
 	conn, err := net.Dial("tcp", request.Host)
 	require.NoError(f.t, err)
 	defer conn.Close()
@@ -60,17 +74,59 @@ func (f *fixture) sendRawRequest(request *http.Request, framingHeader, body stri
 	require.NoError(f.t, request.Header.Write(&headers))
 	_, err = fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\n%s%s\r\n\r\n%s", request.URL.RequestURI(), request.Host, &headers, framingHeader, body)
 	require.NoError(f.t, err)
-	if strings.HasSuffix(framingHeader, "chunked") && !strings.HasSuffix(body, "\r\n0\r\n\r\n") {
+	if closesWrite {
 		require.NoError(f.t, conn.(*net.TCPConn).CloseWrite())
 	}
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
 	require.NoError(f.t, err)
-	require.NoError(f.t, response.Body.Close())
-	return response.StatusCode
+	content, err := io.ReadAll(response.Body)
+	require.NoError(f.t, errors.Join(err, response.Body.Close()))
+	return response.StatusCode, string(content)
 }
 
+// sendRawBody requires the same status from a client that keeps its connection open.
 func (f *fixture) sendRawBody(request *http.Request, body string) int {
-	return f.sendRawRequest(request, fmt.Sprint("Content-Length: ", len(body)), body)
+	framingHeader := fmt.Sprint("Content-Length: ", len(body))
+	status, responseBody := f.exchangeRawRequest(request, framingHeader, body, false)
+	require.Equal(f.t, status, f.sendRawRequest(request, framingHeader, body), responseBody)
+	return status
+}
+
+// newUnsignedPuts returns a PUT of UNSIGNED-PAYLOAD with an Authorization header, and a presigned one.
+func (f *fixture) newUnsignedPuts(target string) []*http.Request {
+	signed, presigned := f.newRawPut(target), f.newRawPut(target)
+	signed.Header.Set(payloadHashHeader, "UNSIGNED-PAYLOAD")
+	require.NoError(f.t, signer.NewSigner().SignHTTP(f.t.Context(), testCredentials, signed, "UNSIGNED-PAYLOAD", "s3", region, time.Now()))
+	presigned.URL.RawQuery += "&X-Amz-Expires=600"
+	location, _, err := signer.NewSigner().PresignHTTP(f.t.Context(), testCredentials, presigned, "UNSIGNED-PAYLOAD", "s3", region, time.Now())
+	require.NoError(f.t, err)
+	_, presigned.URL.RawQuery, _ = strings.Cut(location, "?")
+	return []*http.Request{signed, presigned}
+}
+
+func TestUploadWithMissingOrUnmetContentLengthChangesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.putObject("key", "old")
+	completion := f.uploadParts("multipart", "old")
+	for _, target := range []string{"key", "multipart?partNumber=1&uploadId=" + *completion.UploadId} {
+		for _, request := range f.newUnsignedPuts(target) {
+			require.Equal(t, http.StatusLengthRequired, f.sendRawRequest(request, "X-Original-Content-Length: 3", "new"), request.URL)
+			require.Equal(t, http.StatusLengthRequired, f.sendRawRequest(request, "Transfer-Encoding: chunked", "3\r\nnew\r\n0\r\n\r\n"))
+			require.Equal(t, http.StatusBadRequest, f.sendRawRequest(request, "Content-Length: 20000", strings.Repeat("n", 19999)))
+			// fasthttp reads the first 8 KiB before any handler runs.
+			require.Equal(t, http.StatusInternalServerError, f.sendRawRequest(request, "Content-Length: 4", "new"))
+		}
+	}
+	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), completion)))
+	require.Equal(t, "old", f.readObject("multipart"))
+	require.Equal(t, "old", f.readObject("key"))
+
+	copyRequest := f.newRawPut("copy")
+	copyRequest.Header = http.Header{"X-Amz-Copy-Source": {*f.bucket + "/key"}, payloadHashHeader: {hashPayload("")}}
+	require.NoError(t, signer.NewSigner().SignHTTP(t.Context(), testCredentials, copyRequest, hashPayload(""), "s3", region, time.Now()))
+	require.Equal(t, http.StatusOK, f.sendRawRequest(copyRequest, "Accept: */*", ""), "a copy has no body, and needs no length")
+	require.Equal(t, http.StatusOK, f.sendRawRequest(f.newUnsignedPuts("key")[0], "content-LENGTH: 0", ""))
+	require.Empty(t, f.readObject("key"))
 }
 
 // The AWS CLI sends this form to an HTTPS endpoint.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -83,4 +85,46 @@ func TestSecondDirectoryIsRefused(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestAdoptionRefusesTruncatedBlob(t *testing.T) {
+	ctx := t.Context()
+	f := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
+	objects := f.openCatalog(interceptedMetadata{})
+	require.NoError(t, objects.CreateBucket(ctx, *f.bucket))
+	bucket, err := objects.GetBucket(ctx, *f.bucket)
+	require.NoError(t, err)
+	_, err = bucket.PutObject(ctx, "key", catalog.Content{Body: strings.NewReader("all bytes")}, nil)
+	require.NoError(t, errors.Join(err, objects.Close(), os.Truncate(f.listFiles()[0], 3)))
+
+	_, err = catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{})
+	require.ErrorIs(t, err, catalog.ErrMissingBlobs)
+	_, err = catalog.AdoptDirectory(ctx, f.dialZephyr(), f.directory, catalog.Adoption{DeletesMissing: true})
+	require.NoError(t, err)
+	_, err = bucket.GetObject(ctx, "key")
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func TestLinkedCopyOfDirectoryKeepsBackupRestorableBeyondRetention(t *testing.T) {
+	ctx, backupURL := t.Context(), "file://"+t.TempDir()
+	original := &fixture{t: t, endpoint: startPrivateCluster(t), directory: t.TempDir(), bucket: new("clips")}
+	original.startGateways()
+	require.Empty(t, getErrorCode(original.first.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: original.bucket})))
+	original.putObject("key", "in the backup")
+	runCommand(t, zephyrBinary, "backup", "--endpoint", original.endpoint, "--to", backupURL)
+	original.putObject("key", "after the backup")
+	restored := &fixture{t: t, endpoint: startPrivateCluster(t), directory: filepath.Join(t.TempDir(), "copy"), bucket: original.bucket}
+	runCommand(t, "cp", "-al", original.directory, restored.directory)
+	runCommand(t, "ln", "-sfn", "none", filepath.Join(restored.directory, "CLUSTER"))
+	_, err := catalog.Open(ctx, original.dialZephyr(), restored.directory)
+	require.ErrorIs(t, err, blobstore.ErrRestoredCluster)
+	require.Len(t, original.listBlobs(), 1)
+
+	runCommand(t, zephyrBinary, "restore", "--endpoint", restored.endpoint, "--from", backupURL)
+	_, err = catalog.AdoptDirectory(ctx, restored.dialZephyr(), restored.directory, catalog.Adoption{})
+	require.NoError(t, err)
+	restored.startGateways()
+	require.Equal(t, "in the backup", restored.readObject("key"))
+	original.startGateways()
+	require.Equal(t, "after the backup", original.readObject("key"))
 }
