@@ -145,6 +145,30 @@ func TestLossOfFileIsFoundAtBoot(t *testing.T) {
 	}
 }
 
+// The removal of an older manifest is not synced, so a power loss may leave it beside the current one.
+func TestLossOfManifestBesideAnOlderOne(t *testing.T) {
+	s := newScenario(t, frequentCheckpoints)
+	leader, damaged, lagging := s.getReplicas(leftKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	olderImage, olderManifest := damaged.SaveDisk(), s.findFile(damaged, "TREE-*")
+	lagging.Kill()
+	latest := s.putValue(leftKey)
+	for range 3 { // Each checkpoint flushes the writes before it.
+		s.putValue(rightKey)
+		s.RunFor(settleDelay)
+	}
+	require.NotContains(t, damaged.ListFiles(), olderManifest)
+	damaged.CutPower()
+	for _, filePath := range s.findFiles(damaged, "TREE-*") {
+		damaged.DamageFile(filePath, simulation.LoseFile)
+	}
+	damaged.DamageFile(olderManifest, simulation.RollBackFile(olderImage))
+	require.Equal(t, []string{olderManifest}, s.findFiles(damaged, "TREE-*"))
+	(&damageScenario{scenario: s, leader: leader, damaged: damaged, lagging: lagging, latest: latest}).requireNoOlderAnswer()
+	require.Equal(t, latest, s.getValue(leftKey))
+}
+
 func TestLossOfDirectoryIsFoundByCheckpoint(t *testing.T) {
 	for _, pattern := range []string{"data-*", "state", "log"} {
 		t.Run(pattern, func(t *testing.T) {

@@ -19,6 +19,13 @@ import (
 
 // damageKey damages the newest table file of store that has a record of storageKey.
 func (s *scenario) damageKey(store *node, storageKey []byte, damage simulation.FileDamage) {
+	filePath := s.findTableWithKey(store, storageKey)
+	require.NotEmpty(s.t, filePath, "no table file has %q", storageKey)
+	store.DamageFile(filePath, damage)
+}
+
+// findTableWithKey returns the newest table file of store that has a record of storageKey, or "".
+func (s *scenario) findTableWithKey(store *node, storageKey []byte) string {
 	image := store.SaveDisk()
 	for _, filePath := range slices.Backward(store.ListFiles()) {
 		if _, isTable := table.ParseName(path.Base(filePath)); !isTable {
@@ -30,14 +37,14 @@ func (s *scenario) damageKey(store *node, storageKey []byte, damage simulation.F
 			return nil
 		}))
 		if hasKey {
-			store.DamageFile(filePath, damage)
-			return
+			return filePath
 		}
 	}
-	require.Fail(s.t, "no table file has the key", "%q", storageKey)
+	return ""
 }
 
-// repairScenario has two ranges, and a stopped follower that has lost a file with leftKey.
+// repairScenario has two ranges, and a stopped follower that has lost a file with leftKey. Its file with
+// rightKey is intact.
 type repairScenario struct {
 	*scenario
 	leader, damaged, other *node
@@ -49,12 +56,24 @@ func newRepairScenario(t *testing.T) *repairScenario {
 	s := &repairScenario{scenario: newScenario(t, frequentCheckpoints)}
 	s.splitRange(splitKey)
 	s.leader, s.damaged, s.other = s.getReplicas(leftKey)
-	s.id, s.latest = s.damaged.GetID(), s.putValue(leftKey)
-	s.RunFor(settleDelay)
-	s.putValue(leftKey + "2") // The next checkpoint flushes the first write.
-	s.RunFor(settleDelay)
+	s.id = s.damaged.GetID()
+	findTable := func(key string) string { return s.findTableWithKey(s.damaged, encodeKey(key)) }
+	// A compaction after every few flushes puts both keys into one file, so each attempt has another number of them.
+	for attempt := 0; slices.Contains([]string{findTable(rightKey), findTable(rightKey + "2")}, findTable(leftKey)); attempt++ {
+		require.Less(t, attempt, 10)
+		for range attempt + 1 {
+			s.putValue(rightKey)
+			s.RunFor(settleDelay)
+		}
+		s.putValue(rightKey + "2") // Each checkpoint flushes the write before it.
+		s.RunFor(settleDelay)
+		s.latest = s.putValue(leftKey)
+		s.RunFor(settleDelay)
+		s.putValue(leftKey + "2")
+		s.RunFor(settleDelay)
+	}
 	s.damaged.CutPower()
-	s.putValue(rightKey) // Any earlier, it could share the file of leftKey.
+	require.NotEmpty(t, findTable(rightKey))
 	s.damageKey(s.damaged, encodeKey(leftKey), simulation.LoseFile)
 	return s
 }

@@ -93,11 +93,7 @@ func (c *modelCell) runPlan(t testing.TB) []Action {
 				c.Ranges = append(c.Ranges, r)
 			}
 		case Split:
-			r.Load = Load{Reads: r.Reads / 2, Writes: r.Writes / 2, SizeBytes: r.SizeBytes / 2}
-			right := *r
-			c.lastRangeID += 2
-			right.ID, r.NextID = c.lastRangeID, c.lastRangeID
-			c.Ranges = append(c.Ranges, &right)
+			c.splitRange(r)
 		case Merge:
 			right := c.removeRange(r.NextID)
 			require.True(t, isColocated(r, right))
@@ -106,6 +102,24 @@ func (c *modelCell) runPlan(t testing.TB) []Action {
 		}
 	}
 	return actions
+}
+
+func (c *modelCell) splitRange(r *Range) {
+	r.Load = Load{Reads: r.Reads / 2, Writes: r.Writes / 2, SizeBytes: r.SizeBytes / 2}
+	right := *r
+	c.lastRangeID += 2
+	right.ID, r.NextID = c.lastRangeID, c.lastRangeID
+	c.Ranges = append(c.Ranges, &right)
+}
+
+// splitHotRanges makes the splits that the planner leaves to the leaders.
+func (c *modelCell) splitHotRanges() {
+	total := Assess(&c.Summary).Usage
+	for index := 0; index < len(c.Ranges); index++ {
+		for r := c.Ranges[index]; r.IsHot(total); {
+			c.splitRange(r)
+		}
+	}
 }
 
 func (c *modelCell) removeRange(id uint64) *Range {

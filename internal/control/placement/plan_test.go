@@ -33,6 +33,7 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 					for _, r := range c.Ranges {
 						r.Reads, r.Writes = r.Reads*60/float64(min(rangeCount, 60)), r.Writes*60/float64(min(rangeCount, 60))
 					}
+					c.splitHotRanges()
 					planCount := c.runUntilStable(t, 1000)
 					t.Logf("%d plans, actions %v, deviations %.3f %.3f %.3f", planCount, c.actionCounts,
 						c.getDeviation(leaderLoad), c.getDeviation(writeLoad), c.getDeviation(storedBytes))
@@ -45,25 +46,37 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 }
 
 func TestNoisyLoadRarelyCausesActions(t *testing.T) {
-	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
-	c.Policy.MinStoreLoad = 1
-	var loads []Load
-	c.runUntilStable(t, 1000)
-	for _, r := range c.Ranges {
-		loads = append(loads, r.Load)
-	}
-	clear(c.actionCounts)
+	t.Parallel()
 	const planCount = 500
-	for range planCount {
-		for index, load := range loads {
-			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
-			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+	const seedCount = 10
+	laterMoveCount, transferCount := 0, 0
+	for seed := range uint64(seedCount) {
+		c, random := newLoadedCell(seed, 6, 3, 200), rand.New(rand.NewPCG(seed, 1))
+		c.Policy.MinStoreLoad = 1
+		var loads []Load
+		c.runUntilStable(t, 1000)
+		for _, r := range c.Ranges {
+			loads = append(loads, r.Load)
 		}
-		c.runPlan(t)
+		clear(c.actionCounts)
+		firstMoveCount := -1
+		for range planCount {
+			for index, load := range loads {
+				c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
+				c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+			}
+			// Until the cell has settled, the noise takes part in the first round of balancing.
+			if c.runPlan(t); c.IsSettled && firstMoveCount < 0 {
+				firstMoveCount = c.actionCounts[Move]
+			}
+		}
+		require.GreaterOrEqual(t, firstMoveCount, 0, "seed %d: the cell did not settle", seed)
+		require.LessOrEqual(t, firstMoveCount, len(c.Ranges)/10, "seed %d", seed)
+		laterMoveCount += c.actionCounts[Move] - firstMoveCount
+		transferCount += c.actionCounts[Transfer]
 	}
-	t.Logf("actions %v", c.actionCounts)
-	require.LessOrEqual(t, c.actionCounts[Move], planCount/100)
-	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
+	require.LessOrEqual(t, transferCount, seedCount*planCount/20)
+	require.LessOrEqual(t, laterMoveCount, planCount/100, "moves of all seeds together")
 }
 
 func TestSizeJumpsUnderHeavyWritesMoveNothing(t *testing.T) {
@@ -167,20 +180,24 @@ func TestMovesWaitForARangeThatIsAboutToSplit(t *testing.T) {
 	require.Positive(t, c.actionCounts[Move])
 }
 
+// The noise exceeds the hysteresis only if all seven ranges are at its extremes at once.
 func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
+	t.Parallel()
 	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
 	for range 7 {
 		c.addRange(Load{Writes: 20_000, SizeBytes: 4 * mebibyte}, 1, 2, 3)
 	}
 	c.runUntilStable(t, 100)
-	clear(c.actionCounts)
-	for range 500 {
+	const planCount = 50_000
+	actionCount := 0
+	for range planCount {
 		for _, r := range c.Ranges {
 			r.Writes = 20_000 * (0.92 + 0.16*random.Float64())
 		}
-		c.runPlan(t)
+		actionCount += len(c.runPlan(t))
 	}
-	require.Empty(t, c.actionCounts)
+	t.Logf("%d actions", actionCount)
+	require.LessOrEqual(t, actionCount, planCount/1000)
 }
 
 func TestBackoffDelaysBalancingButNotRepair(t *testing.T) {
@@ -209,7 +226,15 @@ func TestRepairRespectsStatesAndBudgets(t *testing.T) {
 	c.Stores[0].State = Dead
 	actions := c.runPlan(t)
 	require.Same(t, system, actions[0].Range)
-	require.LessOrEqual(t, len(slices.DeleteFunc(actions, func(a Action) bool { return a.Reason != ForRepair })), 3)
+	// Store 4 is the only other one in the zone of store 1, so it receives every repair. Its budget admits three
+	// large ranges, or more small ones.
+	var repairedBytes uint64
+	for _, action := range actions {
+		if action.Reason == ForRepair {
+			repairedBytes += min(action.Range.SizeBytes+4*mebibyte, 64*mebibyte)
+		}
+	}
+	require.LessOrEqual(t, repairedBytes, uint64(3*64*mebibyte))
 	c.runUntilStable(t, 1000)
 	c.requireDistinctZones(t)
 

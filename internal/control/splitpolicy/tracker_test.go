@@ -31,6 +31,10 @@ type simulatedRange struct {
 	decision   Decision
 }
 
+func (r *simulatedRange) getLoad() float64 {
+	return r.decision.WritesPerSecond/30_000 + r.decision.ReadsPerSecond/60_000
+}
+
 // simulation applies every decision. Each resulting range gets a new tracker, as after a move.
 type simulation struct {
 	t          *testing.T
@@ -39,6 +43,8 @@ type simulation struct {
 	ranges     []*simulatedRange
 	now        time.Duration
 	splitTimes []time.Duration
+	// maxLoad is the load of the busiest range at the last evaluation, before its split.
+	maxLoad float64
 }
 
 func newSimulation(t *testing.T) *simulation {
@@ -70,8 +76,11 @@ func (s *simulation) runFor(duration time.Duration, sources ...source) {
 
 func (s *simulation) evaluateRanges() {
 	var ranges []*simulatedRange
+	s.maxLoad = 0
 	for _, r := range s.ranges {
-		if r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.total); len(r.decision.SplitKeys) == 0 {
+		r.decision = r.tracker.Evaluate(evaluationInterval, r.descriptor, s.total)
+		s.maxLoad = max(s.maxLoad, r.getLoad())
+		if len(r.decision.SplitKeys) == 0 {
 			ranges = append(ranges, r)
 			continue
 		}
@@ -89,7 +98,7 @@ func (s *simulation) evaluateRanges() {
 
 func (s *simulation) requireLoadBelow(maxLoad float64) {
 	for _, r := range s.ranges {
-		require.Less(s.t, r.decision.WritesPerSecond/30_000+r.decision.ReadsPerSecond/60_000, maxLoad)
+		require.Less(s.t, r.getLoad(), maxLoad)
 	}
 }
 
@@ -221,11 +230,16 @@ func TestRandomFloodSplitsAgainAfterRollover(t *testing.T) {
 			}
 			return "2027/01/08/"
 		})
-		s.runFor(5*time.Second, flood, s.newTenants(3000, false), s.newTenants(10_000, true))
+		// A rollover in the middle of the samples doubles the load of each part, to about 1. Such a part may
+		// split at any later time. All others must be in place 1.6 s after the rollover.
+		for s.now < 5*time.Second {
+			s.runFor(evaluationInterval, flood, s.newTenants(3000, false), s.newTenants(10_000, true))
+			if s.now.Seconds() > rolloverSeconds+1.6 {
+				require.Less(t, s.maxLoad, 1.03, "at %v after a rollover at %v s", s.now, rolloverSeconds)
+			}
+		}
 		require.Equal(t, time.Second, s.splitTimes[0])
-		require.LessOrEqual(t, s.splitTimes[len(s.splitTimes)-1].Seconds(), rolloverSeconds+1.6)
 		require.LessOrEqual(t, len(s.ranges), 36)
-		s.requireLoadBelow(1)
 		s.requireIsolated("ingest", keys.Encode("ingest", "2027/01/09/"))
 	}
 }
