@@ -49,7 +49,7 @@ The first stores of a cell wait for "zephyr init". Later ones register through
 func newWitnessCommand() *cobra.Command {
 	command, config := newNodeCommand(wire.NodeRole_NODE_ROLE_WITNESS, 7420)
 	command.Short = "Run a witness, which tells caches whether an entry is fresh"
-	command.Long = command.Short + ".\n\nIts data directory holds only its ID." + signalHelp
+	command.Long = command.Short + ".\n\nIts data directory holds its ID, and how far each store has fsynced.\nWithout it, the witness cannot reveal a rollback of all stores." + signalHelp
 	command.Flags().Var((*positiveCount)(&config.Witness.MaxSlotsPerRange), "slots-per-range",
 		"limit on the table of one range; fewer slots cost cache hits (default: only --memory)")
 	return command
