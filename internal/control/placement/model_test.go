@@ -115,10 +115,9 @@ func (c *modelCell) splitRange(r *Range) {
 // splitHotRanges makes the splits that the planner leaves to the leaders.
 func (c *modelCell) splitHotRanges() {
 	total := Assess(&c.Summary).Usage
-	for index := 0; index < len(c.Ranges); index++ {
-		for r := c.Ranges[index]; r.IsHot(total); {
-			c.splitRange(r)
-		}
+	isHot := func(r *Range) bool { return r.IsHot(total) }
+	for index := slices.IndexFunc(c.Ranges, isHot); index >= 0; index = slices.IndexFunc(c.Ranges, isHot) {
+		c.splitRange(c.Ranges[index])
 	}
 }
 
