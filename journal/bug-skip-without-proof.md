@@ -33,7 +33,7 @@ a store that has passed this check, has shown it a durable position.
 | A witness with its memory has every entry that two witnesses have. | On paper. Two that were revoked while cut off have missed writes. Hence the confirmed lease. |
 | A user range can always get that confirmation. | `TestScriptReplicaWithOutdatedDescriptorVotes`, whose system range has no majority. Three witnesses now need none, and an entry whose three witnesses are all revoked needs every voter. |
 | A system range can wait for two witnesses, like a user range. | Built, and `TestScriptSuspendedControllerGrantsNoOutdatedLease` hung: with one store and two witnesses cut off, the controller could not commit their revocation. It now waits for one, so its proof takes all three. |
-| A rolled-back cell should wait for two witnesses. | Built. Four of 600 seeds then needed an operator, and a cell that restarted with two witnesses away hung. One is enough if the others are unreachable. |
+| A rolled-back cell should wait for two witnesses. | Built. Four of 600 seeds then needed an operator, and a cell that restarted with two witnesses away hung, so it was undone. That was the wrong guess: [the wait is needed](bug-outdated-witness.md). |
 | Adopting the highest term of the answers is enough. | On paper. S may have led a later term with A's forgotten vote. |
 
 ## Why the proof does not survive a power loss
@@ -62,16 +62,10 @@ one range, none of which committed an entry or reached the third voter.
   its stores and one of its witnesses. `status` names the store and the command.
 - While a voter is down and not yet recorded as absent, a new leader of a user range serves no read before two witnesses
   have answered or are revoked, and a system range commits nothing without one witness.
-- After a restart of all stores, the cell waits for one witness.
+- After a restart of all stores, the cell waits for a majority of its witnesses.
 - Each new leadership, and each restart of a witness, costs one ReadIndex round per range.
 - The wire format has changed, and the descriptor of a system range names three witnesses.
 
 ## Tests
 
 `test/scenarios/proof_test.go`, and the mutants in `test/simulation/recoverymutants_test.go`.
-
-## Still open: one outdated witness
-
-An independent model-run test of the fix showed that a cell whose stores are all rolled back serves old data if the only
-witness that answers was down during the lost writes, or was rolled back too. Waiting for two witnesses fixes it, at the cost
-in the table above. `TestKnownBugOutdatedWitnessVerifiesARolledBackCell` shows it.

@@ -223,24 +223,49 @@ func TestRolledBackCellWaitsForItsWitnesses(t *testing.T) {
 	}
 }
 
-// This test must fail once the cell waits for a second witness: see journal/bug-skip-without-proof.md.
-func TestKnownBugOutdatedWitnessVerifiesARolledBackCell(t *testing.T) {
+// The stores and the one witness that runs are in the state that a power loss at the time of the images leaves.
+func TestOutdatedWitnessVerifiesNoRolledBackCell(t *testing.T) {
+	for _, isSecondWiped := range []bool{false, true} {
+		t.Run(fmt.Sprint("second witness wiped=", isSecondWiped), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			stores, witnesses := s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)
+			witnesses[0].Kill()
+			older, current := saveDisks(stores), map[*node]*vfs.MemFS{}
+			latest := s.putValue(leftKey)
+			s.RunFor(settleDelay)
+			witnesses[1].Kill()
+			witnesses[2].Kill()
+			witnesses[0].Start()
+			if isSecondWiped {
+				witnesses[1].Wipe()
+				witnesses[1].Start()
+			}
+			for _, store := range stores {
+				current[store] = store.SaveDisk()
+				s.restartWithDisk(store, older[store])
+			}
+			s.requireNoElection(s.getRangeID(leftKey))
+			require.Contains(t, s.getWait(stores[0], witnesses[2]).GetVeto(), "majority of the witnesses")
+			for _, store := range stores {
+				s.restartWithDisk(store, current[store])
+			}
+			s.StartAll()
+			require.Equal(t, latest, s.getValue(leftKey))
+		})
+	}
+}
+
+func TestRestartedCellNeedsOnlyAMajorityOfItsWitnesses(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
-	stores, witnesses := s.GetNodes(1, simulation.RoleStore), s.GetNodes(1, simulation.RoleWitness)
-	witnesses[0].Kill()
+	s.GetNodes(1, simulation.RoleWitness)[0].Kill()
+	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
+}
+
+func saveDisks(nodes []*node) map[*node]*vfs.MemFS {
 	images := map[*node]*vfs.MemFS{}
-	for _, store := range stores {
-		images[store] = store.SaveDisk()
+	for _, n := range nodes {
+		images[n] = n.SaveDisk()
 	}
-	s.applyWrites(leftKey, []*wire.Write{{Key: encodeKey("lost")}})
-	s.RunFor(settleDelay)
-	witnesses[1].Kill()
-	witnesses[2].Kill()
-	witnesses[0].Start()
-	for _, store := range stores {
-		s.restartWithDisk(store, images[store])
-	}
-	s.putValue(leftKey)
-	witnesses[1].Wipe() // They would stop the cell, which the end of a scenario does not allow.
-	witnesses[2].Wipe()
+	return images
 }

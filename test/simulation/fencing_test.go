@@ -95,6 +95,9 @@ func TestScriptControllerWaitsOutTheLongerLeasesOfItsPredecessor(t *testing.T) {
 		store.Kill()
 		store.Start()
 	}
+	for _, witness := range s.witnesses[:2] { // One witness cannot vouch for the disks. The controller does not learn of this.
+		s.declareLoss(&wire.DeclareLost{WitnessAddress: witness.Address})
+	}
 	s.scheduleRemoval(s.witnessIDs[1])
 	s.putValue(s.writer)
 	s.requireFreshReads()

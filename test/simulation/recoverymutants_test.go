@@ -46,6 +46,7 @@ var recoveryMutants = []mutant{
 	{"skip-leaves-out-no-term", scenariosPackage, replace(inquiryFile, "v.fence.Term += SkippedTermCount", "")},
 	{"witnesses-are-not-awaited", scenariosPackage, replace(inquiryFile, " || !c.isDiskVerified", "")},
 	{"unreachable-witness-verifies-disk", scenariosPackage, replace("store/recovery/verification.go", "failingCount == 0", "failingCount >= 0")},
+	{"one-witness-verifies-disk", scenariosPackage, replace("store/recovery/verification.go", "(isVerifiedByStore ||", "(verifierCount > 0 || isVerifiedByStore ||")},
 	{"witnesses-do-not-save-durable-positions", scenariosPackage, replace("witness/durablepositions.go", "identity.StoreDurablePositions = positions", "")},
 	{"witness-durable-positions-are-not-checked", scenariosPackage, replace(collectorFile, "!c.config.CheckDurablePosition(response.DurablePosition, s.peer.Address())", "false")},
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // Stores that were rolled back together agree with each other. So no replica is admitted before the
@@ -13,15 +12,16 @@ import (
 // IsDiskVerified reports whether that comparison has happened since the boot.
 func (c *Collector) IsDiskVerified() bool { return c.isDiskVerified }
 
-// updateVerification lets the inquiries conclude once a quorum of witnesses has shown a durable position.
-// If the others are unreachable, one witness or one verified store is enough. If no witness has a
-// position, nothing is left to wait for.
+// updateVerification lets the inquiries conclude once a majority of the witnesses has shown a durable
+// position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
+// majority it takes a verified store, or an answer from every witness.
 func (c *Collector) updateVerification() {
 	if c.isDiskVerified {
 		return
 	}
+	addresses := c.config.GetIdentity().WitnessAddresses
 	verifierCount, pendingCount, failingCount := 0, 0, 0
-	for _, address := range c.config.GetIdentity().WitnessAddresses {
+	for _, address := range addresses {
 		switch s := c.useSource(&wire.Member{Address: address}); {
 		case s.hasVerifiedDisk:
 			verifierCount++
@@ -33,7 +33,7 @@ func (c *Collector) updateVerification() {
 		}
 	}
 	isVerifiedByStore := slices.ContainsFunc(c.sources, func(s *source) bool { return s.storeID != 0 && s.hasVerifiedDisk })
-	if c.isDiskVerified = verifierCount >= routing.WitnessQuorum || pendingCount == 0 && (verifierCount > 0 || isVerifiedByStore || failingCount == 0); c.isDiskVerified {
+	if c.isDiskVerified = 2*verifierCount > len(addresses) || pendingCount == 0 && (isVerifiedByStore || failingCount == 0); c.isDiskVerified {
 		c.sentPosition = nil // The witnesses get no position of a disk that is not verified.
 		c.offerDurablePosition()
 		for _, i := range c.ordered {
@@ -50,7 +50,7 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 	for _, address := range c.config.GetIdentity().WitnessAddresses {
 		witness := &wire.Member{Address: address}
 		if s := c.findSource(witness); s != nil && !s.hasAnswered && !s.isEmptyWitness {
-			waits = append(waits, Wait{Store: witness, Veto: "all stores have restarted, and only a witness can rule out that their disks are old copies"})
+			waits = append(waits, Wait{Store: witness, Veto: "all stores have restarted, and only a majority of the witnesses can rule out that their disks are old copies"})
 		}
 	}
 	return waits
