@@ -10,7 +10,7 @@
 
 **Rejected.** A run number alone stops the stalled command and not the repetition. Requiring the restore's version counter in each entry would let one stray put end a restore of hours for good.
 
-**Limits.** An import into buckets that are entirely empty is a new import and loads everything, because emptying them is how an operator starts again. A changed input is another import. A range remembers 256 KiB of spans, about 2,000 imports. It refuses a stalled run that is older than those, but a repetition that starts only then loads like a first run (`TestKnownBugRepetitionAfterAFullHistoryLoadsAgain`).
+**Limits.** Deletes that the history did not cover could still be undone, until [a later fix](bug-import-undoes-unrecorded-deletes.md).
 
 **Cost.** One SHA-256 hash per line, and a field in the stored descriptor record of disk format 3.
 

@@ -19,10 +19,13 @@ func newImportCommand() *cobra.Command {
 "bucket" and "key", and optionally "size", "checksum", "location", "user_metadata"
 and "modified_at", as in the API's JSON.
 
-All input is checked before anything is loaded. The buckets must be empty, or hold
-only objects of this input. Repeating the command with the same input completes an
-interrupted run, and keeps what clients have written or deleted since. If the buckets
-have been emptied, it loads everything again.
+All input is checked before anything is loaded. The buckets must be empty. Repeating
+the command with the same input completes an interrupted run. The import keeps what
+clients have written or deleted since its first run began to load, and fails where the
+cluster cannot tell what they have deleted.
+
+--recreate-deleted gives that up, and loads every absent object. Use it to load the same
+input again, or into buckets that hold some of its objects.
 
 The data goes directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
@@ -32,6 +35,7 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about the size of the input")
 	var maxRate positiveCount
 	command.Flags().Var(&maxRate, "max-rate", "load at most this many objects per second, to protect other traffic (default: no limit)")
+	recreatesDeleted := command.Flags().Bool("recreate-deleted", false, "load every absent object, even if a client has deleted it")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		var inputs []importer.Input
@@ -53,7 +57,8 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 		}
 		defer loader.Close()
 		result, err := importer.Run(command.Context(), importer.Config{
-			Admin: endpoint.admin, Loader: loader, TemporaryDirectory: *directory, MaxRate: int(maxRate), Progress: command.ErrOrStderr(),
+			Admin: endpoint.admin, Loader: loader, TemporaryDirectory: *directory, MaxRate: int(maxRate), RecreatesDeleted: *recreatesDeleted,
+			Progress: command.ErrOrStderr(),
 		}, inputs)
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package integration
 import (
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,10 +13,13 @@ import (
 	"github.com/zephyrline/zephyr/client"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
 	"github.com/zephyrline/zephyr/internal/client/backupclient"
 	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 var errInterrupted = errors.New("the test has interrupted the command")
@@ -77,13 +81,18 @@ func (c *testCluster) deleteKeys(keys ...string) {
 	}
 }
 
+// interruptImport loads the first two of threeObjects. A range must end between those and the last.
+func (c *testCluster) interruptImport() {
+	config := importer.Config{Admin: c.admin, Loader: c.connectLoader(interruptAtLastObject), TemporaryDirectory: c.t.TempDir(), Progress: io.Discard}
+	_, err := importer.Run(newContext(c.t), config, []importer.Input{{Reader: strings.NewReader(threeObjects)}})
+	require.ErrorContains(c.t, err, errInterrupted.Error())
+}
+
 func TestRepeatedImportKeepsTheWritesOfClients(t *testing.T) {
 	t.Parallel()
 	cluster, path := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects)
 	cluster.splitRange(backupBucket, "m")
-	config := importer.Config{Admin: cluster.admin, Loader: cluster.connectLoader(interruptAtLastObject), TemporaryDirectory: t.TempDir(), Progress: io.Discard}
-	_, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(threeObjects)}})
-	require.ErrorContains(t, err, errInterrupted.Error())
+	cluster.interruptImport()
 	cluster.deleteKeys("a")
 	cluster.putObject("aa")
 	require.Contains(t, cluster.runClientCommand("import", path).requireSuccess(t), "had loaded 2\n1 of those have been deleted or replaced")
@@ -94,8 +103,57 @@ func TestRepeatedImportKeepsTheWritesOfClients(t *testing.T) {
 	cluster.requireKeys("z")
 
 	cluster.deleteKeys("z")
-	cluster.runClientCommand("import", path).requireSuccess(t)
+	cluster.runClientCommand("import", path).requireFailure(t, 1, "the buckets have been emptied since")
+	cluster.requireKeys()
+	cluster.runClientCommand("import", path, "--recreate-deleted").requireSuccess(t)
 	cluster.requireKeys("a", "b", "z")
+}
+
+func TestInterruptedImportUndoesNoDelete(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ deleted, expected []string }{
+		"all loaded objects":        {[]string{"a", "b"}, []string{"z"}},
+		"a key ahead of the import": {[]string{"z"}, []string{"a", "b"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, localcluster.Options{Caches: 1})
+			cluster.splitRange(backupBucket, "m")
+			cluster.interruptImport()
+			cluster.deleteKeys(test.deleted...)
+			cluster.runClientCommand("import", writeInput(t, threeObjects)).requireSuccess(t)
+			cluster.requireKeys(test.expected...)
+		})
+	}
+}
+
+func TestExtendedInputUndoesNoDelete(t *testing.T) {
+	t.Parallel()
+	cluster, extended := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects+`
+{"bucket":"clips","key":"zz"}`)
+	cluster.runClientCommand("import", writeInput(t, threeObjects)).requireSuccess(t)
+	cluster.deleteKeys("b")
+	cluster.runClientCommand("import", extended).requireFailure(t, 1, "the buckets are not empty")
+	cluster.requireKeys("a", "z")
+
+	cluster.runClientCommand("import", extended, "--recreate-deleted").requireSuccess(t)
+	cluster.deleteKeys("a")
+	cluster.runClientCommand("import", extended).requireSuccess(t)
+	cluster.requireKeys("b", "z", "zz")
+}
+
+func TestRepetitionAfterAFullHistoryIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects)
+	cluster.runClientCommand("import", path).requireSuccess(t)
+	cluster.deleteKeys("a", "b", "z")
+	loader, start := cluster.connectLoader(func(*wire.Import) error { return nil }), keys.Encode("other", "")
+	span := storage.Span{Start: slices.Concat(start, make([]byte, 40_000)), End: keys.GetPrefixEnd(start)}
+	for index := range byte(8) {
+		later := &wire.Import{Run: &wire.ImportRun{InputId: []byte{index}, Sequence: 10 + uint64(index)}, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)}
+		require.NoError(t, loader.UpdateRanges(newContext(t), start, span.End, later))
+	}
+	cluster.runClientCommand("import", path).requireFailure(t, 1, "has no record of whether a client has deleted it")
+	cluster.requireKeys()
 }
 
 func TestRepeatedRestores(t *testing.T) {

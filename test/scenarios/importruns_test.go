@@ -13,6 +13,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 	"github.com/zephyrline/zephyr/internal/store/staging"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -71,6 +72,51 @@ func TestRepeatedImportCreatesNoDeletedKey(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// openImport opens the span of importedKeys for the runs of startRun.
+func (s *scenario) openImport() {
+	span := importhistory.NewSpan(nil, importhistory.Open, importhistory.GetBucketSpan(encodeKey(firstImportedKey)))
+	open := &wire.Import{Generation: s.getRoute(leftKey).Range.Generation, Run: &wire.ImportRun{InputId: []byte("input"), Sequence: 1}, MarkedSpan: span}
+	s.requireSuccess(s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Import{Import: open}}))
+}
+
+func TestImportSkipsAKeyThatWasDeletedAheadOfIt(t *testing.T) {
+	for name, minUploadBytes := range importPaths {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			s.openImport()
+			s.writeUnrecorded("import-m", true)
+			s.applyWrites(lastImportedKey, []*wire.Write{{Key: encodeKey(lastImportedKey), IsDelete: true, IfVersion: 1}})
+			s.waitForCheckpoints()
+			s.cyclePowerOfStores()
+			i := s.NewImporter(minUploadBytes)
+			i.Loader.Network = &historyHidingNetwork{Network: i}
+			s.waitForImport(startRun(i, 1))
+			require.Zero(t, s.getStoredObject("import-m").Version)
+			s.requireImported(firstImportedKey, lastImportedKey)
+		})
+	}
+}
+
+func TestImportFailsAfterMoreDeletesThanARangeRecords(t *testing.T) {
+	for name, minUploadBytes := range importPaths {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			s.openImport()
+			writes := []*wire.Write{{Key: encodeKey(firstImportedKey), IsDelete: true}}
+			for index := range 100 {
+				writes = append(writes, &wire.Write{Key: encodeKey(fmt.Sprintf("import-%0900d", index)), IsDelete: true})
+			}
+			s.applyWrites(firstImportedKey, writes)
+			i := s.NewImporter(minUploadBytes)
+			i.Loader.Network = &historyHidingNetwork{Network: i}
+			startRun(i, 1)
+			s.waitUntil("the import fails", func() bool { return !i.IsRunning })
+			require.ErrorContains(t, i.Err, "deleted too many keys")
+			require.Zero(t, s.getStoredObject(firstImportedKey).Version)
+		})
 	}
 }
 

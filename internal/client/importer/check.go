@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 // A batch ends at either size. The bounds of its buckets must fit in a frame.
@@ -46,12 +47,6 @@ type bucketCheck struct {
 	target      *wire.ImportTarget
 }
 
-func getBucketSpan(storageKey []byte) storage.Span {
-	bucket, _ := keys.Decode(storageKey)
-	start := keys.Encode(string(bucket), "")
-	return storage.Span{Start: start, End: keys.GetPrefixEnd(start)}
-}
-
 func (c *bucketCheck) run(ctx context.Context, sorted *sortedRuns, count *atomic.Int64) error {
 	if !c.isFirst {
 		c.startBatch(c.span.Start)
@@ -87,13 +82,13 @@ func (c *bucketCheck) run(ctx context.Context, sorted *sortedRuns, count *atomic
 }
 
 func (c *bucketCheck) startBatch(key []byte) {
-	c.records, c.recordCount, c.bounds, c.boundBytes = c.records[:0], 0, [][]byte{key, getBucketSpan(key).End}, 0
+	c.records, c.recordCount, c.bounds, c.boundBytes = c.records[:0], 0, [][]byte{key, importhistory.GetBucketSpan(key).End}, 0
 }
 
 // addBucket extends the bounds to the end of the bucket of key.
 func (c *bucketCheck) addBucket(key []byte) {
 	if len(c.bounds) == 0 || bytes.Compare(key, c.bounds[len(c.bounds)-1]) >= 0 {
-		span := getBucketSpan(key)
+		span := importhistory.GetBucketSpan(key)
 		c.bounds, c.boundBytes = append(c.bounds, span.Start, span.End), c.boundBytes+len(span.Start)+len(span.End)
 	}
 }

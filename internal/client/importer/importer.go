@@ -6,8 +6,9 @@
 //
 //  1. It parses all input into sorted runs in temporary files.
 //  2. It asks the ranges what earlier runs have loaded of this input, and reads the buckets. They may hold
-//     other objects only if a run was interrupted. So no state outside the cluster has to survive.
-//  3. It loads the remaining objects, as several ascending streams in ranges of their own.
+//     objects only if an earlier run has begun. So no state outside the cluster has to survive.
+//  3. It opens its span in the ranges' histories, loads the remaining objects as several ascending streams
+//     in ranges of their own, and marks the whole span as loaded.
 package importer
 
 import (
@@ -24,11 +25,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 const (
@@ -54,15 +55,17 @@ type Config struct {
 	// TemporaryDirectory needs about the size of the input.
 	TemporaryDirectory string
 	// MaxRate, unless it is 0, is the most objects that are loaded per second.
-	MaxRate  int
-	Progress io.Writer
+	MaxRate int
+	// RecreatesDeleted loads every absent object, whatever earlier runs have loaded or clients have deleted.
+	RecreatesDeleted bool
+	Progress         io.Writer
 }
 
 // Result counts the objects of the input. ExistingCount of them were there from an earlier run.
 type Result struct {
 	ObjectCount   int64 `json:"object_count"`
 	ExistingCount int64 `json:"existing_count"`
-	// ChangedCount others were loaded by an earlier run, and have been deleted or replaced since.
+	// ChangedCount others were deleted or replaced after an earlier run had begun.
 	ChangedCount int64 `json:"changed_count"`
 }
 
@@ -102,20 +105,36 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		result.ExistingCount, remainingCount = result.ExistingCount+part.existingCount, remainingCount+part.incompleteCount
 		changedCount += part.changedCount
 	}
-	if slices.ContainsFunc(parts, func(part *bucketCheck) bool { return part.hasObjects }) {
-		result.ChangedCount = changedCount
-	} else if len(earlier.loaded) > 0 {
-		earlier.run.Round++ // The buckets have been emptied, so this is a new import.
+	switch {
+	case err != nil:
+		return result, err
+	case config.RecreatesDeleted:
+		earlier.run.Round++
+		earlier.loaded, changedCount = nil, 0
+	case result.ExistingCount < result.ObjectCount:
+		if err := earlier.checkDeletesAreKnown(slices.ContainsFunc(parts, func(part *bucketCheck) bool { return part.hasObjects })); err != nil {
+			return result, err
+		}
 	}
-	if err != nil || result.ExistingCount+result.ChangedCount == result.ObjectCount {
+	result.ChangedCount = changedCount
+	span := storage.Span{Start: parts[0].span.Start, End: parts[len(parts)-1].span.End}
+	if result.ExistingCount+result.ChangedCount < result.ObjectCount {
+		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
+			if earlier.unopenedKey != nil && !config.RecreatesDeleted {
+				if err := earlier.markRanges(ctx, config.Loader, importhistory.Open, span); err != nil {
+					return err
+				}
+			}
+			if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
+				return err
+			}
+			return loadParts(ctx, config, earlier, sorted, parts, count)
+		})
+	}
+	if err != nil || earlier.loaded.Covers(span) && !earlier.isOpen {
 		return result, err
 	}
-	return result, ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
-		if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
-			return err
-		}
-		return loadParts(ctx, config, earlier.run, sorted, parts, count)
-	})
+	return result, earlier.markRanges(ctx, config.Loader, importhistory.Loaded, span)
 }
 
 // scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where
@@ -124,19 +143,19 @@ func scatterParts(ctx context.Context, admin zephyrv1connect.AdminServiceClient,
 	if len(parts) == 1 {
 		return nil
 	}
-	end := getBucketSpan(parts[len(parts)-1].span.End).End
+	end := importhistory.GetBucketSpan(parts[len(parts)-1].span.End).End
 	boundaries, partCells := make([][]byte, len(parts)+1), make([]uint32, len(parts))
 	for index, part := range parts {
 		if boundaries[index] = part.span.Start; bytes.Compare(part.gapEnd, end) >= 0 {
 			partCells[index] = cells[index%len(cells)]
 		}
 	}
-	boundaries[0], boundaries[len(parts)] = getBucketSpan(boundaries[0]).Start, end
+	boundaries[0], boundaries[len(parts)] = importhistory.GetBucketSpan(boundaries[0]).Start, end
 	_, err := adminclient.Scatter(ctx, admin, boundaries, partCells)
 	return err
 }
 
-func loadParts(ctx context.Context, config Config, run *wire.ImportRun, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
+func loadParts(ctx context.Context, config Config, earlier progress, sorted *sortedRuns, parts []*bucketCheck, count *atomic.Int64) error {
 	rateBatchSize := min(max(1, cmp.Or(config.MaxRate, math.MaxInt)/rateBatchesPerSecond), maxRateBatchSize)
 	now, limiter := time.Now().UnixNano(), rate.NewLimiter(cmp.Or(rate.Limit(config.MaxRate), rate.Inf), rateBatchSize)
 	newSource := func(ctx context.Context, spans []storage.Span) Source {
@@ -145,6 +164,9 @@ func loadParts(ctx context.Context, config Config, run *wire.ImportRun, sorted *
 		return func(start []byte, visit func(key, value []byte) error) (err error) {
 			for index := 0; index < len(spans) && err == nil; index++ {
 				err = sorted.visitSpan(storage.Span{Start: storage.GetMaxKey(start, spans[index].Start), End: spans[index].End}, func(r *record) error {
+					if earlier.loaded.Contains(r.key) { // A full history may drop this span during the run.
+						return nil
+					}
 					if recordCount++; recordCount%rateBatchSize == 0 {
 						if err := limiter.WaitN(ctx, rateBatchSize); err != nil {
 							return err
@@ -158,7 +180,7 @@ func loadParts(ctx context.Context, config Config, run *wire.ImportRun, sorted *
 		}
 	}
 	return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error {
-		if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, part.incompleteSpans), Run: run, LoadedCount: count}); err != nil {
+		if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, part.incompleteSpans), Run: earlier.run, LoadedCount: count}); err != nil {
 			return fmt.Errorf("import from %s: %w", keys.Format(part.span.Start), err)
 		}
 		return nil

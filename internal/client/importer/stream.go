@@ -67,6 +67,9 @@ type streamLoader struct {
 	Stream
 	// resumeKey is above the keys that are durable, and previousKey is the last one of this attempt.
 	resumeKey, previousKey []byte
+	// loadedEnd is the end of the last span that the stream has loaded. Unlike resumeKey, it passes no skipped
+	// key, so the history of a range joins all spans of the stream.
+	loadedEnd []byte
 	// target is that of the current part, or else of the previous one. It is nil at the start of an attempt.
 	target *wire.ImportTarget
 	// The current part is either records, as in wire.Import, or upload.
@@ -119,9 +122,19 @@ func (s *streamLoader) startPart(ctx context.Context, key []byte) (err error) {
 		return err
 	}
 	s.sendDeadline = s.Now().Add(maxSendDelay)
-	if loaded := importhistory.ListLoaded(s.Run, s.target.ImportHistory).FindNext(key); loaded.Contains(key) {
+	loaded := importhistory.ListLoaded(s.Run, s.target.ImportHistory).FindNext(key)
+	blocked := importhistory.ListBlocked(s.Run, s.target.ImportHistory).FindNext(key)
+	switch {
+	case loaded.Contains(key):
 		s.resumeKey, s.target = loaded.End, nil
-	} else if !loaded.IsEmpty() {
+		return nil
+	case blocked.Contains(key):
+		return fmt.Errorf("since the import began, clients have deleted too many keys from %s to %s to record each; %s",
+			keys.Format(blocked.Start), keys.Format(blocked.End), recreationAdvice)
+	case !blocked.IsEmpty():
+		s.target.SpanEnd, s.target.GapEnd = blocked.Start, storage.GetMinKey(s.target.GapEnd, blocked.Start)
+	}
+	if !loaded.IsEmpty() {
 		s.target.GapEnd = storage.GetMinKey(s.target.GapEnd, loaded.Start)
 	}
 	return nil
@@ -207,17 +220,18 @@ func (s *streamLoader) sendRecords() (err error) {
 }
 
 // getStartKey returns the StartKey of an import that ends at lastKey. It is nil for the first garbage
-// records of the stream, because the garbage of other streams lies between them and resumeKey.
+// records of the stream, because the garbage of other streams lies between them and loadedEnd.
 func (s *streamLoader) getStartKey(lastKey []byte) []byte {
-	if keys.IsGarbage(lastKey) && !keys.IsGarbage(s.resumeKey) {
+	if keys.IsGarbage(lastKey) && !keys.IsGarbage(s.loadedEnd) {
 		return nil
 	}
-	return s.resumeKey
+	return s.loadedEnd
 }
 
 func (s *streamLoader) recordProgress(lastKey []byte, recordCount int) {
 	s.reportSent(recordCount)
 	s.resumeKey, s.sentCount = slices.Concat(lastKey, []byte{0}), 0
+	s.loadedEnd = s.resumeKey
 }
 
 func (s *streamLoader) reportSent(sentCount int) {

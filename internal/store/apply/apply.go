@@ -19,7 +19,7 @@ type Outcome struct {
 	State *wire.RangeState
 	// IsRejected means that the entry changed only the applied position.
 	IsRejected bool
-	// IsImportRefused means that the run is fenced, or that a condition of wire.ImportedFiles did not hold.
+	// IsImportRefused means that the run is fenced or blocked, or that a condition of wire.ImportedFiles did not hold.
 	IsImportRefused bool
 	// Results has one element per write, if they were requested and the entry is not rejected.
 	Results []*wire.WriteResult
@@ -113,6 +113,7 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 	b.entryCount++
 	var results []*wire.WriteResult
 	var resultValues []wire.WriteResult
+	var deletedKeys [][]byte
 	if returnsResults {
 		results = make([]*wire.WriteResult, len(command.Writes))
 		resultValues = make([]wire.WriteResult, len(command.Writes))
@@ -124,6 +125,9 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 		var result wire.WriteResult
 		buffered := b.applyWrite(state, write, command.UnixNanoseconds, &result)
 		b.section.Add(write, &result)
+		if buffered != nil && write.IsDelete && state.ImportHistory != nil {
+			deletedKeys = append(deletedKeys, write.Key)
+		}
 		if !returnsResults {
 			continue
 		}
@@ -138,6 +142,9 @@ func (b *Batch) applyWrites(state *wire.RangeState, command *wire.Command, retur
 			}
 			buffered.result, buffered.entryNumber = results[index], b.entryCount
 		}
+	}
+	if len(deletedKeys) > 0 {
+		return results, b.recordDeletes(state, deletedKeys)
 	}
 	return results, nil
 }

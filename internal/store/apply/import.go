@@ -32,10 +32,20 @@ func VisitImportedRecords(records []byte, visit func(key, value []byte)) error {
 	return nil
 }
 
-// applyImportedRecords creates the keys of load unless its run is fenced. It must be the only entry of its
+// RefusesRecords reports whether history keeps the run of load from creating any of its records.
+func RefusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused bool) {
+	if blocked := importhistory.ListBlocked(load.Run, history); len(blocked) > 0 {
+		loaded := importhistory.ListLoaded(load.Run, history)
+		// The leader has validated the records.
+		_ = VisitImportedRecords(load.Records, func(key, _ []byte) { isRefused = isRefused || blocked.Contains(key) && !loaded.Contains(key) })
+	}
+	return isRefused || importhistory.IsFenced(history, load.Run)
+}
+
+// applyImportedRecords creates the keys of load unless it is refused. It must be the only entry of its
 // range in the batch.
 func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) (isRefused bool, err error) {
-	if importhistory.IsFenced(state.ImportHistory, load.Run) {
+	if RefusesRecords(state.ImportHistory, load) {
 		return true, nil
 	}
 	if err := b.createImportedKeys(state, load); err != nil || load.Run == nil {
@@ -47,10 +57,25 @@ func (b *Batch) applyImportedRecords(state *wire.RangeState, load *wire.Import) 
 
 func recordImport(state *wire.RangeState, load *wire.Import) {
 	var span storage.Span
-	if len(load.LastKey) > 0 {
+	if marked := load.MarkedSpan; marked != nil {
+		span = GetSpan(state.Range).Intersect(storage.Span{Start: marked.StartKey, End: marked.EndKey})
+	} else if len(load.LastKey) > 0 {
 		span = getInclusiveSpan(load.StartKey, load.LastKey)
 	}
 	state.ImportHistory = importhistory.AddEntry(state.ImportHistory, load, span)
+}
+
+// recordDeletes keeps the unfinished imports of a range from creating deletedKeys.
+func (b *Batch) recordDeletes(state *wire.RangeState, deletedKeys [][]byte) error {
+	history := importhistory.AddDeletes(state.ImportHistory, deletedKeys)
+	if history == state.ImportHistory {
+		return nil
+	}
+	// The batch needs only the last of these large records.
+	key := encodeLocalKey(kindDescriptor, state.Range.RangeId)
+	b.changes.Writes = slices.DeleteFunc(b.changes.Writes, func(write storage.Write) bool { return bytes.Equal(write.Key, key) })
+	state.ImportHistory = history
+	return b.putRange(state)
 }
 
 // createImportedKeys creates the keys of load that neither exist nor have been loaded before, and advances
@@ -108,6 +133,7 @@ func (b *Batch) applyImportedFiles(state *wire.RangeState, command *wire.Command
 		return false, err
 	}
 	isNew := !importhistory.IsFenced(state.ImportHistory, load.Run) && !importhistory.ListLoaded(load.Run, state.ImportHistory).Overlaps(span)
+	isNew = isNew && !importhistory.ListBlocked(load.Run, state.ImportHistory).Overlaps(span)
 	// A refusal needs no files. A replay may repeat it after they have been deleted.
 	if isRefused = !isNew || !hasNewVersions || !bytes.Equal(gapEnd, span.End); !isRefused {
 		recordImport(state, load)

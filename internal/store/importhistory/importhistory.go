@@ -1,9 +1,12 @@
-// Package importhistory makes an import or a restore create each key at most once, however often it is
-// repeated and however late a stalled run continues. Otherwise it would undo a client's delete.
+// Package importhistory keeps an import or a restore from undoing a client's delete, however often it is
+// repeated and however late a stalled run continues.
 //
 // The entry that loads a span also records it in the range's [wire.ImportHistory], which follows the keys
-// through splits, merges and snapshots. A full history forgets its oldest spans, and from then on refuses
-// every run that is at least as old as those.
+// through splits, merges and snapshots. So each key is created at most once. Before an import loads anything,
+// it opens its span in all its ranges, which then record the deletes of the keys that it has yet to reach.
+//
+// A full history drops its oldest inputs. From then on it refuses every run that is at least as old as
+// those, and the importer opens no span in that range unless the operator accepts the risk.
 //
 // No function modifies a history. nil is the empty one.
 package importhistory
@@ -19,6 +22,19 @@ import (
 
 // maxBytes holds the spans of about 2,000 imports with keys of 40 bytes.
 const maxBytes = 256 << 10
+
+// The kinds of spans, which [wire.SpanKind] describes.
+const (
+	Loaded  = wire.SpanKind_SPAN_KIND_UNSPECIFIED
+	Open    = wire.SpanKind_SPAN_KIND_OPEN
+	Deleted = wire.SpanKind_SPAN_KIND_DELETED
+	Blocked = wire.SpanKind_SPAN_KIND_BLOCKED
+)
+
+// NewSpan returns the record of span for run.
+func NewSpan(run *wire.ImportRun, kind wire.SpanKind, span storage.Span) *wire.LoadedSpan {
+	return &wire.LoadedSpan{Run: run, Kind: kind, StartKey: span.Start, EndKey: span.End}
+}
 
 func getSpan(loaded *wire.LoadedSpan) storage.Span {
 	return storage.Span{Start: loaded.StartKey, End: loaded.EndKey}
@@ -44,20 +60,34 @@ func NewRun(inputID []byte, histories []*wire.ImportHistory) *wire.ImportRun {
 	return run
 }
 
-// ListLoaded returns the keys that run, which may be nil, must not create in ranges with histories.
+// ListLoaded returns the keys that run, which may be nil, must skip in ranges with histories.
 func ListLoaded(run *wire.ImportRun, histories ...*wire.ImportHistory) SpanSet {
+	return ListSpans(run, histories, Loaded, Deleted)
+}
+
+// ListBlocked returns the keys at which run, which may be nil, must fail unless it skips them.
+func ListBlocked(run *wire.ImportRun, history *wire.ImportHistory) SpanSet {
+	return ListSpans(run, []*wire.ImportHistory{history}, Blocked)
+}
+
+// ListSpans returns the union of the spans of the given kinds that apply to run, which may be nil.
+func ListSpans(run *wire.ImportRun, histories []*wire.ImportHistory, kinds ...wire.SpanKind) SpanSet {
 	var spans []storage.Span
 	for _, history := range histories {
-		for _, loaded := range history.GetSpans() {
-			if run != nil && bytes.Equal(loaded.Run.InputId, run.InputId) && loaded.Run.Round >= run.Round {
-				spans = append(spans, getSpan(loaded))
+		for _, record := range history.GetSpans() {
+			if appliesToRun(record, run) && slices.Contains(kinds, record.Kind) {
+				spans = append(spans, getSpan(record))
 			}
 		}
 	}
-	return newSpanSet(spans)
+	return NewSpanSet(spans)
 }
 
-// AddEntry returns history after load has loaded span, which may be empty.
+func appliesToRun(record *wire.LoadedSpan, run *wire.ImportRun) bool {
+	return run != nil && record.Run.Round >= run.Round && bytes.Equal(record.Run.InputId, run.InputId)
+}
+
+// AddEntry returns history after load has loaded or marked span, which may be empty.
 func AddEntry(history *wire.ImportHistory, load *wire.Import, span storage.Span) *wire.ImportHistory {
 	if load.Run == nil {
 		return history
@@ -67,7 +97,7 @@ func AddEntry(history *wire.ImportHistory, load *wire.Import, span storage.Span)
 		added.MinSequence = load.Run.Sequence
 	}
 	if !span.IsEmpty() {
-		added.Spans = []*wire.LoadedSpan{{Run: load.Run, StartKey: span.Start, EndKey: span.End}}
+		added.Spans = []*wire.LoadedSpan{NewSpan(load.Run, load.MarkedSpan.GetKind(), span)}
 	}
 	return Merge(history, added)
 }
@@ -77,30 +107,48 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	merged := &wire.ImportHistory{Spans: joinSpans(slices.Concat(a.Spans, b.Spans)), MinSequence: max(a.MinSequence, b.MinSequence), Restore: b.Restore}
-	if a.Restore.GetVersion() > b.Restore.GetVersion() {
+	merged := &wire.ImportHistory{
+		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
+		MinSequence: max(a.MinSequence, b.MinSequence), Restore: b.Restore, IsTruncated: a.IsTruncated || b.IsTruncated,
+	}
+	if order := cmp.Compare(a.Restore.GetVersion(), b.Restore.GetVersion()); order > 0 || order == 0 && a.Restore.GetIsComplete() {
 		merged.Restore = a.Restore
 	}
-	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
-	for excessBytes := merged.SizeVT() - maxBytes; excessBytes > 0 && len(merged.Spans) > 0; merged.Spans = merged.Spans[1:] {
-		excessBytes -= merged.Spans[0].SizeVT()
-		merged.MinSequence = max(merged.MinSequence, merged.Spans[0].Run.Sequence+1)
-	}
+	truncateHistory(merged)
 	return merged
 }
 
-func compareImports(a, b *wire.ImportRun) int {
-	return cmp.Or(bytes.Compare(a.InputId, b.InputId), cmp.Compare(a.Round, b.Round))
+// truncateHistory drops the oldest inputs of history until it fits in maxBytes. It drops all spans of an input
+// together, because an open span permits every key that no other span excludes.
+func truncateHistory(history *wire.ImportHistory) {
+	sequences := map[string]uint64{}
+	getSequence := func(record *wire.LoadedSpan) uint64 { return sequences[string(record.Run.InputId)] }
+	for _, record := range history.Spans {
+		sequences[string(record.Run.InputId)] = max(getSequence(record), record.Run.Sequence)
+	}
+	slices.SortStableFunc(history.Spans, func(a, b *wire.LoadedSpan) int {
+		return cmp.Or(cmp.Compare(getSequence(a), getSequence(b)), bytes.Compare(a.Run.InputId, b.Run.InputId))
+	})
+	for len(history.Spans) > 0 && history.SizeVT() > maxBytes {
+		oldest := history.Spans[0]
+		history.MinSequence, history.IsTruncated = max(history.MinSequence, getSequence(oldest)+1), true
+		history.Spans = slices.DeleteFunc(history.Spans, func(record *wire.LoadedSpan) bool { return bytes.Equal(record.Run.InputId, oldest.Run.InputId) })
+	}
 }
 
-// joinSpans replaces adjacent and overlapping spans of one import with one span. It reorders spans.
+// compareGroups orders spans by their import and their kind.
+func compareGroups(a, b *wire.LoadedSpan) int {
+	return cmp.Or(bytes.Compare(a.Run.InputId, b.Run.InputId), cmp.Compare(a.Run.Round, b.Run.Round), cmp.Compare(a.Kind, b.Kind))
+}
+
+// joinSpans replaces adjacent and overlapping spans of one import and kind with one span. It reorders spans.
 func joinSpans(spans []*wire.LoadedSpan) (joined []*wire.LoadedSpan) {
 	slices.SortStableFunc(spans, func(a, b *wire.LoadedSpan) int {
-		return cmp.Or(compareImports(a.Run, b.Run), bytes.Compare(a.StartKey, b.StartKey))
+		return cmp.Or(compareGroups(a, b), bytes.Compare(a.StartKey, b.StartKey))
 	})
 	for _, next := range spans {
 		last := len(joined) - 1
-		if last < 0 || compareImports(joined[last].Run, next.Run) != 0 || bytes.Compare(joined[last].EndKey, next.StartKey) < 0 {
+		if last < 0 || compareGroups(joined[last], next) != 0 || bytes.Compare(joined[last].EndKey, next.StartKey) < 0 {
 			joined = append(joined, next)
 			continue
 		}
@@ -116,11 +164,11 @@ func Restrict(history *wire.ImportHistory, limits []storage.Span) *wire.ImportHi
 	if history == nil {
 		return nil
 	}
-	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore}
+	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore, IsTruncated: history.IsTruncated}
 	for _, loaded := range history.Spans {
 		for _, limit := range limits {
 			if span := getSpan(loaded).Intersect(limit); !span.IsEmpty() {
-				restricted.Spans = append(restricted.Spans, &wire.LoadedSpan{Run: loaded.Run, StartKey: span.Start, EndKey: span.End})
+				restricted.Spans = append(restricted.Spans, NewSpan(loaded.Run, loaded.Kind, span))
 			}
 		}
 	}

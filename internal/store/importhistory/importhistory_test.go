@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -46,14 +47,45 @@ func TestFullHistoryFencesTheRunsThatItForgets(t *testing.T) {
 	}
 }
 
-// The repetition would create the deleted objects of its first run again.
-func TestKnownBugRepetitionAfterAFullHistoryLoadsAgain(t *testing.T) {
-	span := newSpan(strings.Repeat("a", 1000), strings.Repeat("b", 1000))
-	var history *wire.ImportHistory
-	for index := range 300 {
+func TestTruncationDropsAllSpansOfAnInput(t *testing.T) {
+	first, span := NewRun([]byte("first"), nil), newSpan(strings.Repeat("a", 1000), strings.Repeat("b", 1000))
+	history := AddEntry(nil, &wire.Import{Run: first}, span)
+	for index := 0; !history.IsTruncated; index++ {
 		history = AddEntry(history, &wire.Import{Run: NewRun(fmt.Append(nil, index), []*wire.ImportHistory{history})}, span)
+		if index == 50 {
+			history = openSpan(history, NewRun(first.InputId, []*wire.ImportHistory{history}), newSpan("a", "z"))
+		}
 	}
-	repetition := NewRun([]byte("0"), []*wire.ImportHistory{history})
-	require.False(t, IsFenced(history, repetition))
-	require.Empty(t, ListLoaded(repetition, history))
+	require.NotEmpty(t, ListLoaded(first, history), "the open span outlasts the loaded one")
+	require.True(t, Merge(&wire.ImportHistory{}, Restrict(history, nil)).IsTruncated)
+}
+
+func openSpan(history *wire.ImportHistory, run *wire.ImportRun, span storage.Span) *wire.ImportHistory {
+	return AddEntry(history, &wire.Import{Run: run, MarkedSpan: NewSpan(nil, Open, span)}, span)
+}
+
+func TestDeletesAreRecordedUntilTheirKeysAreLoaded(t *testing.T) {
+	run := NewRun([]byte("input"), nil)
+	history := AddEntry(openSpan(nil, run, newSpan("c", "x")), &wire.Import{Run: run}, newSpan("c", "f"))
+	require.Same(t, history, AddDeletes(history, [][]byte{[]byte("a"), []byte("d")}))
+	history = AddDeletes(history, [][]byte{[]byte("m")})
+	require.Equal(t, SpanSet{newSpan("c", "f"), newSpan("m", "m\x00")}, ListLoaded(run, history))
+	require.Len(t, AddEntry(history, &wire.Import{Run: run}, newSpan("f", "x")).Spans, 1)
+}
+
+func TestTooManyDeletesBlockTheBusiestBucketFirst(t *testing.T) {
+	run, rareKey := NewRun([]byte("input"), nil), keys.Encode("quiet", "key")
+	history := AddDeletes(openSpan(nil, run, newSpan("a", "z")), [][]byte{rareKey})
+	var busyKeys, scatteredKeys [][]byte
+	for index := range 10_000 {
+		busyKeys, scatteredKeys = append(busyKeys, keys.Encode("busy", fmt.Sprint(index))), append(scatteredKeys, keys.Encode(fmt.Sprint("c", index), "key"))
+	}
+	history = AddDeletes(history, busyKeys)
+	require.Equal(t, SpanSet{GetBucketSpan(busyKeys[0])}, ListBlocked(run, history))
+	require.True(t, ListLoaded(run, history).Contains(rareKey))
+	require.Same(t, history, AddDeletes(history, busyKeys))
+
+	history = AddDeletes(history, scatteredKeys)
+	require.Equal(t, SpanSet{newSpan("a", "z")}, ListBlocked(run, history))
+	require.False(t, history.IsTruncated)
 }

@@ -21,6 +21,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A span of any other kind is dropped once a loaded span of its import covers it.
+type SpanKind int32
+
+const (
+	// The import has loaded the keys, and must not create them again.
+	SpanKind_SPAN_KIND_UNSPECIFIED SpanKind = 0
+	// The import has begun, so the range records the deletes of these keys.
+	SpanKind_SPAN_KIND_OPEN SpanKind = 1
+	// A client has deleted this one key of an open span. The import skips it.
+	SpanKind_SPAN_KIND_DELETED SpanKind = 2
+	// Clients have deleted too many of these keys to record each. The import fails if it has one of them.
+	SpanKind_SPAN_KIND_BLOCKED SpanKind = 3
+)
+
+// Enum value maps for SpanKind.
+var (
+	SpanKind_name = map[int32]string{
+		0: "SPAN_KIND_UNSPECIFIED",
+		1: "SPAN_KIND_OPEN",
+		2: "SPAN_KIND_DELETED",
+		3: "SPAN_KIND_BLOCKED",
+	}
+	SpanKind_value = map[string]int32{
+		"SPAN_KIND_UNSPECIFIED": 0,
+		"SPAN_KIND_OPEN":        1,
+		"SPAN_KIND_DELETED":     2,
+		"SPAN_KIND_BLOCKED":     3,
+	}
+)
+
+func (x SpanKind) Enum() *SpanKind {
+	p := new(SpanKind)
+	*p = x
+	return p
+}
+
+func (x SpanKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SpanKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_zephyr_wire_v1_import_proto_enumTypes[0].Descriptor()
+}
+
+func (SpanKind) Type() protoreflect.EnumType {
+	return &file_zephyr_wire_v1_import_proto_enumTypes[0]
+}
+
+func (x SpanKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SpanKind.Descriptor instead.
+func (SpanKind) EnumDescriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_import_proto_rawDescGZIP(), []int{0}
+}
+
 // PrepareImport goes to a leader and is answered with an ImportTarget.
 type PrepareImport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +348,9 @@ type Import struct {
 	// ImportHistory.min_sequence becomes the sequence of run.
 	FencesEarlierRuns bool `protobuf:"varint,9,opt,name=fences_earlier_runs,json=fencesEarlierRuns,proto3" json:"fences_earlier_runs,omitempty"`
 	// Replaces ImportHistory.restore.
-	Restore       *RestoreMarker `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreMarker `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The range adds its share of this span to its history. The entry has neither records nor files.
+	MarkedSpan    *LoadedSpan `protobuf:"bytes,11,opt,name=marked_span,json=markedSpan,proto3" json:"marked_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,12 +455,19 @@ func (x *Import) GetRestore() *RestoreMarker {
 	return nil
 }
 
+func (x *Import) GetMarkedSpan() *LoadedSpan {
+	if x != nil {
+		return x.MarkedSpan
+	}
+	return nil
+}
+
 // ImportRun identifies one execution of an import or a restore.
 type ImportRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A hash of the input. Runs with the same input_id and round are attempts at the same import.
 	InputId []byte `protobuf:"bytes,1,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
-	// Rises when the input is loaded again after its target was emptied.
+	// Rises when the operator has the input loaded again.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Above the sequences that the run's ranges knew at its start.
 	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -463,11 +529,13 @@ func (x *ImportRun) GetSequence() uint64 {
 // ImportHistory is what a range remembers of imports and restores. None is modified once shared.
 type ImportHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By ascending sequence.
+	// The oldest input first.
 	Spans []*LoadedSpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The entries of a run with a lower sequence are refused.
-	MinSequence   uint64         `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
-	Restore       *RestoreMarker `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	MinSequence uint64         `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
+	Restore     *RestoreMarker `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Set once the history was full, and has dropped the spans of an input.
+	IsTruncated   bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,12 +591,20 @@ func (x *ImportHistory) GetRestore() *RestoreMarker {
 	return nil
 }
 
-// LoadedSpan has stored keys that an import must not create again, because a client may have deleted them.
+func (x *ImportHistory) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
+// LoadedSpan is what a range knows about some stored keys of an import.
 type LoadedSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           *ImportRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	Kind          SpanKind               `protobuf:"varint,4,opt,name=kind,proto3,enum=zephyr.wire.v1.SpanKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,13 +660,22 @@ func (x *LoadedSpan) GetEndKey() []byte {
 	return nil
 }
 
+func (x *LoadedSpan) GetKind() SpanKind {
+	if x != nil {
+		return x.Kind
+	}
+	return SpanKind_SPAN_KIND_UNSPECIFIED
+}
+
 // RestoreMarker names the last restore that has begun to load.
 type RestoreMarker struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	InputId      []byte                 `protobuf:"bytes,1,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
 	BackupNumber uint32                 `protobuf:"varint,2,opt,name=backup_number,json=backupNumber,proto3" json:"backup_number,omitempty"`
 	// The last version of each range, until a client writes or all is loaded.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Set once all is loaded.
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +729,13 @@ func (x *RestoreMarker) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RestoreMarker) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
 }
 
 // ImportedFiles names an upload. It is installed if no key exists from first_key to Import.last_key,
@@ -744,7 +836,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
-	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\x8d\x03\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xca\x03\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -759,30 +851,41 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\tstart_key\x18\b \x01(\fR\bstartKey\x12.\n" +
 	"\x13fences_earlier_runs\x18\t \x01(\bR\x11fencesEarlierRuns\x127\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\"X\n" +
+	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12;\n" +
+	"\vmarked_span\x18\v \x01(\v2\x1a.zephyr.wire.v1.LoadedSpanR\n" +
+	"markedSpan\"X\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x9d\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc0\x01\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
-	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\"o\n" +
+	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12!\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"\x9d\x01\n" +
 	"\n" +
 	"LoadedSpan\x12+\n" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"i\n" +
+	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\x8a\x01\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x87\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"\x87\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +
 	"\vmin_version\x18\x03 \x01(\x04R\n" +
 	"minVersion\x12\x1b\n" +
-	"\tfirst_key\x18\x04 \x01(\fR\bfirstKeyB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\tfirst_key\x18\x04 \x01(\fR\bfirstKey*g\n" +
+	"\bSpanKind\x12\x19\n" +
+	"\x15SPAN_KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSPAN_KIND_OPEN\x10\x01\x12\x15\n" +
+	"\x11SPAN_KIND_DELETED\x10\x02\x12\x15\n" +
+	"\x11SPAN_KIND_BLOCKED\x10\x03B6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_import_proto_rawDescOnce sync.Once
@@ -796,35 +899,39 @@ func file_zephyr_wire_v1_import_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_import_proto_rawDescData
 }
 
+var file_zephyr_wire_v1_import_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_zephyr_wire_v1_import_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_import_proto_goTypes = []any{
-	(*PrepareImport)(nil), // 0: zephyr.wire.v1.PrepareImport
-	(*ImportTarget)(nil),  // 1: zephyr.wire.v1.ImportTarget
-	(*UploadChunk)(nil),   // 2: zephyr.wire.v1.UploadChunk
-	(*Import)(nil),        // 3: zephyr.wire.v1.Import
-	(*ImportRun)(nil),     // 4: zephyr.wire.v1.ImportRun
-	(*ImportHistory)(nil), // 5: zephyr.wire.v1.ImportHistory
-	(*LoadedSpan)(nil),    // 6: zephyr.wire.v1.LoadedSpan
-	(*RestoreMarker)(nil), // 7: zephyr.wire.v1.RestoreMarker
-	(*ImportedFiles)(nil), // 8: zephyr.wire.v1.ImportedFiles
-	(*Descriptor)(nil),    // 9: zephyr.wire.v1.Descriptor
-	(*Member)(nil),        // 10: zephyr.wire.v1.Member
+	(SpanKind)(0),         // 0: zephyr.wire.v1.SpanKind
+	(*PrepareImport)(nil), // 1: zephyr.wire.v1.PrepareImport
+	(*ImportTarget)(nil),  // 2: zephyr.wire.v1.ImportTarget
+	(*UploadChunk)(nil),   // 3: zephyr.wire.v1.UploadChunk
+	(*Import)(nil),        // 4: zephyr.wire.v1.Import
+	(*ImportRun)(nil),     // 5: zephyr.wire.v1.ImportRun
+	(*ImportHistory)(nil), // 6: zephyr.wire.v1.ImportHistory
+	(*LoadedSpan)(nil),    // 7: zephyr.wire.v1.LoadedSpan
+	(*RestoreMarker)(nil), // 8: zephyr.wire.v1.RestoreMarker
+	(*ImportedFiles)(nil), // 9: zephyr.wire.v1.ImportedFiles
+	(*Descriptor)(nil),    // 10: zephyr.wire.v1.Descriptor
+	(*Member)(nil),        // 11: zephyr.wire.v1.Member
 }
 var file_zephyr_wire_v1_import_proto_depIdxs = []int32{
-	9,  // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
-	10, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
-	5,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
-	8,  // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
-	4,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
-	7,  // 5: zephyr.wire.v1.Import.restore:type_name -> zephyr.wire.v1.RestoreMarker
-	6,  // 6: zephyr.wire.v1.ImportHistory.spans:type_name -> zephyr.wire.v1.LoadedSpan
-	7,  // 7: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
-	4,  // 8: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 0: zephyr.wire.v1.ImportTarget.range:type_name -> zephyr.wire.v1.Descriptor
+	11, // 1: zephyr.wire.v1.ImportTarget.stores:type_name -> zephyr.wire.v1.Member
+	6,  // 2: zephyr.wire.v1.ImportTarget.import_history:type_name -> zephyr.wire.v1.ImportHistory
+	9,  // 3: zephyr.wire.v1.Import.files:type_name -> zephyr.wire.v1.ImportedFiles
+	5,  // 4: zephyr.wire.v1.Import.run:type_name -> zephyr.wire.v1.ImportRun
+	8,  // 5: zephyr.wire.v1.Import.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	7,  // 6: zephyr.wire.v1.Import.marked_span:type_name -> zephyr.wire.v1.LoadedSpan
+	7,  // 7: zephyr.wire.v1.ImportHistory.spans:type_name -> zephyr.wire.v1.LoadedSpan
+	8,  // 8: zephyr.wire.v1.ImportHistory.restore:type_name -> zephyr.wire.v1.RestoreMarker
+	5,  // 9: zephyr.wire.v1.LoadedSpan.run:type_name -> zephyr.wire.v1.ImportRun
+	0,  // 10: zephyr.wire.v1.LoadedSpan.kind:type_name -> zephyr.wire.v1.SpanKind
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_import_proto_init() }
@@ -838,13 +945,14 @@ func file_zephyr_wire_v1_import_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_import_proto_rawDesc), len(file_zephyr_wire_v1_import_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_zephyr_wire_v1_import_proto_goTypes,
 		DependencyIndexes: file_zephyr_wire_v1_import_proto_depIdxs,
+		EnumInfos:         file_zephyr_wire_v1_import_proto_enumTypes,
 		MessageInfos:      file_zephyr_wire_v1_import_proto_msgTypes,
 	}.Build()
 	File_zephyr_wire_v1_import_proto = out.File

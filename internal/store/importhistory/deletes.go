@@ -1,0 +1,108 @@
+package importhistory
+
+import (
+	"bytes"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/storage"
+)
+
+// maxDeleteBytes holds about 1,000 deleted keys of 40 bytes.
+const maxDeleteBytes = maxBytes / 2
+
+// AddDeletes returns history after clients have deleted deletedKeys, or history itself if that changes nothing.
+func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportHistory {
+	var added []*wire.LoadedSpan
+	for _, open := range history.GetSpans() {
+		if open.Kind != Open {
+			continue
+		}
+		for _, key := range deletedKeys {
+			excludesKey := func(record *wire.LoadedSpan) bool {
+				return record.Kind != Open && getSpan(record).Contains(key) && appliesToRun(record, open.Run)
+			}
+			if getSpan(open).Contains(key) && !slices.ContainsFunc(history.Spans, excludesKey) {
+				added = append(added, NewSpan(open.Run, Deleted, storage.Span{Start: bytes.Clone(key), End: slices.Concat(key, []byte{0})}))
+			}
+		}
+	}
+	if len(added) == 0 {
+		return history
+	}
+	return Merge(history, &wire.ImportHistory{Spans: added})
+}
+
+// removeCoveredSpans returns the spans that still matter beside the loaded ones. spans is the result of joinSpans.
+func removeCoveredSpans(spans []*wire.LoadedSpan) (remaining []*wire.LoadedSpan) {
+	histories := []*wire.ImportHistory{{Spans: spans}}
+	var loaded SpanSet
+	for index, record := range spans {
+		if record.Kind != Loaded && (index == 0 || compareGroups(spans[index-1], record) != 0) {
+			loaded = ListSpans(record.Run, histories, Loaded)
+		}
+		if record.Kind == Loaded || !loaded.Covers(getSpan(record)) {
+			remaining = append(remaining, record)
+		}
+	}
+	return remaining
+}
+
+func isDeleteRecord(record *wire.LoadedSpan) bool {
+	return record.Kind == Deleted || record.Kind == Blocked
+}
+
+// limitDeletes makes the records of deletes in spans fit in maxDeleteBytes. It blocks the bucket with the
+// most records first, so that a busy bucket between two of an import costs that import nothing.
+func limitDeletes(spans []*wire.LoadedSpan) []*wire.LoadedSpan {
+	for {
+		byteCount, counts := 0, map[string]int{}
+		var busiest []byte
+		for _, record := range spans {
+			if isDeleteRecord(record) {
+				byteCount += record.SizeVT()
+			}
+			if record.Kind == Deleted {
+				bucket, _ := keys.Decode(record.StartKey)
+				if counts[string(bucket)]++; counts[string(bucket)] > counts[string(busiest)] {
+					busiest = bucket
+				}
+			}
+		}
+		switch {
+		case byteCount <= maxDeleteBytes:
+			return spans
+		case counts[string(busiest)] < 2:
+			return blockSpan(spans, storage.AllKeys)
+		}
+		spans = blockSpan(spans, GetBucketSpan(keys.Encode(string(busiest), "")))
+	}
+}
+
+// blockSpan replaces the records of deletes within limit: each import that has one gets its open keys there blocked.
+func blockSpan(spans []*wire.LoadedSpan, limit storage.Span) (result []*wire.LoadedSpan) {
+	isReplaced := func(record *wire.LoadedSpan) bool {
+		return isDeleteRecord(record) && SpanSet{limit}.Covers(getSpan(record))
+	}
+	for _, record := range spans {
+		if !isReplaced(record) {
+			result = append(result, record)
+		}
+		span := getSpan(record).Intersect(limit)
+		hasDelete := func(other *wire.LoadedSpan) bool {
+			return isReplaced(other) && appliesToRun(other, record.Run) && span.Overlaps(getSpan(other))
+		}
+		if record.Kind == Open && slices.ContainsFunc(spans, hasDelete) {
+			result = append(result, NewSpan(record.Run, Blocked, span))
+		}
+	}
+	return joinSpans(result)
+}
+
+// GetBucketSpan returns the keys of the bucket of storageKey.
+func GetBucketSpan(storageKey []byte) storage.Span {
+	bucket, _ := keys.Decode(storageKey)
+	start := keys.Encode(string(bucket), "")
+	return storage.Span{Start: start, End: keys.GetPrefixEnd(start)}
+}
