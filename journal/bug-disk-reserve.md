@@ -14,7 +14,7 @@ A delete frees space only after a log write, a flush and a merge. Once a majorit
 
 Refusing puts for every full follower would let one machine stop a range. So a minority of followers with less than a thirty-second of their reserve, which something else must have used, is ignored.
 
-**Still open.** A snapshot is staged beside the replica that it replaces. If it is larger than the free space, the replica stays behind and its range refuses puts, until enough objects are deleted, the range moves or the disk grows. Deleting the old keys first needs a durable state in which a replica votes and has no data, which recovery and salvage would all have to respect. That was not attempted. `TestKnownBugSnapshotNeedsSpaceBesideOutdatedReplica` shows it.
+A snapshot that is larger than the free space was [a further bug](bug-snapshot-exceeds-free-space.md).
 
 **Cost.** The smallest disk of a range now limits its puts. Disks under 16 GiB take more checkpoints. The heartbeat has one more field.
 

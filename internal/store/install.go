@@ -27,7 +27,7 @@ func (s *Store) newSnapshotSender() *snapshot.Sender {
 
 func (s *Store) newSnapshotReceiver() *snapshot.Receiver {
 	return snapshot.NewReceiver(s.loop, snapshot.ReceiverConfig{
-		Machine: s.machine, Workers: s.workers, HasSpace: s.disk.hasSpaceForSnapshot,
+		Machine: s.machine, Workers: s.workers, HasSpace: s.disk.hasSpaceForSnapshot, OnNoSpace: s.discardOutdatedKeys,
 		CheckOffer: s.checkOffer, AwaitInstall: s.awaitInstall, Install: s.installSnapshot,
 		OnWriteFailure: func(err error) {
 			if datadir.IsDamage(err) { // The store would wait for a full replication that needs this snapshot.

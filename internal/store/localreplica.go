@@ -23,6 +23,8 @@ type localReplica struct {
 	checksum     *checksumResult
 	// isTicking records membership in the scheduler's list.
 	isTicking bool
+	// lacksKeys repeats that of the state. See discardOutdatedKeys.
+	lacksKeys bool
 }
 
 // executor carries out the actions of replicas.
@@ -50,7 +52,10 @@ func (s *Store) addReplica(state *wire.RangeState, previous *raftlog.Recovered, 
 	}
 	r := &localReplica{executor: s.executor}
 	actions := r.Start(s.replicaEnvironment, s.self.Id, state, previous, fence)
-	r.apply.queuedIndex = r.GetApplied().Index()
+	if r.apply.queuedIndex, r.lacksKeys = r.GetApplied().Index(), state.LacksKeys; r.lacksKeys {
+		r.apply.phase = applyEnded
+		defer s.awaitSnapshot(r)
+	}
 	if s.replicas.add(r); isFirstStart {
 		s.replicas.trackReplay(r, r.GetLog().Commit)
 	}

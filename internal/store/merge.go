@@ -31,7 +31,7 @@ func (s *replicaSet) findAbsorbed(left *localReplica, change *wire.Change) (abso
 		return nil, true
 	}
 	right := s.get(change.Absorbed.RangeId)
-	if right == nil || right.IsStopped() || right.apply.phase == applyRunning || right.GetDescriptor().Generation != change.Absorbed.Generation {
+	if right == nil || right.IsStopped() || right.lacksKeys || right.apply.phase == applyRunning || right.GetDescriptor().Generation != change.Absorbed.Generation {
 		return nil, false
 	}
 	return right, true

@@ -154,7 +154,7 @@ func (r *reader) tryStart(item *read) bool {
 	replica, request := item.replica, item.request
 	d, applied := replica.GetSummary(), replica.GetApplied()
 	switch {
-	case replica.IsStopped() || d.WitnessEpoch > request.WitnessEpoch:
+	case replica.IsStopped() || replica.lacksKeys || d.WitnessEpoch > request.WitnessEpoch:
 		r.redirect(item, wire.Code_CODE_RANGE_MISMATCH)
 	case item.call.Deadline <= r.loop.Now():
 		item.call.Fail(wire.Code_CODE_DEADLINE_EXCEEDED, "range %d has applied only up to %s", d.RangeId, applied)

@@ -22,8 +22,8 @@ func (s *Store) handleRecover(c call, r *localReplica, request *wire.Recover) {
 	}
 	s.replicas.changed.Wait(c.Deadline, isReady, func(isReady bool) {
 		switch {
-		case !isReady || r.IsStopped():
-			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is replaying, is stopped or has yet to step down", r.GetRangeID())
+		case !isReady || r.IsStopped() || r.lacksKeys:
+			c.Fail(wire.Code_CODE_UNAVAILABLE, "the replica of range %d is replaying, is stopped, lacks its keys or has yet to step down", r.GetRangeID())
 		case !request.IgnoresMajority && (r.GetLeaderID() != 0 || r.HasLiveQuorum()):
 			c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d still has a majority", r.GetRangeID())
 		case request.IsDryRun:

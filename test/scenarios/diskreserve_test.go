@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/backup"
+	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -116,12 +118,67 @@ func TestFullStoreCatchesUpBySnapshot(t *testing.T) {
 	s.pollUntil("the full store has caught up", hasCaughtUp)
 }
 
-// The store does not delete the outdated replica to make space for its snapshot.
-func TestKnownBugSnapshotNeedsSpaceBesideOutdatedReplica(t *testing.T) {
-	s, full, hasCaughtUp := startFullStoreThatNeedsSnapshot(t, reserveBytes/20)
-	s.RunFor(4 * settleDelay)
-	require.False(t, hasCaughtUp())
+func getStateBytes(t *testing.T, store *node) (byteCount uint64) {
+	image := store.SaveDisk()
+	for _, path := range store.ListFiles() {
+		if info, err := image.Stat(path); err == nil && !strings.Contains(path, "/log/") {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
+}
+
+// startFullStoreWithOutdatedObjects returns a store that has missed the deletes of its objects. Its
+// disk has space for their snapshot only without them.
+func startFullStoreWithOutdatedObjects(t *testing.T) (s *scenario, full *node, capacityBytes uint64) {
+	const objectCount, objectBytes = 200, 8000
+	s = newScenario(t, simulation.Options{Store: store.Config{MaxLogMemoryBytes: 1, DisableLoadSplits: true}})
+	s.putValue(leftKey)
+	s.fillLargeBucket(objectCount)
+	s.waitForCheckpoints()
+	_, full, _ = s.getReplicas(leftKey)
+	full.Kill()
+	for index := range objectCount {
+		s.requireSuccess(s.startCall(s.writerCache, newLargeDelete(index, false), callTimeout))
+	}
+	freeBytes := uint64(reserveBytes/16 - objectCount*objectBytes/2)
+	s.setFreeSpace(full, freeBytes)
+	capacityBytes = getStateBytes(t, full) + freeBytes
+	full.Start()
+	return s, full, capacityBytes
+}
+
+func TestOutdatedReplicaYieldsItsSpaceToItsSnapshot(t *testing.T) {
+	s, full, capacityBytes := startFullStoreWithOutdatedObjects(t)
+	s.pollUntil("the full store has caught up", func() bool {
+		full.DiskUsage.AvailBytes = capacityBytes - getStateBytes(t, full)
+		return s.getAppliedPosition(full, leftKey) == s.getAppliedPosition(s.getLeader(leftKey), leftKey)
+	})
 	s.setFreeSpace(full, diskBytes)
+}
+
+func TestReplicaWithoutKeysVotesAndServesNoData(t *testing.T) {
+	s, full, capacityBytes := startFullStoreWithOutdatedObjects(t)
+	s.pollUntil("the full store has freed space", func() bool { return capacityBytes-getStateBytes(t, full) > reserveBytes/16 })
+	full.Kill()
+	files := &backuptest.Repository{}
+	require.NoError(t, full.Salvage(files))
+	_, err := backup.FindManifest(t.Context(), files, 0)
+	require.Error(t, err, "the disk has no copy of the range")
+	full.Start()
+	s.RunFor(settleDelay)
+
+	d := s.getRoute(leftKey).Range
+	request := &wire.ReadRequest{RangeId: d.RangeId, WitnessEpoch: d.WitnessEpoch, Keys: [][]byte{encodeKey(leftKey)}, Accounts: []uint32{1}}
+	s.requireError(s.startCall(full, &wire.Message{Body: &wire.Message_ReadRequest{ReadRequest: request}}, callTimeout), wire.Code_CODE_RANGE_MISMATCH)
+
+	leader := s.getLeader(leftKey)
+	leader.Kill()
+	s.setFreeSpace(full, diskBytes)
+	s.waitForNewLeader(leftKey, leader)
+	s.putValue(rightKey)
+	s.getValue(leftKey)
+	leader.Start()
 }
 
 func TestQuarantinedDataYieldsItsSpaceToTheRebuild(t *testing.T) {

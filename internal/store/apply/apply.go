@@ -46,6 +46,8 @@ func (b *Batch) Apply(
 
 	var err error
 	switch {
+	case current.LacksKeys || absorbed.GetLacksKeys():
+		err = errLacksKeys
 	case outcome.IsRejected:
 	case command.GetImport().GetFiles() != nil:
 		outcome.IsImportRefused, err = b.applyImportedFiles(outcome.State, command)

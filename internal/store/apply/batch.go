@@ -72,10 +72,25 @@ func (b *Batch) DestroyRange(d *wire.Descriptor, tombstone uint32, deletesKeys b
 	}
 	b.deleteRange(d.RangeId, tombstone)
 	if deletesKeys {
-		for _, span := range GetSpans(d) {
-			b.writes.deleteSpan(span.Start, span.End)
-			b.changes.DeletedSpans = append(b.changes.DeletedSpans, span)
-		}
+		b.deleteKeys(d)
+	}
+}
+
+// DiscardKeys deletes the keys of the replica with state, and returns its new state. Until a snapshot
+// replaces that, the replica applies no entry and has no Snapshot.
+func (b *Batch) DiscardKeys(state *wire.RangeState) *wire.RangeState {
+	state = state.CloneVT()
+	if state.LacksKeys = true; b.err == nil {
+		b.states[state.Range.RangeId] = state
+		b.deleteKeys(state.Range)
+	}
+	return state
+}
+
+func (b *Batch) deleteKeys(d *wire.Descriptor) {
+	for _, span := range GetSpans(d) {
+		b.writes.deleteSpan(span.Start, span.End)
+		b.changes.DeletedSpans = append(b.changes.DeletedSpans, span)
 	}
 }
 

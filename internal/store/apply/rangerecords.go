@@ -17,13 +17,18 @@ import (
 
 const (
 	appliedRecordBytes = 16
+	// lacksKeysSuffix ends the applied record of a replica without keys.
+	lacksKeysSuffix = "\x01"
 	// importHistoryField precedes the fields of a stored descriptor, if the range has an import history.
 	importHistoryField = 1000
 )
 
 func putAppliedRecord(batch *storage.Batch, state *wire.RangeState) {
 	value := binary.BigEndian.AppendUint64(make([]byte, 0, appliedRecordBytes), state.AppliedPosition)
-	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), binary.BigEndian.AppendUint64(value, state.LastVersion))
+	if value = binary.BigEndian.AppendUint64(value, state.LastVersion); state.LacksKeys {
+		value = append(value, lacksKeysSuffix...)
+	}
+	batch.Set(encodeLocalKey(kindApplied, state.Range.RangeId), value)
 }
 
 func putDescriptorRecord(batch *storage.Batch, state *wire.RangeState) error {
@@ -70,13 +75,15 @@ func (r *Reader) readRangeState(rangeID uint64) (*wire.RangeState, error) {
 	if descriptor == nil {
 		return nil, fmt.Errorf("the store has no replica of range %d", rangeID)
 	}
-	if len(applied) != appliedRecordBytes {
+	lacksKeys := len(applied) > appliedRecordBytes && string(applied[appliedRecordBytes:]) == lacksKeysSuffix
+	if len(applied) != appliedRecordBytes && !lacksKeys {
 		return nil, fmt.Errorf("the applied record of range %d has %d bytes, expected %d", rangeID, len(applied), appliedRecordBytes)
 	}
 	state := &wire.RangeState{
 		Range:           &wire.Descriptor{},
 		AppliedPosition: binary.BigEndian.Uint64(applied),
 		LastVersion:     binary.BigEndian.Uint64(applied[8:]),
+		LacksKeys:       lacksKeys,
 	}
 	if err := decodeDescriptorRecord(state, descriptor); err != nil {
 		return nil, fmt.Errorf("decode the descriptor of range %d: %w", rangeID, err)

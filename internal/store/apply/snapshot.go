@@ -15,6 +15,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
+var errLacksKeys = errors.New("the replica has discarded its outdated keys, and waits for a snapshot")
+
 // Snapshot is a consistent view of one replica. It belongs to one goroutine at a time.
 type Snapshot struct {
 	reader *Reader
@@ -31,6 +33,10 @@ type Snapshot struct {
 // NewSnapshot returns a view of the replica that includes every batch that has been committed.
 func (m *StateMachine) NewSnapshot(rangeID uint64) (*Snapshot, error) {
 	reader, state, err := m.openRange(rangeID)
+	if err == nil && state.LacksKeys {
+		reader.Close()
+		err = errLacksKeys
+	}
 	if err != nil {
 		return nil, fmt.Errorf("create snapshot: %w", err)
 	}

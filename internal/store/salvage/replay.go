@@ -47,9 +47,10 @@ func newFirstRange() *wire.Descriptor {
 
 // replayLog applies the entries that continue the ranges of summary.
 func (r *replayer) replayLog(ctx context.Context, summary apply.Summary) error {
-	ranges := slices.DeleteFunc(summary.Ranges, func(state *wire.RangeState) bool { return routing.IsSystem(state.Range) })
+	hasDiscardedKeys := slices.ContainsFunc(summary.Ranges, (*wire.RangeState).GetLacksKeys)
+	ranges := slices.DeleteFunc(summary.Ranges, func(state *wire.RangeState) bool { return routing.IsSystem(state.Range) || state.LacksKeys })
 	// Until its first flush, a store that has founded the cluster has nothing but its log.
-	if _, log := r.findLog(routing.FirstUserRangeID, routing.InitialPosition); len(ranges) == 0 && summary.Tombstones != nil &&
+	if _, log := r.findLog(routing.FirstUserRangeID, routing.InitialPosition); len(ranges) == 0 && !hasDiscardedKeys && summary.Tombstones != nil &&
 		summary.Tombstones[routing.FirstUserRangeID] == 0 && log != nil && log.Base == routing.InitialPosition {
 		ranges = append(ranges, &wire.RangeState{Range: newFirstRange(), AppliedPosition: uint64(routing.InitialPosition)})
 		batch := r.machine.NewBatch()

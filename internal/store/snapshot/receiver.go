@@ -37,6 +37,8 @@ type ReceiverConfig struct {
 	CheckOffer func(state *wire.RangeState) error
 	// HasSpace reports whether the disk allows a snapshot of d to start, or to continue if hasStarted.
 	HasSpace func(d *wire.Descriptor, hasStarted bool) bool
+	// OnNoSpace receives the state of a snapshot that has been refused because of HasSpace.
+	OnNoSpace func(state *wire.RangeState)
 	// AwaitInstall calls done with nil at a moment at which Install is permitted, or else with the reason.
 	AwaitInstall func(state *wire.RangeState, done func(err error))
 	// Install takes ownership of writer, and calls done once the new replica runs.
@@ -104,7 +106,7 @@ func (r *Receiver) HandleOffer(call rpc.IncomingCall, offer *wire.OfferSnapshot)
 		return
 	}
 	err := r.config.CheckOffer(offer.State)
-	hasSpace := r.config.HasSpace(offer.State.Range, false) && !slices.Contains(r.oversizedRangeIDs, offer.State.Range.RangeId)
+	hasSpace := err == nil && r.checkSpace(offer.State, false) && !slices.Contains(r.oversizedRangeIDs, offer.State.Range.RangeId)
 	if err == nil && (!hasSpace || len(r.transfers) >= maxIncomingSnapshots || r.findTransfer(call.Conn) != nil) {
 		err = ErrNoCapacity
 	}
@@ -119,6 +121,13 @@ func (r *Receiver) HandleOffer(call rpc.IncomingCall, offer *wire.OfferSnapshot)
 		transfer.writer, err = r.config.Machine.NewSnapshotWriter(transfer.state)
 		return err
 	}, func() { call.Reply(&wire.Message{}) })
+}
+
+func (r *Receiver) checkSpace(state *wire.RangeState, hasStarted bool) (hasSpace bool) {
+	if hasSpace = r.config.HasSpace(state.Range, hasStarted); !hasSpace {
+		r.config.OnNoSpace(state)
+	}
+	return hasSpace
 }
 
 func refuseSnapshot(call rpc.IncomingCall, offered *wire.RangeState, err error) {
@@ -147,7 +156,7 @@ func (r *Receiver) HandleChunk(call rpc.IncomingCall, chunk *wire.SnapshotChunk)
 func (r *Receiver) writeNextChunk(transfer *incomingTransfer) {
 	call, chunk := transfer.waiting[0].call, transfer.waiting[0].chunk
 	transfer.waiting = slices.Delete(transfer.waiting, 0, 1)
-	if !r.config.HasSpace(transfer.state.Range, true) {
+	if !r.checkSpace(transfer.state, true) {
 		r.oversizedRangeIDs = append(r.oversizedRangeIDs, transfer.state.Range.RangeId)
 		r.loop.After(noSpaceRetryDelay, func() { r.oversizedRangeIDs = r.oversizedRangeIDs[1:] })
 		refuseSnapshot(call, transfer.state, ErrNoCapacity)

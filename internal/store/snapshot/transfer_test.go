@@ -80,6 +80,7 @@ func newFixture(t *testing.T) *fixture {
 	f.receiver = NewReceiver(process, ReceiverConfig{
 		Machine: f.receiverMachine, Workers: worker.NewRunner(process, logger, failTest), OnWriteFailure: failTest,
 		HasSpace:     func(*wire.Descriptor, bool) bool { return !f.isDiskFull },
+		OnNoSpace:    func(*wire.RangeState) {},
 		CheckOffer:   func(*wire.RangeState) error { return f.offerErr },
 		AwaitInstall: func(_ *wire.RangeState, done func(error)) { done(f.installErr) },
 		Install: func(writer *apply.SnapshotWriter, done func()) {

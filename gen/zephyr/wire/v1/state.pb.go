@@ -187,8 +187,10 @@ type RangeState struct {
 	AppliedPosition uint64                 `protobuf:"varint,2,opt,name=applied_position,json=appliedPosition,proto3" json:"applied_position,omitempty"`
 	LastVersion     uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	ImportHistory   *ImportHistory         `protobuf:"bytes,8,opt,name=import_history,json=importHistory,proto3" json:"import_history,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store has deleted the replica's outdated keys to make space for a snapshot. It is never set in a snapshot.
+	LacksKeys     bool `protobuf:"varint,9,opt,name=lacks_keys,json=lacksKeys,proto3" json:"lacks_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeState) Reset() {
@@ -247,6 +249,13 @@ func (x *RangeState) GetImportHistory() *ImportHistory {
 		return x.ImportHistory
 	}
 	return nil
+}
+
+func (x *RangeState) GetLacksKeys() bool {
+	if x != nil {
+		return x.LacksKeys
+	}
+	return false
 }
 
 // SnapshotChunk is one part of a replica's keys and deduplication records.
@@ -344,13 +353,15 @@ const file_zephyr_wire_v1_state_proto_rawDesc = "" +
 	"\x0fbase_generation\x18\x01 \x01(\x04R\x0ebaseGeneration\x120\n" +
 	"\x05range\x18\x02 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x126\n" +
 	"\bchildren\x18\x03 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\bchildren\x126\n" +
-	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\xd2\x01\n" +
+	"\babsorbed\x18\x04 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\babsorbed\"\xf1\x01\n" +
 	"\n" +
 	"RangeState\x120\n" +
 	"\x05range\x18\x01 \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\x05range\x12)\n" +
 	"\x10applied_position\x18\x02 \x01(\x04R\x0fappliedPosition\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12D\n" +
-	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\"\x96\x01\n" +
+	"\x0eimport_history\x18\b \x01(\v2\x1d.zephyr.wire.v1.ImportHistoryR\rimportHistory\x12\x1d\n" +
+	"\n" +
+	"lacks_keys\x18\t \x01(\bR\tlacksKeys\"\x96\x01\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12'\n" +
 	"\x0frequest_records\x18\x02 \x01(\fR\x0erequestRecords\x12\x17\n" +

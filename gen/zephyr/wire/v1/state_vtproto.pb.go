@@ -83,6 +83,7 @@ func (m *RangeState) CloneVT() *RangeState {
 	r.AppliedPosition = m.AppliedPosition
 	r.LastVersion = m.LastVersion
 	r.ImportHistory = m.ImportHistory.CloneVT()
+	r.LacksKeys = m.LacksKeys
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -233,6 +234,9 @@ func (this *RangeState) EqualVT(that *RangeState) bool {
 		return false
 	}
 	if !this.ImportHistory.EqualVT(that.ImportHistory) {
+		return false
+	}
+	if this.LacksKeys != that.LacksKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -463,6 +467,16 @@ func (m *RangeState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksKeys {
+		i--
+		if m.LacksKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ImportHistory != nil {
 		size, err := m.ImportHistory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -669,6 +683,9 @@ func (m *RangeState) SizeVT() (n int) {
 	if m.ImportHistory != nil {
 		l = m.ImportHistory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksKeys {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1239,6 +1256,26 @@ func (m *RangeState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1990,6 +2027,26 @@ func (m *RangeState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
