@@ -8,7 +8,7 @@
 
 **Fix.** A read that fails three more times, each between successful reads of the first or last block of the same file, proves that the device works and the block does not. That is damage to the file's span, which the store repairs from a peer. Any other failure to access a file in a merge, except a lack of space or descriptors, ends the engine, and so the store.
 
-`EIO` in the Raft log, in the manifest or throughout a file still ends the store, because nothing there tells a bad sector from a bad device.
+`EIO` in the Raft log, in the manifest or throughout a file was [a further bug](bug-bad-sector-at-boot.md).
 
 **Cost.** Up to eleven more reads after an `EIO`.
 

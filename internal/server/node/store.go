@@ -14,6 +14,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
+	"github.com/zephyrline/zephyr/internal/storage/blockio"
 	"github.com/zephyrline/zephyr/internal/store"
 )
 
@@ -28,7 +29,7 @@ type storeService struct {
 }
 
 func openStoreService(env *environment) (service, error) {
-	if err := upgrade.CheckSpace(vfs.Default, env.config.DataDirectory); err != nil {
+	if err := upgrade.CheckSpace(env.getDataFS(), env.config.DataDirectory); err != nil {
 		return nil, err
 	}
 	identity, err := env.openIdentity()
@@ -39,7 +40,7 @@ func openStoreService(env *environment) (service, error) {
 	s := &storeService{environment: env}
 	settings := env.config.Store
 	s.storeConfig = store.Config{
-		Node: env.description, Identity: identity, FS: vfs.Default, Directory: env.config.DataDirectory,
+		Node: env.description, Identity: identity, FS: env.getDataFS(), Directory: env.config.DataDirectory,
 		JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID, CPUCount: usableCPUCount,
 		MemoryBytes: env.config.MemoryBytes, EngineBytes: env.config.getTableBytes(), OnBorrow: env.memoryLimiter.borrowedBytes.Store,
 		MaxRangeBytes: uint64(settings.MaxRangeBytes), DisableLoadSplits: settings.DisableLoadSplits, DeadTimeout: settings.DeadTimeout,
@@ -61,8 +62,12 @@ func openStoreService(env *environment) (service, error) {
 	return s, nil
 }
 
+func (e *environment) getDataFS() vfs.FS {
+	return blockio.BadSectorFS{FS: vfs.Default, Directory: e.config.DataDirectory, Logger: e.logger}
+}
+
 func (e *environment) openIdentity() (*member.IdentityFile, error) {
-	identity, err := member.OpenIdentity(vfs.Default, e.config.DataDirectory, e.description, e.loops[0].Rand())
+	identity, err := member.OpenIdentity(e.getDataFS(), e.config.DataDirectory, e.description, e.loops[0].Rand())
 	if err != nil {
 		return nil, err
 	}

@@ -14,12 +14,17 @@ var ErrBadSector = errors.New("the block has a persistent input/output error, an
 // hasBadSector reports whether failed keeps ending in EIO, between successful reads of the same file. A single EIO
 // says nothing about the data, because a device that is detached for a moment returns it too.
 func hasBadSector(failed *Read) bool {
+	return isFailureLocal(func() error { return readSynchronously(failed) }, func() bool { return canReadFirstOrLastBlock(failed.File) })
+}
+
+// isFailureLocal reports whether repeatRead keeps ending in EIO, between successful reads of the same device.
+func isFailureLocal(repeatRead func() error, canReadDevice func() bool) bool {
 	for range badSectorRoundCount {
-		if !canReadFirstOrLastBlock(failed.File) || !errors.Is(readSynchronously(failed), syscall.EIO) {
+		if !canReadDevice() || !errors.Is(repeatRead(), syscall.EIO) {
 			return false
 		}
 	}
-	return canReadFirstOrLastBlock(failed.File)
+	return canReadDevice()
 }
 
 func canReadFirstOrLastBlock(file *File) bool {
