@@ -120,6 +120,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
+- [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
@@ -141,11 +142,13 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [ListGarbage never answered behind large, recent entries](bug-garbage-listing-timeout.md)
 - [DeleteObjects went on long after its client had gone](bug-gateway-abandoned-deletes.md)
 - [A copy onto itself undid a later write](bug-gateway-copy-onto-itself.md)
+- [The gateway misjudged a damaged or unsynced directory](bug-gateway-damaged-directory.md)
 - [A gateway accepted an empty mount point as its directory](bug-gateway-empty-directory.md)
 - [The recovery of a failed complete undid a later write](bug-gateway-failed-complete.md)
 - [The gateway took a delay as proof that a write was lost](bug-gateway-late-commit.md)
 - [A listed part's upload failed](bug-gateway-listed-part.md)
 - [The gateway's listings skipped uploads and keys](bug-gateway-listings.md)
+- [A PUT without a length emptied its object](bug-gateway-missing-content-length.md)
 - [A part number above 32 bits replaced another part](bug-gateway-part-number.md)
 - [A restored cluster freed the blobs of the live one](bug-gateway-restored-cluster.md)
 - [An interrupted S3 upload replaced the object](bug-gateway-truncated-upload.md)
@@ -160,6 +163,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
+- [An import undid the deletes that its history did not cover](bug-import-undoes-unrecorded-deletes.md)
 - [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
 - [A write commits after its retry window and after a read](bug-late-commit.md)
@@ -167,6 +171,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
+- [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
@@ -183,6 +188,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
+- [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
 - [A crash during an import stopped a range for good](bug-staged-files-deleted-during-replay.md)
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)

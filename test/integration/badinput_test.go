@@ -23,7 +23,7 @@ import (
 )
 
 // nativePreamble opens a native connection: the magic, the format version and an empty address.
-var nativePreamble = append([]byte("ZPHR\x00\x03\x00"), make([]byte, 8+4)...)
+var nativePreamble = append([]byte("ZPHR\x00\x04\x00"), make([]byte, 8+4)...)
 
 func TestBadInputIsRefusedAndNothingIsLost(t *testing.T) {
 	t.Parallel()

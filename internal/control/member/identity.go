@@ -26,7 +26,7 @@ import (
 const (
 	// diskFormatVersion covers the whole data directory. A node reads all earlier versions, and raises
 	// the number before it writes anything else, so that an earlier release refuses the directory.
-	diskFormatVersion = 3
+	diskFormatVersion = 4
 
 	// IdentityFileName is the file that holds an encoded wire.Identity and then its xxh3 checksum.
 	IdentityFileName  = "IDENTITY"

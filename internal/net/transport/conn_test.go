@@ -153,7 +153,7 @@ func TestTLSHandlesPipelinedAndPartialRecords(t *testing.T) {
 	tcp := &fragmentingConn{Conn: dialTCP(t, address)}
 	conn := tls.Client(tcp, config)
 
-	_, err := conn.Write(append([]byte("ZPHR\x00\x03\x00"+string(make([]byte, identityBytes))), encodeFrame(t, newMessage(1, 10))...))
+	_, err := conn.Write(append([]byte("ZPHR\x00\x04\x00"+string(make([]byte, identityBytes))), encodeFrame(t, newMessage(1, 10))...))
 	require.NoError(t, err)
 	_, err = readPreamble(conn)
 	require.NoError(t, err)
@@ -217,7 +217,7 @@ func TestHandshakeFailuresNameTheCause(t *testing.T) {
 func TestIncompatiblePreambleIsRefused(t *testing.T) {
 	metrics := NewMetrics(nil)
 	_, address := startServer(t, LoopConfig{Metrics: metrics}, newRecorder(nil))
-	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x04\x00", "GET / H"} {
+	for _, header := range []string{"ZPHR\x00\x01\x00", "ZPHR\x00\x05\x00", "GET / H"} {
 		conn := dialTCP(t, address)
 		_, err := io.WriteString(conn, header)
 		require.NoError(t, err)

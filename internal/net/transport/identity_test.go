@@ -85,5 +85,5 @@ func TestDialerNamesTheWireFormatOfAnOldPeer(t *testing.T) {
 	events := newRecorder(nil)
 	_, err := io.WriteString(acceptRawDial(t, startLoop(t, LoopConfig{}), events), "ZPHR\x00\x01\x00")
 	require.NoError(t, err)
-	require.EqualError(t, receiveValue(t, events.closeErrors), "the peer uses wire format version 1, expected 3: "+errWireFormat.Error())
+	require.EqualError(t, receiveValue(t, events.closeErrors), "the peer uses wire format version 1, expected 4: "+errWireFormat.Error())
 }

@@ -23,7 +23,7 @@ const (
 
 const (
 	// wireFormatVersion covers all messages. Nodes and the operator's commands offer it.
-	wireFormatVersion = 3
+	wireFormatVersion = 4
 	// clientFormatVersion is the last version that changed the calls of the Go client, which offers it.
 	clientFormatVersion = 2
 )

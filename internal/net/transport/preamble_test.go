@@ -33,7 +33,7 @@ func TestOnlyClientsOfCachesUseTheClientFormat(t *testing.T) {
 			if test.isAccepted {
 				require.NoError(t, refusal)
 			} else {
-				require.ErrorContains(t, refusal, "the peer uses wire format version 2, expected 3")
+				require.ErrorContains(t, refusal, "the peer uses wire format version 2, expected 4")
 			}
 		})
 	}
