@@ -57,14 +57,15 @@ func (s *Store) handleGateAdvance(rangeID uint64, gate *witness.Gate) {
 // handleWitnessInit tells a witness the end of the log, unsynced and uncommitted entries
 // included, if this store still leads in the same term after a ReadIndex round. Under an
 // outdated tag that position is at or above the change that ended the tag, so it is safe too.
-func (s *Store) handleWitnessInit(tag *wire.TagInit, reply func(position routing.Position)) {
+func (s *Store) handleWitnessInit(tag *wire.TagInit, reply func(position routing.Position, gate *witness.Gate)) {
 	r := s.replicas.get(tag.RangeId)
 	if r == nil || r.leader == nil || r.leader.readIndex.isFull() {
 		return
 	}
-	s.confirmer.confirm(r.leader, func(c confirmation) {
+	l := r.leader
+	s.confirmer.confirm(l, func(c confirmation) {
 		if c.isConfirmed() {
-			reply(c.LastPosition)
+			reply(max(c.LastPosition, l.GetReservedPosition()), l.gate)
 		}
 	})
 }

@@ -120,7 +120,7 @@ func (r *reader) confirmAndRead(item *read) {
 		r.shed(item)
 	default:
 		r.confirmer.confirm(l, func(c confirmation) {
-			if item.minIndex = c.CommitIndex; !c.isConfirmed() {
+			if item.minIndex = max(c.CommitIndex, l.writes.findLateWrite(item.request, r.loop.WallTime())); !c.isConfirmed() {
 				r.redirect(item, wire.Code_CODE_NOT_LEADER)
 			} else if !r.tryStart(item) {
 				r.wait(item)

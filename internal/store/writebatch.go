@@ -26,6 +26,8 @@ type writeBatch struct {
 	admittedAt           time.Duration
 	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
 	copyCount int
+	// reservedIndex is the log index for which the witnesses have recorded the writes in advance, or 0.
+	reservedIndex uint64
 	// onApplied takes the place of call for a controller's writes, which never expire.
 	onApplied func()
 
@@ -104,7 +106,7 @@ func (b *writeBatch) recycle() {
 		return
 	}
 	clear(b.results)
-	b.call, b.admitted, b.entryCost, b.totalCost, b.copyCount = call{}, nil, 0, 0, 0
+	b.call, b.admitted, b.entryCost, b.totalCost, b.copyCount, b.reservedIndex = call{}, nil, 0, 0, 0, 0
 	b.writes, b.results, b.values, b.data = b.writes[:0], b.results[:0], b.values[:0], b.data[:0]
 	writeBatchPool.Put(b)
 }

@@ -70,13 +70,19 @@ func (p *proposer) continueRound() {
 func (p *proposer) proposeWrites(l *leadership) {
 	q, r := &l.writes, l.replica
 	for len(q.pending) > 0 && len(q.proposals) < maxProposedEntries && l.CanPropose() {
+		wallTime := p.loop.WallTime()
+		if p.needsReservation(l, q.pending[0], wallTime) {
+			p.reservePosition(l, wallTime)
+			return
+		}
 		entry := proposalPool.Get().(*proposal)
 		batchCount := 0
 		for byteCount, copyCount := 0, 0; batchCount < len(q.pending) && byteCount < maxEntryBytes; batchCount++ {
-			if copyCount += q.pending[batchCount].copyCount; copyCount > admission.MaxCopyingWrites && batchCount > 0 {
+			if copyCount += q.pending[batchCount].copyCount; batchCount > 0 &&
+				(copyCount > admission.MaxCopyingWrites || p.needsReservation(l, q.pending[batchCount], wallTime)) {
 				break
 			}
-			byteCount += p.addToProposal(l, entry, q.pending[batchCount])
+			byteCount += p.addToProposal(l, entry, q.pending[batchCount], wallTime)
 		}
 		q.pending = slices.Delete(q.pending, 0, batchCount)
 		if len(entry.batches) == 0 {
@@ -90,26 +96,18 @@ func (p *proposer) proposeWrites(l *leadership) {
 
 // addToProposal adds the writes of batch that are not retries, and returns their size. It answers
 // a batch that has nothing left to propose.
-func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBatch) (byteCount int) {
+func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBatch, wallTime time.Time) (byteCount int) {
 	d := l.replica.GetSummary()
 	if d.FrozenFor != nil || slices.ContainsFunc(batch.writes, func(write *wire.Write) bool { return !routing.ContainsKey(d, write.Key) }) {
 		p.redirectWrites(l, batch, wire.Code_CODE_RANGE_MISMATCH)
 		return 0
 	}
-	wallTime := p.loop.WallTime()
 	for index, write := range batch.writes {
 		if batch.results[index] != nil {
 			continue
 		}
 		if write.RequestHashLow|write.RequestHashHigh != 0 {
-			if p.inFlight.Get(write.RequestHashLow) {
-				batch.results[index] = &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
-				continue
-			}
-			if batch.results[index] = p.machine.LookupRequest(write, wallTime); batch.results[index] != nil {
-				if batch.results[index].Code == wire.Code_CODE_UNAVAILABLE {
-					p.loadRequestedRecords()
-				}
+			if batch.results[index] = p.findEarlierResult(write, wallTime); batch.results[index] != nil {
 				continue
 			}
 			p.inFlight.Set(write.RequestHashLow, true)
@@ -126,6 +124,18 @@ func (p *proposer) addToProposal(l *leadership, entry *proposal, batch *writeBat
 		entry.batches = append(entry.batches, batch)
 	}
 	return byteCount
+}
+
+// findEarlierResult returns the answer to a write with a request hash, or nil if it must be proposed.
+func (p *proposer) findEarlierResult(write *wire.Write, wallTime time.Time) *wire.WriteResult {
+	if p.inFlight.Get(write.RequestHashLow) {
+		return &wire.WriteResult{Code: wire.Code_CODE_UNAVAILABLE}
+	}
+	result := p.machine.LookupRequest(write, wallTime)
+	if result.GetCode() == wire.Code_CODE_UNAVAILABLE {
+		p.loadRequestedRecords()
+	}
+	return result
 }
 
 // loadRequestedRecords lets the next retry of a write find its deduplication record in memory.

@@ -19,9 +19,9 @@ type AnnouncerConfig struct {
 	// OnAdvance reports that gate.GetWitnessedIndex() has risen. It is never called from within a method
 	// of the announcer.
 	OnAdvance func(rangeID uint64, gate *Gate)
-	// OnInit passes on a witness's request to initialize a tag. A store that leads the range notes
-	// the position of its last log entry, confirms its term, and then calls reply.
-	OnInit func(tag *wire.TagInit, reply func(position routing.Position))
+	// OnInit passes on a witness's request to initialize or renew a tag. A store that leads the range notes
+	// the position of its last log entry, confirms its term, and then calls reply with the gate of that term.
+	OnInit func(tag *wire.TagInit, reply func(position routing.Position, gate *Gate))
 	// IsRevoked reports whether the revocation of a witness has been published.
 	IsRevoked func(witnessID uint32) bool
 	// OnSessionChange reports that a witness may have told a restarted store that it knows of no later

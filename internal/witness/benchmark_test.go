@@ -73,6 +73,7 @@ func BenchmarkFullTable(b *testing.B) {
 		position++
 		state := tags.findOrCreate(routing.Tag{RangeID: tags.random.Uint64N(rangeCount)})
 		state.isInitialized = true
+		state.renewedAt, _ = s.loop.ReadClocks()
 		recordKeys(tags, state, position, tags.random.Uint64())
 	}
 	for !tags.arena.isFull() {

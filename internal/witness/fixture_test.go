@@ -38,7 +38,7 @@ type fixture struct {
 	announcer    *Announcer
 	advanceCount int
 	// initReplies holds the InitRequests that the leader has not answered, oldest first.
-	initReplies []func(routing.Position)
+	initReplies []func(routing.Position, *Gate)
 
 	cache *rpc.Pool
 }
@@ -53,8 +53,10 @@ func newFixture(t *testing.T) *fixture {
 		require.True(t, f.RunUntil(f.nodes[i].IsReady, time.Second))
 	}
 	f.announcer = NewAnnouncer(f.StartProcess("store"), AnnouncerConfig{
-		OnAdvance:       func(uint64, *Gate) { f.advanceCount++ },
-		OnInit:          func(_ *wire.TagInit, reply func(routing.Position)) { f.initReplies = append(f.initReplies, reply) },
+		OnAdvance: func(uint64, *Gate) { f.advanceCount++ },
+		OnInit: func(_ *wire.TagInit, reply func(routing.Position, *Gate)) {
+			f.initReplies = append(f.initReplies, reply)
+		},
 		OnSessionChange: func() {}, OnBaselinesMissing: func(*wire.Member) {},
 		IsRevoked: func(id uint32) bool { return f.isRevoked[id] },
 	})
@@ -133,7 +135,7 @@ func (f *fixture) getBoundIndexes(keyHashes ...uint64) (indexes []uint64) {
 
 // answerInit answers the request with the given index in initReplies.
 func (f *fixture) answerInit(requestIndex int, lastIndex uint64) {
-	f.initReplies[requestIndex](routing.NewPosition(1, lastIndex))
+	f.initReplies[requestIndex](routing.NewPosition(1, lastIndex), NewGate(lastIndex))
 	f.RunFor(5 * time.Millisecond)
 }
 

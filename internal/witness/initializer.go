@@ -58,8 +58,13 @@ func (i *initializer) removeStore(conn event.Conn) {
 	i.stores = slices.DeleteFunc(i.stores, func(other event.Conn) bool { return other == conn })
 }
 
-// request initializes a tag. Its state exists, so the recording has started before any request.
+// request initializes or renews a tag. Its state exists, so the recording has started before any request.
 func (i *initializer) request(state *tagState) {
+	if !state.isAwaitingLeader {
+		state.isAwaitingLeader, state.initRetryDelay = true, 0
+		state.requestedAt, _ = i.loop.ReadClocks()
+		state.nonce++
+	}
 	if !state.isInitRequested && len(i.queue) < i.tags.maxTagCount {
 		state.isInitRequested = true
 		i.queue = append(i.queue, state)
@@ -70,14 +75,16 @@ func (i *initializer) request(state *tagState) {
 func (i *initializer) handleResponse(response *wire.InitResponse) {
 	for _, answer := range response.Tags {
 		state := i.tags.find(routing.Tag{RangeID: answer.RangeId, WitnessEpoch: answer.WitnessEpoch})
-		if state != nil && !state.isInitialized && state.nonce == answer.Nonce && answer.Position != 0 {
+		if state != nil && state.isAwaitingLeader && state.nonce == answer.Nonce && answer.Position != 0 {
 			state.raiseFloor(routing.InitialPosition)
 			i.tags.record(&wire.Announcement{
 				RangeId: answer.RangeId, WitnessEpoch: answer.WitnessEpoch, Position: answer.Position,
 				KeyHashes: answer.KeyHashes, RaisesFloor: !answer.HasHistory,
 			})
-			state.isInitialized = true
-			i.metrics.initializations.Inc()
+			if !state.isInitialized {
+				i.metrics.initializations.Inc()
+			}
+			state.isInitialized, state.isAwaitingLeader, state.renewedAt = true, false, state.requestedAt
 		}
 	}
 }
@@ -89,8 +96,10 @@ func (i *initializer) sendRequests() {
 	}
 	var batch []*tagState
 	for ; len(i.queue) > 0 && len(batch) < i.tokenCount; i.queue = i.queue[1:] {
-		if state := i.queue[0]; !state.isInitialized && !state.isEvicted {
+		if state := i.queue[0]; state.isAwaitingLeader && !state.isEvicted {
 			batch = append(batch, state)
+		} else {
+			state.isInitRequested = false
 		}
 	}
 	if len(i.queue) > 0 {
@@ -114,7 +123,7 @@ func (i *initializer) broadcastBatch(batch []*tagState) {
 	request := &wire.InitRequest{}
 	for _, state := range batch {
 		request.Tags = append(request.Tags,
-			&wire.TagInit{RangeId: state.tag.RangeID, WitnessEpoch: state.tag.WitnessEpoch, Nonce: state.nonce})
+			&wire.TagInit{RangeId: state.tag.RangeID, WitnessEpoch: state.tag.WitnessEpoch, Nonce: state.nonce, IsRenewal: state.isInitialized})
 	}
 	message := &wire.Message{Body: &wire.Message_InitRequest{InitRequest: request}}
 	for _, conn := range i.stores {
@@ -127,7 +136,7 @@ func (i *initializer) broadcastBatch(batch []*tagState) {
 func (i *initializer) retryBatch(batch []*tagState) {
 	for _, state := range batch {
 		state.isInitRequested = false
-		if !state.isInitialized && i.loop.Now()-state.lastCheckedAt < initAbandonDelay {
+		if state.isAwaitingLeader && i.loop.Now()-state.lastCheckedAt < initAbandonDelay {
 			i.request(state)
 		}
 	}

@@ -257,12 +257,13 @@ func (s *server) answerChecks() {
 // readBounds returns one bound per key of request. It reuses the capacity of buffer.
 func (s *server) readBounds(request *wire.CheckRequest, buffer []uint64) []uint64 {
 	keys, endedIndexes := s.keys[:0], request.EndedIndexes
+	sinceBoot, _ := s.loop.ReadClocks()
 	for i, rangeID := range request.RangeIds {
 		tag, key := routing.Tag{RangeID: rangeID, WitnessEpoch: request.WitnessEpochs[i]}, tableKey{keyHash: request.KeyHashes[i]}
 		if key.isTagEnded = len(endedIndexes) > 0 && int(endedIndexes[0]) == i; key.isTagEnded {
 			key.state, endedIndexes = s.findEnded(tag), endedIndexes[1:]
 		} else {
-			key.state = s.findInitialized(tag)
+			key.state = s.findRenewed(tag, sinceBoot)
 		}
 		keys = append(keys, key)
 	}

@@ -220,9 +220,12 @@ func (s *stream) advanceGates(batch []delivery) {
 
 func (s *stream) handleInitRequest(message *wire.Message) {
 	for _, tag := range message.GetInitRequest().GetTags() {
-		s.config.OnInit(tag, func(position routing.Position) {
+		s.config.OnInit(tag, func(position routing.Position, gate *Gate) {
 			reply := &wire.TagInit{RangeId: tag.RangeId, WitnessEpoch: tag.WitnessEpoch, Nonce: tag.Nonce, Position: uint64(position)}
 			history := s.histories.find(routing.Tag{RangeID: tag.RangeId, WitnessEpoch: tag.WitnessEpoch})
+			if tag.IsRenewal {
+				history = &writeHistory{keyHashes: gate.listPendingKeyHashes()}
+			}
 			if history != nil && s.historyBytes < maxBatchBytes {
 				reply.HasHistory, reply.KeyHashes = true, history.keyHashes
 				s.historyBytes += 8 * len(reply.KeyHashes)

@@ -29,10 +29,14 @@ const (
 type tagState struct {
 	table
 	tag routing.Tag
-	// nonce names this period of recording. The table holds every announcement of the period.
+	// nonce names this period of recording, and changes with each renewal. The table holds every announcement of the period.
 	nonce uint64
 	// isInitialized is set once the table also covers everything before the period.
 	isInitialized bool
+	// isAwaitingLeader is set from the first request with nonce, at requestedAt, until its answer.
+	isAwaitingLeader bool
+	// renewedAt is the requestedAt of the last answer. Both count from the machine's boot.
+	requestedAt, renewedAt time.Duration
 	// splitPosition is that of the newest split that was announced, or 0. It is a floor for ordinary checks only.
 	splitPosition routing.Position
 	// isInitRequested is set while the initializer holds the tag.

@@ -43,9 +43,9 @@ var mutants = []mutant{
 	{"initialization-from-commit-index", scenariosPackage, replace("store/replica/read.go", "LastPosition: r.log.GetLastPosition()",
 		"LastPosition: routing.NewPosition(l.term, r.log.Commit)")},
 	{"initialization-without-read-index", simulationPackage, replace("store/leadership.go", "\ts.confirmer.confirm(",
-		"reply(r.GetLog().GetLastPosition())\ns.confirmer.confirm(")},
-	{"initialization-after-lost-term", simulationPackage, replace("store/leadership.go", "\t\t\treply(c.LastPosition)\n",
-		"reply(c.LastPosition)\n} else {\nreply(r.GetLog().GetLastPosition())\n")},
+		"reply(r.GetLog().GetLastPosition(), l.gate)\ns.confirmer.confirm(")},
+	{"initialization-after-lost-term", simulationPackage, replace("store/leadership.go", "), l.gate)\n",
+		"), l.gate)\n} else {\nreply(r.GetLog().GetLastPosition(), l.gate)\n")},
 	{"no-lease", simulationPackage, replace("witness/server.go", "hasLease := s.hasLease()", "hasLease := true")},
 	{"joint-configuration-is-fully-replicated", "internal/control/controller", replace("control/placement/assess.go", " || r.IsConfigurationPending", "")},
 	{"delayed-drain-undoes-cancellation", "internal/control/controller", replace("control/controller/drain.go", "if drain.IfOrderCount != nil &&", "if false &&")},
@@ -63,7 +63,7 @@ var mutants = []mutant{
 		"s.log.runAfterSync(func() {})\nr.HandleSynced(&action.Message)")},
 	{"vote-request-before-sync", simulationPackage, replace("store/raft/election.go", "n.host.SendAfterSync(request)", "n.host.Send(request)")},
 	{"checkpoint-without-flush", simulationPackage, replace("store/checkpoint.go", "err := c.engine.Flush(storage.Background); err != nil", "err := error(nil); storage.Background < 0")},
-	{"no-deduplication", simulationPackage, replace("store/writeround.go", "p.machine.LookupRequest(write, wallTime);", "map[any]*wire.WriteResult{}[wallTime];")},
+	{"no-deduplication", simulationPackage, replace("store/writeround.go", "p.machine.LookupRequest(write, wallTime)", "map[any]*wire.WriteResult{}[wallTime]")},
 	{"admin-entry-before-commit-sync", scenariosPackage, replace("store/applier.go", "if r.apply.commitWrite > a.log.syncedNumber {", "if false {")},
 
 	{"acknowledgement-counts-in-later-term", simulationPackage, slices.Concat(

@@ -21,7 +21,7 @@ const (
 func encodeCommand(command *wire.Command) []byte {
 	data := make([]byte, 1+command.SizeVT())
 	data[0] = writeEntryKind
-	if command.Change != nil || command.ComputesChecksum || command.Import != nil {
+	if command.Change != nil || command.ComputesChecksum || command.Import != nil || len(command.Writes) == 0 {
 		data[0] = adminEntryKind
 	}
 	if _, err := command.MarshalToSizedBufferVT(data[1:]); err != nil {

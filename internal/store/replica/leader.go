@@ -39,6 +39,8 @@ type Leader struct {
 	adminEntry      *proposedAdminEntry
 	reconfiguration *reconfiguration
 	merge           *pendingMerge
+	// reservedPosition may be just beyond the log. See ReservePosition.
+	reservedPosition routing.Position
 	// frozenTicks counts while the range is frozen, during which it stays awake.
 	frozenTicks int
 
@@ -94,11 +96,16 @@ func (l *Leader) CanPropose() bool {
 // the witnesses. It requires CanPropose.
 func (l *Leader) Propose(command *wire.Command) Actions {
 	r := l.replica
+	l.appendCommand(command)
+	l.announce(r.log.GetLastPosition(), command)
+	return r.getActions()
+}
+
+func (l *Leader) appendCommand(command *wire.Command) {
+	r := l.replica
 	command.WitnessEpoch, command.UnixNanoseconds = r.GetSummary().WitnessEpoch, r.env.Clock.WallTime().UnixNano()
 	r.raft.Propose(encodeCommand(command))
-	l.announce(r.log.GetLastPosition(), command)
 	r.wake()
-	return r.getActions()
 }
 
 // announce sends an entry to the witnesses of the epoch in its command.
@@ -146,6 +153,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.transferIfGateIsBlocked()
 	l.resignIfReplicationIsStalled()
 	l.updateAbsences()
+	l.fillReservedPosition()
 	l.advanceReconfiguration()
 	l.advanceMerge()
 	l.resumeAbandonedMerge()

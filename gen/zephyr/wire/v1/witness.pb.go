@@ -542,8 +542,10 @@ type TagInit struct {
 	// Set in the response. Without it, a leader invites the witness to initialize the tag now.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Set in the response if key_hashes has every key that the log writes under the tag.
-	HasHistory    bool     `protobuf:"varint,5,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
-	KeyHashes     []uint64 `protobuf:"fixed64,6,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	HasHistory bool     `protobuf:"varint,5,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	KeyHashes  []uint64 `protobuf:"fixed64,6,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// Set in the request if the tag is initialized. The history then needs only the entries that lack a witness quorum.
+	IsRenewal     bool `protobuf:"varint,7,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +622,13 @@ func (x *TagInit) GetKeyHashes() []uint64 {
 	return nil
 }
 
+func (x *TagInit) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
 var File_zephyr_wire_v1_witness_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
@@ -666,7 +675,7 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\vInitRequest\x12+\n" +
 	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\";\n" +
 	"\fInitResponse\x12+\n" +
-	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\"\xbb\x01\n" +
+	"\x04tags\x18\x01 \x03(\v2\x17.zephyr.wire.v1.TagInitR\x04tags\"\xda\x01\n" +
 	"\aTagInit\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12#\n" +
 	"\rwitness_epoch\x18\x02 \x01(\rR\fwitnessEpoch\x12\x14\n" +
@@ -675,7 +684,9 @@ const file_zephyr_wire_v1_witness_proto_rawDesc = "" +
 	"\vhas_history\x18\x05 \x01(\bR\n" +
 	"hasHistory\x12\x1d\n" +
 	"\n" +
-	"key_hashes\x18\x06 \x03(\x06R\tkeyHashesB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"key_hashes\x18\x06 \x03(\x06R\tkeyHashes\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\a \x01(\bR\tisRenewalB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_witness_proto_rawDescOnce sync.Once

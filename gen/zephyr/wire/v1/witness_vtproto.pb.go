@@ -233,6 +233,7 @@ func (m *TagInit) CloneVT() *TagInit {
 	r.Nonce = m.Nonce
 	r.Position = m.Position
 	r.HasHistory = m.HasHistory
+	r.IsRenewal = m.IsRenewal
 	if rhs := m.KeyHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -576,6 +577,9 @@ func (this *TagInit) EqualVT(that *TagInit) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsRenewal != that.IsRenewal {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1101,6 +1105,16 @@ func (m *TagInit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.KeyHashes) > 0 {
 		for iNdEx := len(m.KeyHashes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1451,6 +1465,9 @@ func (m *TagInit) SizeVT() (n int) {
 	}
 	if len(m.KeyHashes) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KeyHashes)*8)) + len(m.KeyHashes)*8
+	}
+	if m.IsRenewal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2785,6 +2802,26 @@ func (m *TagInit) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4136,6 +4173,26 @@ func (m *TagInit) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyHashes", wireType)
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
