@@ -112,7 +112,7 @@ func (a *applier) enqueue(r *localReplica) {
 func countEntryBytes(entries []raft.Entry) int {
 	byteCount := 0
 	for _, entry := range entries {
-		byteCount += len(entry.Data) + raft.EntryOverheadBytes
+		byteCount += entry.GetDataBytes() + raft.EntryOverheadBytes
 	}
 	return byteCount
 }
@@ -160,7 +160,7 @@ func (a *applier) startJobs() {
 			continue
 		}
 		a.jobCount++
-		a.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.machine)) }, func() {
+		a.workers.MustRun("apply committed entries", func() error { return job.recordDamage(job.run(a.machine, a.log.file)) }, func() {
 			a.jobCount, a.stallTicks = a.jobCount-1, 0
 			a.finishJob(job)
 		})
@@ -214,7 +214,7 @@ func (a *applier) addTask(job *applyJob, r *localReplica) (byteCount int) {
 				added.proposal = r.leader.writes.findProposal(entry.Position.Index())
 			}
 			job.entries = append(job.entries, added)
-			dataBytes += len(entry.Data)
+			dataBytes += entry.GetDataBytes()
 		}
 	}
 	task.byteCount = countEntryBytes(entries[:task.entryCount])
@@ -263,7 +263,7 @@ func (a *applier) startInstall(task applyTask, entry jobEntry) {
 	job := &applyJob{tasks: []applyTask{task}, entries: []jobEntry{entry}}
 	a.installCount++
 	a.workers.MustRun("install imported files", func() error {
-		err := job.run(a.machine)
+		err := job.run(a.machine, a.log.file)
 		if isUploadMissing = errors.Is(err, apply.ErrUploadMissing); isUploadMissing {
 			return nil
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
@@ -117,20 +118,20 @@ func (j *applyJob) reset() {
 }
 
 // run is the part of a job that runs on a worker. It is repeated if its batch fails.
-func (j *applyJob) run(machine *apply.StateMachine) error {
+func (j *applyJob) run(machine *apply.StateMachine, log *raftlog.Log) error {
 	batch := machine.NewBatch()
 	defer batch.Abort()
 	j.prefetchInputs()
 	for index, entries := range j.listTasks {
 		task := &j.tasks[index]
-		if err := task.run(batch, entries, &j.decoded); err != nil {
+		if err := task.run(batch, log, entries, &j.decoded); err != nil {
 			return fmt.Errorf("range %d: %w", task.initial.Range.RangeId, err)
 		}
 	}
 	return batch.Commit()
 }
 
-func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Command) (err error) {
+func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry, decoded *wire.Command) (err error) {
 	t.appliedCount, t.writeCount, t.deleteCount = 0, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
@@ -143,6 +144,9 @@ func (t *applyTask) run(batch *apply.Batch, entries []jobEntry, decoded *wire.Co
 		if entry.proposal != nil {
 			command = &entry.proposal.command
 		} else if command == nil {
+			if err := log.LoadEntry(&entry.Entry); err != nil {
+				return err
+			}
 			decoded.ResetVT()
 			if command, err = replica.DecodeCommand(decoded, entry.Entry); err != nil {
 				return fmt.Errorf("decode entry %s: %w", entry.Position, err)

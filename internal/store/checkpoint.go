@@ -30,6 +30,7 @@ type checkpointer struct {
 	log     *logWriter
 	applier *applier
 	sender  *snapshot.Sender
+	loader  *entryLoader
 	retire  func(reason string)
 
 	isRunning  bool
@@ -40,11 +41,11 @@ func (c *checkpointer) tick() {
 	if c.tickCount%logMemoryCheckTicks == 0 {
 		c.limitLogMemory()
 	}
-	if c.isRunning || c.log.bytesSinceCheckpoint == 0 {
+	if c.loader.tick(); c.isRunning || c.log.bytesSinceCheckpoint == 0 {
 		return
 	}
 	c.dirtyTicks++
-	if !c.isDue() || c.replicas.mayClaimRecoveredLog() {
+	if !c.isDue() || c.replicas.mayClaimRecoveredLog() || !c.loader.hasEnded {
 		return
 	}
 	c.replicas.dropDeadLogs()

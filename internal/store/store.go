@@ -121,6 +121,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 	s.recovery = s.newEvidenceCollector()
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
 	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
+	s.checkpoints.loader = &entryLoader{resources: s.resources, log: data.Log}
 	s.expirer = newRecordExpirer(s.resources)
 	s.compactor = &compactor{resources: s.resources, disk: s.disk, load: s.load}
 	s.repairer = &repairer{resources: s.resources, peers: s.peers, receiver: s.receiver, restartReplica: s.restartReplica}

@@ -19,6 +19,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage/diskerror"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 	"github.com/zephyrline/zephyr/internal/store/upgrade"
 	"github.com/zephyrline/zephyr/internal/store/worker"
 )
@@ -32,7 +33,7 @@ type Config struct {
 	OpenEngine storage.OpenFunc
 	// EngineOptions needs no FS, Directory or Logger.
 	EngineOptions storage.Options
-	// MaxLogMemoryBytes bounds the applied entries in Data.Groups.
+	// MaxLogMemoryBytes bounds the applied entries in Data.Groups, and separately the loaded ones that are committed.
 	MaxLogMemoryBytes int
 	Logger            *slog.Logger
 }
@@ -94,7 +95,7 @@ func openIncarnation(config Config, wallTime time.Time) (_ *Data, err error) {
 	if d.Summary, err = apply.ReadSummary(config.OpenEngine, stateOptions); err != nil {
 		return nil, err
 	}
-	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes}
+	retention := raftlog.Retention{AppliedIndexes: map[raftlog.GroupID]uint64{}, MaxBytes: config.MaxLogMemoryBytes, IsPinned: replica.IsAdminEntry}
 	for _, rangeState := range d.Ranges {
 		retention.AppliedIndexes[raftlog.GetGroupID(rangeState.Range, storeID)] = routing.Position(rangeState.AppliedPosition).Index()
 	}

@@ -18,8 +18,22 @@ const (
 type Entry struct {
 	Position routing.Position
 	Data     []byte
+	// UnloadedBytes, unless it is 0, is the size of committed data that the host has left on its disk at boot.
+	// Data then holds only its location, and the host must neither send nor save the entry.
+	UnloadedBytes int
 	// endOffset is the size of all entries that the log has held up to and including this one.
 	endOffset int
+}
+
+// IsUnloaded reports whether Data is only a location. See UnloadedBytes.
+func (e Entry) IsUnloaded() bool { return e.UnloadedBytes != 0 }
+
+// GetDataBytes returns the size of the data, loaded or not.
+func (e Entry) GetDataBytes() int {
+	if e.IsUnloaded() {
+		return e.UnloadedBytes
+	}
+	return len(e.Data)
 }
 
 // HardState is what a node must remember apart from its entries. Commit may be written lazily.
@@ -120,6 +134,14 @@ func (l *Log) Truncate(index uint64) {
 	}
 }
 
+// SetLoadedData gives the data of loaded to the unloaded entry with its position, if there is one.
+func (l *Log) SetLoadedData(loaded Entry) {
+	if index := loaded.Position.Index(); index > l.base.Index() && l.Contains(loaded.Position) {
+		entry := &l.entries[index-l.base.Index()-1]
+		entry.Data, entry.UnloadedBytes = loaded.Data, 0
+	}
+}
+
 // append adds entries, and replaces those at their indexes and above.
 func (l *Log) append(entries []Entry) {
 	if len(entries) == 0 {
@@ -133,7 +155,7 @@ func (l *Log) append(entries []Entry) {
 		l.overwriteCount++
 	}
 	for _, entry := range entries {
-		l.lastOffset += len(entry.Data) + EntryOverheadBytes
+		l.lastOffset += entry.GetDataBytes() + EntryOverheadBytes
 		entry.endOffset = l.lastOffset
 		l.entries, l.last = append(l.entries, entry), entry.Position
 	}

@@ -1,6 +1,6 @@
 // Package raftlog is the write-ahead log that all Raft groups of a store share.
 //
-// The log is read only at recovery; the store keeps live entries in memory. It is a sequence of
+// The log is read only at boot; the store keeps live entries in memory. It is a sequence of
 // segments, and each starts with a checkpoint: a batch from which every group can be recovered
 // without the older segments, once the state machine has been flushed. Truncation therefore
 // writes no deletions. It renames whole files, which later segments overwrite.

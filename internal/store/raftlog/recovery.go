@@ -17,7 +17,14 @@ var ErrCorrupt = errors.New("corrupt Raft log")
 func Open(fs vfs.FS, directory string, retention Retention) (*Log, map[GroupID]*Recovered, error) {
 	log := &Log{state: storeState{peerPositions: map[uint32]*wire.DurableLogPosition{}}}
 	groups := &recoveredGroups{byID: map[GroupID]*Recovered{}, trimmer: trimmer{Retention: retention, trimmedIndexes: map[GroupID]uint64{}}}
-	if err := log.recoverSegments(fs, directory, groups); err != nil {
+	groups.unloader.Retention = retention
+	err := log.recoverSegments(fs, directory, groups)
+	if err == nil {
+		if err = log.loadUncommittedEntries(groups.byID); err != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	if err != nil {
 		return nil, nil, fmt.Errorf("open Raft log in %s: %w", directory, err)
 	}
 	groups.trimmer.removeTrimmedEntries(groups.byID)
@@ -78,6 +85,7 @@ func (l *Log) replaySegment(reader *segmentReader, groups *recoveredGroups) (end
 		if l.state.sequence != 0 && frame.sequence != l.state.sequence+1 {
 			return end, fmt.Errorf("%w: frame %d follows frame %d", ErrCorrupt, frame.sequence, l.state.sequence)
 		}
+		groups.unloader.segmentNumber, groups.unloader.frameEnd = reader.id.number, reader.offset
 		if err := replayRecords(frame.payload, &l.state, groups); err != nil {
 			return end, fmt.Errorf("frame %d: %w", frame.sequence, err)
 		}

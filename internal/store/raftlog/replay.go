@@ -21,8 +21,9 @@ type Recovered struct {
 
 // recoveredGroups is the state of all groups while the log is replayed.
 type recoveredGroups struct {
-	byID    map[GroupID]*Recovered
-	trimmer trimmer
+	byID     map[GroupID]*Recovered
+	trimmer  trimmer
+	unloader unloader
 	// intact, unless it is nil, takes the records instead.
 	intact *Intact
 }
@@ -109,11 +110,11 @@ func replayGroupRecord(d *fields.Reader, recordType recordType, groups *recovere
 		}
 		groups.byID[id] = group
 	default:
-		replayAppend(d, id, group, &groups.trimmer)
+		replayAppend(d, id, group, groups)
 	}
 }
 
-func replayAppend(d *fields.Reader, id GroupID, group *Recovered, trimmer *trimmer) {
+func replayAppend(d *fields.Reader, id GroupID, group *Recovered, groups *recoveredGroups) {
 	firstIndex, entryCount := d.ReadVarint(), d.ReadVarint()
 	baseIndex := group.Base.Index()
 	if lastIndex := baseIndex + uint64(len(group.Entries)); group.Base != 0 && firstIndex > lastIndex+1 {
@@ -121,10 +122,12 @@ func replayAppend(d *fields.Reader, id GroupID, group *Recovered, trimmer *trimm
 			id.RangeID, id.ReplicaID, firstIndex, lastIndex))
 	}
 	for offset := uint64(0); offset < entryCount && d.Err == nil; offset++ {
+		remaining := d.Remaining
 		entry := readEntry(d, firstIndex+offset)
 		if group.Base != 0 && entry.Position.Index() > baseIndex {
 			group.Entries = append(group.Entries[:entry.Position.Index()-baseIndex-1], entry)
-			trimmer.addEntry(id, group, entry)
+			groups.trimmer.addEntry(id, group, entry)
+			groups.unloader.addEntry(id, group, entry, remaining, len(remaining)-len(d.Remaining))
 		}
 	}
 }

@@ -10,6 +10,9 @@ import (
 type Retention struct {
 	AppliedIndexes map[GroupID]uint64
 	MaxBytes       int
+	// IsPinned, unless it is nil, also bounds the data of the unapplied entries by MaxBytes. The oldest of
+	// them are then left to Log.LoadEntry, unless they are pinned or uncommitted.
+	IsPinned func(raft.Entry) bool
 }
 
 // trimmer enforces a Retention during recovery, oldest entries first.

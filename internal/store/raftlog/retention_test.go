@@ -49,18 +49,32 @@ func countDataBytes(entries []raft.Entry) (byteCount int) {
 	return byteCount
 }
 
-// A store that restarts with less memory after a crash can therefore exceed it during the replay.
-func TestKnownBugRecoveryLoadsAllUnappliedEntries(t *testing.T) {
-	const maxBytes = 100
+func TestRecoveryBoundsTheDataOfUnappliedEntries(t *testing.T) {
+	const maxBytes, pinnedIndex, commitIndex = 100, 7, 900
 	fs := vfs.NewMem()
 	log, _ := openLog(t, fs)
-	writeBatch(t, log, true, func(batch *Batch) {
-		batch.Reset(testGroup, routing.NewPosition(1, 1))
-		batch.Append(testGroup, newEntries(1, 2, 1000))
-	})
+	for _, firstIndex := range []uint64{2, 500} {
+		writeBatch(t, log, true, func(batch *Batch) {
+			batch.Rebase(testGroup, routing.NewPosition(1, 1))
+			batch.Append(testGroup, newEntries(1, firstIndex, 1000))
+			batch.SetHardState(testGroup, raft.HardState{Term: 1, Commit: commitIndex})
+		})
+	}
 	require.NoError(t, log.Close())
-	log, groups, err := Open(fs, testDirectory, Retention{AppliedIndexes: map[GroupID]uint64{testGroup: 1}, MaxBytes: maxBytes})
+	log, groups := openLog(t, fs)
+	require.NoError(t, log.Close())
+	expected := groups[testGroup].Entries
+
+	isPinned := func(entry raft.Entry) bool { return entry.Position.Index() == pinnedIndex }
+	log, groups, err := Open(fs, testDirectory, Retention{AppliedIndexes: map[GroupID]uint64{testGroup: 1}, MaxBytes: maxBytes, IsPinned: isPinned})
 	require.NoError(t, err)
+	entries := groups[testGroup].Entries
+	for index := range entries {
+		entry := &entries[index]
+		require.Equal(t, len(expected[index].Data) > 0 && !isPinned(*entry) && entry.Position.Index() <= commitIndex, entry.IsUnloaded(), "entry %s", entry.Position)
+		require.Equal(t, len(expected[index].Data), entry.GetDataBytes())
+		require.NoError(t, log.LoadEntry(entry))
+	}
+	require.Equal(t, expected, entries)
 	require.NoError(t, log.Close())
-	require.Greater(t, countDataBytes(groups[testGroup].Entries), 10*maxBytes)
 }

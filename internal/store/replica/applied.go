@@ -77,7 +77,7 @@ func (r *Replica) adoptDescriptor(previous *wire.Descriptor) {
 }
 
 func (r *Replica) finishApply() {
-	r.TruncateLog(r.replicatedIndex)
+	r.TruncateLog(max(r.replicatedIndex, r.log.lastUnloadedIndex))
 	r.acceptTransfer()
 	if r.leader != nil {
 		r.leader.handleApplied()

@@ -17,6 +17,9 @@ type memoryLog struct {
 	raft.Log
 	// changes holds the descriptor changes among the entries.
 	changes []loggedChange
+	// lastUnloadedIndex is that of the last entry that was unloaded at the start. Such entries are
+	// truncated once they are applied, so a member that lacks one gets a snapshot.
+	lastUnloadedIndex uint64
 }
 
 type loggedChange struct {
@@ -41,6 +44,12 @@ func newMemoryLog(recovered *raftlog.Recovered, applied routing.Position) (log m
 	state.Commit = max(state.Commit, applied.Index())
 	log.Log = raft.NewLog(state, base, entries)
 	log.recordChanges(entries)
+	for _, entry := range entries {
+		if entry.IsUnloaded() {
+			log.lastUnloadedIndex = entry.Position.Index()
+		}
+	}
+	log.Truncate(min(log.lastUnloadedIndex, applied.Index()))
 	return log, isContinued
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -28,6 +29,9 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 	storeID, isAppend := r.getStoreID(message.To), message.Type == raft.MsgAppend
 	isCatchUp := len(message.Entries) > 0 && message.Position.Index() < message.Commit
 	if !r.env.Peers.CanSend(storeID, isAppend) || isCatchUp && !r.env.Peers.CanSendCatchUp(storeID) {
+		return false
+	}
+	if isCatchUp && slices.ContainsFunc(message.Entries, raft.Entry.IsUnloaded) {
 		return false
 	}
 	action := r.outbox.addSend(storeID, message)

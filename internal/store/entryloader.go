@@ -1,0 +1,54 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/raftlog"
+)
+
+// entryLoader tracks the committed entries that did not fit into memory at boot. The applier reads each when
+// it applies it. Those of a replica that cannot apply are loaded here, because it may have to send them,
+// and a checkpoint has to save them.
+type entryLoader struct {
+	*resources
+	log *raftlog.Log
+
+	isLoading bool
+	// hasEnded means that no entry is unloaded. Until then no segment may be released.
+	hasEnded bool
+}
+
+func (l *entryLoader) tick() {
+	if l.hasEnded || l.isLoading {
+		return
+	}
+	l.hasEnded = !l.replicas.mayClaimRecoveredLog()
+	for _, r := range l.replicas.list() {
+		entries := r.GetLog().GetEntriesAfter(r.GetApplied().Index())
+		if !slices.ContainsFunc(entries, raft.Entry.IsUnloaded) {
+			continue
+		}
+		if l.hasEnded = false; r.IsStopped() || r.NeedsSnapshot() {
+			l.loadEntries(r, slices.Clone(entries))
+			return
+		}
+	}
+}
+
+func (l *entryLoader) loadEntries(r *localReplica, entries []raft.Entry) {
+	l.isLoading = true
+	l.workers.MustRun("load committed entries", func() error {
+		for index := range entries {
+			if err := l.log.LoadEntry(&entries[index]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func() {
+		l.isLoading = false
+		for _, entry := range entries {
+			r.GetLog().SetLoadedData(entry)
+		}
+	})
+}
