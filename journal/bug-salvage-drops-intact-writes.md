@@ -19,6 +19,6 @@
 
 **Fix.** Salvage reads every valid frame, and treats an unreadable block as a damaged one. Entries that continue a state apply exactly, also after a missed import, whose entry has its versions. The others apply by key, with versions that no client can hold. A span that may lack writes is marked in the manifest, is listed, and needs `restore --allow-partial`. A complete copy that is at least as new clears the mark. A partial backup judges each key by its range of the highest generation. A full disk or a signal ends the replay.
 
-**Limits.** After a lost entry, a conditional write is evaluated against what is left, and may fail although it had succeeded. Two copies of a span are never combined: the one with every write up to the later position wins, and is listed if the other had later writes (`TestKnownBugSalvageDoesNotCombineTwoCopies`). A disk whose engine manifest is damaged is refused. Damage to the last frame looks like a torn write.
+**Limits.** Later fixes [decide conditional writes](bug-salvage-drops-decidable-writes.md) and [combine two copies](bug-salvage-keeps-one-copy.md). A disk whose engine manifest is damaged is refused. Damage to the last frame looks like a torn write.
 
 **Tests.** Those in `test/scenarios/salvage_test.go`, `TestDamageCostsOnlyTheKeysOfItsFile`, `TestWorkingCopyHasTheReadableBlocksOfAFile`, `TestFullTemporaryDirectoryEndsTheReplay`, `TestCancellationEndsTheReplay` and `TestOutdatedRangeDoesNotHideAHealthyOne`. The simulation's salvage check now also runs in seeds with lost, old and damaged disks.

@@ -50,7 +50,7 @@ func computeChecksum(content []byte) []byte {
 
 // ListFiles returns the files of part.
 func ListFiles(part *zephyrv1.BackupPart) (files []*zephyrv1.BackupFile) {
-	for _, file := range []*zephyrv1.BackupFile{part.GetBase(), part.GetDelta()} {
+	for _, file := range []*zephyrv1.BackupFile{part.GetBase(), part.GetDelta(), part.GetLoggedWrites()} {
 		if file != nil {
 			files = append(files, file)
 		}

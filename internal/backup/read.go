@@ -16,7 +16,10 @@ const MaxConcurrentReads = 8
 
 // VerifyPart returns an error that names a file of part that is missing or damaged.
 func VerifyPart(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) error {
-	_, err := readPart(ctx, files, part)
+	if _, err := readPart(ctx, files, part); err != nil {
+		return err
+	}
+	_, err := ReadLoggedWrites(ctx, files, part)
 	return err
 }
 

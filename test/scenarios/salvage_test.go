@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
@@ -18,14 +19,20 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
-// isSalvageComplete reports whether the salvage of stores, in the given order, restores without --allow-partial.
-func (s *scenario) isSalvageComplete(stores ...*node) bool {
+// salvageStores returns the manifest after the salvage of stores, in the given order.
+func (s *scenario) salvageStores(stores ...*node) *zephyrv1.BackupManifest {
 	files := &backuptest.Repository{}
 	for _, store := range stores {
 		require.NoError(s.t, store.Salvage(files))
 	}
 	manifest, err := backup.FindManifest(s.t.Context(), files, 0)
 	require.NoError(s.t, err)
+	return manifest
+}
+
+// isSalvageComplete reports whether the salvage of stores restores without --allow-partial.
+func (s *scenario) isSalvageComplete(stores ...*node) bool {
+	manifest := s.salvageStores(stores...)
 	return len(backup.ListGaps(manifest.Parts))+len(backup.ListIncompleteSpans(manifest.Parts)) == 0
 }
 
@@ -168,6 +175,15 @@ func TestSalvageListsAReplicaThatHasLeftItsStore(t *testing.T) {
 	s.requireSalvaged(expected, leader, removed)
 }
 
+// damageTables truncates the table files of store whose last key starts like key.
+func (s *scenario) damageTables(store *node, key []byte) {
+	for _, filePath := range store.ListFiles() {
+		if path.Ext(filePath) == ".table" && bytes.HasPrefix(key, []byte(readKeyPrefix(s.t, store.SaveDisk(), filePath))) {
+			store.DamageFile(filePath, simulation.TruncateFile(0.1))
+		}
+	}
+}
+
 func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
 	for name, isConditional := range map[string]bool{"previous value": false, "condition": true} {
 		t.Run(name, func(t *testing.T) {
@@ -178,11 +194,7 @@ func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
 			version := s.writeUnrecorded("later", false)
 			s.RunFor(settleDelay)
 			survivor.Kill()
-			for _, filePath := range survivor.ListFiles() {
-				if path.Ext(filePath) == ".table" && bytes.HasPrefix(encodeKey(""), []byte(readKeyPrefix(t, survivor.SaveDisk(), filePath))) {
-					survivor.DamageFile(filePath, simulation.TruncateFile(0.1))
-				}
-			}
+			s.damageTables(survivor, encodeKey(""))
 			files := &backuptest.Repository{}
 			require.NoError(t, survivor.Salvage(files))
 			objects, err := simulation.ReadBackup(files)
@@ -196,17 +208,94 @@ func TestSalvageContinuesAfterAWriteThatReadsADamagedFile(t *testing.T) {
 	}
 }
 
-// The older copy wins because it has every write up to a later position. The loss is listed.
-func TestKnownBugSalvageDoesNotCombineTwoCopies(t *testing.T) {
+func TestSalvageFollowsTheRangesAfterAConditionOnADamagedKey(t *testing.T) {
+	for name, isMerge := range map[string]bool{"split": false, "merge": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			_, survivor, _ := s.getReplicas(leftKey)
+			if isMerge {
+				s.splitRange(splitKey)
+			}
+			s.waitForImport(s.startImport(asFiles))
+			s.applyWrites(firstImportedKey, []*wire.Write{{Key: encodeKey(firstImportedKey), IfVersion: s.getStoredObject(firstImportedKey).Version}})
+			if isMerge {
+				s.commitMerge(s.freezeRightRange())
+			} else {
+				s.splitRange(splitKey)
+			}
+			const deletedKey = rightKey + "-deleted"
+			expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), rightKey: s.putValue(rightKey)}
+			s.applyWrites(deletedKey, []*wire.Write{{Key: encodeKey(deletedKey), IsDelete: true, IfVersion: s.writeUnrecorded(deletedKey, false)}})
+			s.RunFor(settleDelay)
+			survivor.Kill()
+			s.damageTables(survivor, encodeKey(""))
+			s.requireSalvaged(expected, survivor)
+			require.False(t, s.isSalvageComplete(survivor))
+		})
+	}
+}
+
+func TestSalvageCombinesADamagedDiskWithALaggingOne(t *testing.T) {
+	const deletedKey, replacedKey = "import-m", lastImportedKey
+	for name, damage := range map[string]func(*scenario, *node){
+		"log":           func(s *scenario, store *node) { s.damageLogFrame(store, encodeKey(leftKey)) },
+		"objects":       func(s *scenario, store *node) { s.damageTables(store, encodeKey("")) },
+		"range records": func(s *scenario, store *node) { s.damageTables(store, []byte("\x00a")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			_, damaged, lagging := s.getReplicas(leftKey)
+			s.waitForImport(s.startImport(asFiles))
+			expected := map[string]simulation.Value{firstImportedKey: importedSize, replacedKey: 0, leftKey: s.putValue(leftKey)}
+			s.RunFor(settleDelay)
+			lagging.Kill()
+			expected[rightKey] = s.putValue(rightKey)
+			s.writeUnrecorded(deletedKey, true)
+			s.writeUnrecorded(replacedKey, false)
+			damaged.Kill()
+			damage(s, damaged)
+			for _, stores := range [][]*node{{damaged, lagging}, {lagging, damaged}, {damaged, lagging, lagging, damaged}} {
+				s.requireSalvaged(expected, stores...)
+				require.False(t, s.isSalvageComplete(stores...))
+			}
+		})
+	}
+}
+
+func TestSalvagePrefersTheLaterStateWithoutRangeRecords(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
-	_, damaged, older := s.getReplicas(leftKey)
-	onlyOnOlder := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	_, damaged, lagging := s.getReplicas(leftKey)
+	s.putValue(leftKey)
 	s.RunFor(settleDelay)
-	older.Kill()
-	onlyOnDamaged := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
+	lagging.Kill()
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.waitForCheckpoints()
+	const replacedKey = "replaced"
+	replacement := &wire.Write{Key: encodeKey(replacedKey), Body: keys.AppendBody(nil, &zephyrv1.PutRequest{Size: 2}), IfVersion: s.writeUnrecorded(replacedKey, false)}
+	s.applyWrites(replacedKey, []*wire.Write{replacement})
+	expected[replacedKey] = 2
+	s.waitForImport(s.startImport(asFiles)) // It flushes the memtables.
+	for _, key := range importedKeys {
+		expected[key] = importedSize
+	}
+	s.RunFor(settleDelay)
 	damaged.Kill()
-	s.damageLogFrame(damaged, encodeKey(leftKey))
-	s.requireSalvaged(onlyOnDamaged, damaged)
-	s.requireSalvaged(onlyOnOlder, damaged, older)
-	require.False(t, s.isSalvageComplete(damaged, older))
+	s.damageTables(damaged, []byte("\x00a"))
+	s.requireSalvaged(expected, damaged, lagging)
+	s.requireSalvaged(expected, lagging, damaged)
+}
+
+func TestLaggingDiskDoesNotHideTheLossOfALastEntry(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.splitRange(splitKey)
+	_, damaged, lagging := s.getReplicas(leftKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	lagging.Kill()
+	s.writeUnrecorded(leftKey+"-lost", false)
+	s.putValue(rightKey)
+	damaged.Kill()
+	s.damageLogFrame(damaged, encodeKey(leftKey+"-lost"))
+	manifest := s.salvageStores(damaged, lagging)
+	require.True(t, backup.ListIncompleteSpans(manifest.Parts)[0].Contains(backup.EncodeBound(encodeKey(leftKey))))
 }

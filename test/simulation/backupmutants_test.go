@@ -28,4 +28,6 @@ var backupMutants = []mutant{
 	{"salvage-trusts-a-damaged-log", scenariosPackage, replace("store/salvage/salvage.go", "checkLog(log, summary.RecoveryPoint)", "nil")},
 	{"salvage-trusts-a-removed-replica", scenariosPackage, replace("store/salvage/replay.go", "isLeaving(newest, id.ReplicaID)", "newest == nil")},
 	{"salvage-stops-at-a-lost-entry", scenariosPackage, replace("store/salvage/salvage.go", "r.applyRemainders(ctx)", "error(nil)")},
+	{"salvage-drops-logged-writes", scenariosPackage, replace("store/salvage/export.go", "for _, write := range missing {", "for _, write := range missing[:0] {")},
+	{"salvage-trusts-the-end-of-a-damaged-log", scenariosPackage, replace("store/salvage/replay.go", " && !log.MayLackEnd", "")},
 }

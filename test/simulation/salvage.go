@@ -25,11 +25,15 @@ import (
 func (n *Node) Salvage(files *backuptest.Repository) error {
 	image := n.SaveDisk()
 	names, _ := image.List(dataDirectory) // A wiped disk has none.
+	identity, err := member.ReadIdentity(image, image.PathJoin(dataDirectory, member.IdentityFileName))
+	if err != nil && len(names) > 0 && !n.isDiskAltered {
+		return err
+	}
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		if !member.IsDataDirectoryName(name) {
 			continue
 		}
-		err := salvageDirectory(image, image.PathJoin(dataDirectory, name), files)
+		err := salvageDirectory(image, image.PathJoin(dataDirectory, name), identity.GetClusterId(), files)
 		// The engine does not open without its manifest.
 		isUnreadable := errors.Is(err, storage.ErrCorrupt) && (n.isDiskAltered || path.Ext(name) != "")
 		if err != nil && !errors.Is(err, salvage.ErrNoReplica) && !isUnreadable {
@@ -39,9 +43,9 @@ func (n *Node) Salvage(files *backuptest.Repository) error {
 	return nil
 }
 
-func salvageDirectory(image vfs.FS, directory string, files *backuptest.Repository) error {
+func salvageDirectory(image vfs.FS, directory string, clusterID uint64, files *backuptest.Repository) error {
 	disk, err := salvage.Open(context.Background(), salvage.Config{
-		FS: image, Directory: directory, MemoryBytes: 4 << 20, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
+		FS: image, Directory: directory, ClusterID: clusterID, MemoryBytes: 4 << 20, OpenRepository: files.Open, Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return err
@@ -52,7 +56,7 @@ func salvageDirectory(image vfs.FS, directory string, files *backuptest.Reposito
 
 // checkSalvage salvages all stores but one, or all if a disk has lost data, in random order. Their intact
 // disks have a majority of every range, so the result must be a correct read of every key, if the history
-// ends here. Only a lost entry or a missed import excuses a key, and only if the backup lists its span.
+// ends here. Only a disk that has lost data excuses a key, and only if the backup lists its span.
 func (w *workload) checkSalvage() error {
 	c, stores := w.cluster, w.cluster.GetNodes(0, RoleStore)
 	hasLostData := c.losses.totalCount > 0 || slices.ContainsFunc(stores, func(store *Node) bool { return store.isDiskAltered })
@@ -71,7 +75,7 @@ func (w *workload) checkSalvage() error {
 	}
 	for _, span := range backup.ListIncompleteSpans(manifest.Parts) {
 		checkedKeys = slices.DeleteFunc(checkedKeys, func(key string) bool {
-			return (hasLostData || c.importer != nil) && span.Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
+			return hasLostData && span.Contains(backup.EncodeBound(keys.Encode(Bucket, key)))
 		})
 	}
 	original := *c.History

@@ -367,8 +367,12 @@ type BackupPart struct {
 	// Set if the part is incomplete: a salvaged disk had reached this state or a later one, and the part
 	// may lack any write after its own state.
 	IncompleteUntil *RangePosition `protobuf:"bytes,12,opt,name=incomplete_until,json=incompleteUntil,proto3" json:"incomplete_until,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The LoggedWrites that an incomplete part has beyond its own state. The other files include their effect.
+	LoggedWrites *BackupFile `protobuf:"bytes,13,opt,name=logged_writes,json=loggedWrites,proto3" json:"logged_writes,omitempty"`
+	// Set if an incomplete part has nothing but its logged writes, because a table file was damaged.
+	LacksState    bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -485,6 +489,128 @@ func (x *BackupPart) GetIncompleteUntil() *RangePosition {
 	return nil
 }
 
+func (x *BackupPart) GetLoggedWrites() *BackupFile {
+	if x != nil {
+		return x.LoggedWrites
+	}
+	return nil
+}
+
+func (x *BackupPart) GetLacksState() bool {
+	if x != nil {
+		return x.LacksState
+	}
+	return false
+}
+
+// LoggedWrites lets a salvage add the later writes of one copy of a span to another copy.
+type LoggedWrites struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order, with one element per key.
+	Writes        []*LoggedWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedWrites) Reset() {
+	*x = LoggedWrites{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedWrites) ProtoMessage() {}
+
+func (x *LoggedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedWrites.ProtoReflect.Descriptor instead.
+func (*LoggedWrites) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LoggedWrites) GetWrites() []*LoggedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type LoggedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The stored value, or empty for a delete.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The generation is a lower bound.
+	Position      *RangePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedWrite) Reset() {
+	*x = LoggedWrite{}
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedWrite) ProtoMessage() {}
+
+func (x *LoggedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedWrite.ProtoReflect.Descriptor instead.
+func (*LoggedWrite) Descriptor() ([]byte, []int) {
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoggedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *LoggedWrite) GetPosition() *RangePosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // RangePosition identifies a state of a range.
 type RangePosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +623,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +635,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[5]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +648,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RangePosition) GetRangeId() uint64 {
@@ -562,7 +688,7 @@ type BackupFile struct {
 
 func (x *BackupFile) Reset() {
 	*x = BackupFile{}
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +700,7 @@ func (x *BackupFile) String() string {
 func (*BackupFile) ProtoMessage() {}
 
 func (x *BackupFile) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_v1_backup_proto_msgTypes[6]
+	mi := &file_zephyr_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +713,7 @@ func (x *BackupFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFile.ProtoReflect.Descriptor instead.
 func (*BackupFile) Descriptor() ([]byte, []int) {
-	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupFile) GetBackupNumber() uint32 {
@@ -660,7 +786,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xce\x03\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xab\x04\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -678,7 +804,16 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x04base\x18\t \x01(\v2\x15.zephyr.v1.BackupFileR\x04base\x12+\n" +
 	"\x05delta\x18\n" +
 	" \x01(\v2\x15.zephyr.v1.BackupFileR\x05delta\x12C\n" +
-	"\x10incomplete_until\x18\f \x01(\v2\x18.zephyr.v1.RangePositionR\x0fincompleteUntil\"f\n" +
+	"\x10incomplete_until\x18\f \x01(\v2\x18.zephyr.v1.RangePositionR\x0fincompleteUntil\x12:\n" +
+	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
+	"\vlacks_state\x18\x0e \x01(\bR\n" +
+	"lacksState\">\n" +
+	"\fLoggedWrites\x12.\n" +
+	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\"k\n" +
+	"\vLoggedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
+	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\"f\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
@@ -705,31 +840,36 @@ func file_zephyr_v1_backup_proto_rawDescGZIP() []byte {
 	return file_zephyr_v1_backup_proto_rawDescData
 }
 
-var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_zephyr_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_v1_backup_proto_goTypes = []any{
 	(*ExportPartRequest)(nil),     // 0: zephyr.v1.ExportPartRequest
 	(*ExportPartResponse)(nil),    // 1: zephyr.v1.ExportPartResponse
 	(*BackupLocation)(nil),        // 2: zephyr.v1.BackupLocation
 	(*BackupManifest)(nil),        // 3: zephyr.v1.BackupManifest
 	(*BackupPart)(nil),            // 4: zephyr.v1.BackupPart
-	(*RangePosition)(nil),         // 5: zephyr.v1.RangePosition
-	(*BackupFile)(nil),            // 6: zephyr.v1.BackupFile
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(*LoggedWrites)(nil),          // 5: zephyr.v1.LoggedWrites
+	(*LoggedWrite)(nil),           // 6: zephyr.v1.LoggedWrite
+	(*RangePosition)(nil),         // 7: zephyr.v1.RangePosition
+	(*BackupFile)(nil),            // 8: zephyr.v1.BackupFile
+	(*timestamppb.Timestamp)(nil), // 9: google.protobuf.Timestamp
 }
 var file_zephyr_v1_backup_proto_depIdxs = []int32{
-	2, // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
-	4, // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
-	4, // 2: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
-	7, // 3: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
-	4, // 4: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
-	6, // 5: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
-	6, // 6: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
-	5, // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: zephyr.v1.ExportPartRequest.location:type_name -> zephyr.v1.BackupLocation
+	4,  // 1: zephyr.v1.ExportPartRequest.previous:type_name -> zephyr.v1.BackupPart
+	4,  // 2: zephyr.v1.ExportPartResponse.part:type_name -> zephyr.v1.BackupPart
+	9,  // 3: zephyr.v1.BackupManifest.started_at:type_name -> google.protobuf.Timestamp
+	4,  // 4: zephyr.v1.BackupManifest.parts:type_name -> zephyr.v1.BackupPart
+	8,  // 5: zephyr.v1.BackupPart.base:type_name -> zephyr.v1.BackupFile
+	8,  // 6: zephyr.v1.BackupPart.delta:type_name -> zephyr.v1.BackupFile
+	7,  // 7: zephyr.v1.BackupPart.incomplete_until:type_name -> zephyr.v1.RangePosition
+	8,  // 8: zephyr.v1.BackupPart.logged_writes:type_name -> zephyr.v1.BackupFile
+	6,  // 9: zephyr.v1.LoggedWrites.writes:type_name -> zephyr.v1.LoggedWrite
+	7,  // 10: zephyr.v1.LoggedWrite.position:type_name -> zephyr.v1.RangePosition
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_v1_backup_proto_init() }
@@ -743,7 +883,7 @@ func file_zephyr_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_v1_backup_proto_rawDesc), len(file_zephyr_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

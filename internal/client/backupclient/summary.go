@@ -22,7 +22,8 @@ type Summary struct {
 	TotalBytes   uint64 `json:"total_bytes"`
 	WrittenBytes uint64 `json:"written_bytes"`
 	IsPartial    bool   `json:"is_partial"`
-	// A partial backup lacks the keys of MissingSpans, and has those of OlderSpans from earlier backups.
+	// A partial backup lacks the keys of MissingSpans, except those that a salvaged log had. It has those of
+	// OlderSpans from earlier backups.
 	MissingSpans []string `json:"missing_spans,omitempty"`
 	OlderSpans   []string `json:"older_spans,omitempty"`
 	// IncompleteSpans may lack writes that had reached a salvaged disk.
@@ -53,10 +54,11 @@ func summarize(manifest *zephyrv1.BackupManifest) *Summary {
 		}
 		runStart = nil
 	}
-	for _, gap := range backup.ListGaps(manifest.Parts) {
+	partsWithState := slices.DeleteFunc(slices.Clone(manifest.Parts), (*zephyrv1.BackupPart).GetLacksState)
+	for _, gap := range backup.ListGaps(partsWithState) {
 		s.MissingSpans = append(s.MissingSpans, backup.FormatBounds(gap))
 	}
-	for _, span := range backup.ListIncompleteSpans(manifest.Parts) {
+	for _, span := range backup.ListIncompleteSpans(partsWithState) {
 		s.IncompleteSpans = append(s.IncompleteSpans, backup.FormatBounds(span))
 	}
 	return s

@@ -3,6 +3,7 @@ package apply
 import (
 	"errors"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
@@ -25,3 +26,6 @@ func NewForSalvage(engine storage.Engine) (*StateMachine, Summary, error) {
 	}
 	return m, summary, err
 }
+
+// IsRejected reports whether the range of d ignores command.
+func IsRejected(d *wire.Descriptor, command *wire.Command) bool { return isRejected(d, command) }

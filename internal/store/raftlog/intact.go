@@ -30,6 +30,8 @@ type IntactGroup struct {
 	Commit uint64
 	// Entries have ascending indexes, which need not be consecutive or above Base.
 	Entries []raft.Entry
+	// MayLackEnd is set if a frame is missing after that of the last entry.
+	MayLackEnd bool
 }
 
 // ReadIntact reads the log in path, and continues behind invalid frames and missing segments.
@@ -61,11 +63,11 @@ func (l *Intact) replaySegment(reader *segmentReader) error {
 			if hasLaterFrame, err := reader.seekLaterFrame(); err != nil || !hasLaterFrame {
 				return err
 			}
-			l.HasLostFrames, l.CheckpointIDs = true, nil
+			l.recordLostFrame()
 			continue
 		}
 		if l.state.sequence != 0 && frame.sequence != l.state.sequence+1 {
-			l.HasLostFrames, l.CheckpointIDs = true, nil
+			l.recordLostFrame()
 		}
 		if l.state.sequence = frame.sequence; isCheckpoint {
 			l.CheckpointIDs = append(l.CheckpointIDs, reader.id.salt)
@@ -73,6 +75,13 @@ func (l *Intact) replaySegment(reader *segmentReader) error {
 		if err := replayRecords(frame.payload, &l.state, &recoveredGroups{intact: l}); err != nil {
 			return fmt.Errorf("frame %d: %w", frame.sequence, err)
 		}
+	}
+}
+
+func (l *Intact) recordLostFrame() {
+	l.HasLostFrames, l.CheckpointIDs = true, nil
+	for _, group := range l.Groups {
+		group.MayLackEnd = true
 	}
 }
 
@@ -90,7 +99,7 @@ func (l *Intact) replayGroupRecord(d *fields.Reader, recordType recordType, id G
 	default:
 		firstIndex, entryCount := d.ReadVarint(), d.ReadVarint()
 		for index := firstIndex; index < firstIndex+entryCount && d.Err == nil; index++ {
-			g.Entries = append(g.Entries[:g.findOffset(index)], readEntry(d, index))
+			g.Entries, g.MayLackEnd = append(g.Entries[:g.findOffset(index)], readEntry(d, index)), false
 		}
 	}
 }

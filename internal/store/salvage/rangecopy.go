@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"cmp"
+	"math"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -12,6 +13,33 @@ type rangeCopy struct {
 	state *wire.RangeState
 	// lastExact is nil if the copy is complete. Otherwise it is the last state of which the copy has every write.
 	lastExact *zephyrv1.RangePosition
+	// lastVersion is the true counter of the range. That of state is higher if hasSkippedVersions is set.
+	lastVersion        version
+	hasSkippedVersions bool
+	// hasLastEntry is set if the log has an entry after the stored state, and no frame is missing after its last one.
+	hasLastEntry bool
+	// isEndUnknown is set if the disk may have had writes to the keys after the position of state.
+	isEndUnknown bool
+}
+
+// lostVersionCount exceeds the versions that lost entries can have issued. The true versions of the later
+// writes are unknown, and theirs must not be any that a client holds for other content.
+const lostVersionCount = 1 << 36
+
+func (c *rangeCopy) skipVersions() {
+	if !c.hasSkippedVersions {
+		c.state.LastVersion, c.hasSkippedVersions = c.state.LastVersion+lostVersionCount, true
+	}
+}
+
+// markEndUnknown records that no other copy can prove to have every write that had reached the disk.
+func (c *rangeCopy) markEndUnknown() {
+	c.markIncomplete()
+	c.isEndUnknown = true
+}
+
+func getExactPosition(part *zephyrv1.BackupPart) *zephyrv1.RangePosition {
+	return &zephyrv1.RangePosition{RangeId: part.GetRangeId(), Generation: part.GetGeneration(), Position: part.GetPosition()}
 }
 
 func (c *rangeCopy) getPosition() *zephyrv1.RangePosition {
@@ -31,9 +59,11 @@ func (c *rangeCopy) markIncomplete() {
 func (c *rangeCopy) compareWith(previous *zephyrv1.BackupPart) (replacesPrevious bool, incompleteUntil *zephyrv1.RangePosition) {
 	last := c.getPosition()
 	exact, isIncomplete := cmp.Or(c.lastExact, last), c.lastExact != nil
-	replacesPrevious = true
+	if replacesPrevious = true; c.isEndUnknown {
+		last = &zephyrv1.RangePosition{Generation: math.MaxUint64, Position: math.MaxUint64}
+	}
 	if previous != nil {
-		previousExact := &zephyrv1.RangePosition{RangeId: previous.RangeId, Generation: previous.Generation, Position: previous.Position}
+		previousExact := getExactPosition(previous)
 		previousLast := cmp.Or(previous.IncompleteUntil, previousExact)
 		if order := cmp.Or(comparePositions(exact, previousExact), comparePositions(last, previousLast)); order < 0 || order == 0 && isIncomplete {
 			replacesPrevious, exact, isIncomplete = false, previousExact, previous.IncompleteUntil != nil

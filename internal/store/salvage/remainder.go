@@ -4,101 +4,170 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sort"
 
+	"google.golang.org/protobuf/proto"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// This file applies the writes that follow a lost entry.
+// This file applies the writes that follow a lost entry. That entry may have written any key and issued any
+// number of versions. So the only condition with a known outcome is if_absent, on a key that the same
+// sequence of consecutive entries has deleted.
 
-// lostVersionCount exceeds the versions that lost entries can have issued. The true versions of the later
-// writes are unknown, and theirs must not be any that a client holds for other content.
-const lostVersionCount = 1 << 36
+// remainder is the end of the log of a range.
+type remainder struct {
+	rangeID uint64
+	entries []raft.Entry
+}
 
-// addUnclaimedLogs adds the logs of the ranges that only a lost split would have created.
-func (r *replayer) addUnclaimedLogs(tombstones map[uint64]uint32) {
+// entrySequence is consecutive entries of one log, between which no other range and no import has written.
+type entrySequence struct {
+	// descriptor is nil unless a change has shown it since the last lost entry.
+	descriptor *wire.Descriptor
+	// isPresent has the keys whose state is known.
+	isPresent map[string]bool
+}
+
+type remainingCommand struct {
+	*wire.Command
+	position *zephyrv1.RangePosition
+	sequence *entrySequence
+}
+
+// addUnclaimedLogs adds the logs that no range has replayed, if isIncluded accepts them.
+func (r *replayer) addUnclaimedLogs(isIncluded func(raftlog.GroupID) bool) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.groups), func(a, b raftlog.GroupID) int {
 		return cmp.Or(cmp.Compare(a.RangeID, b.RangeID), cmp.Compare(a.ReplicaID, b.ReplicaID))
 	}) {
-		if id.ReplicaID > tombstones[id.RangeID] && r.copies[id.RangeID] == nil {
-			r.remainders = append(r.remainders, r.groups[id].Entries)
+		if isIncluded(id) && r.copies[id.RangeID] == nil {
+			r.remainders = append(r.remainders, remainder{id.RangeID, r.groups[id].Entries})
+			delete(r.groups, id)
 		}
 	}
 }
 
 // listRemainingCommands returns the commands in the order of each log, and else of their leaders' clocks.
-func (r *replayer) listRemainingCommands() (commands []*wire.Command, _ error) {
-	for _, entries := range r.remainders {
+func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error) {
+	for ; len(r.remainders) > 0; r.remainders = r.remainders[1:] {
+		rangeID, entries := r.remainders[0].rangeID, r.remainders[0].entries
 		var lastTime int64
-		for _, entry := range entries {
+		var generation uint64
+		var sequence *entrySequence
+		for index, entry := range entries {
 			command, err := replica.DecodeCommand(&wire.Command{}, entry)
 			if err != nil {
 				return nil, fmt.Errorf("decode entry %s: %w", entry.Position, err)
 			}
-			if command != nil {
-				lastTime = max(lastTime, command.UnixNanoseconds)
-				commands, command.UnixNanoseconds = append(commands, command), lastTime
+			switch {
+			case index == 0 || entry.Position.Index() != entries[index-1].Position.Index()+1:
+				sequence = &entrySequence{isPresent: map[string]bool{}}
+			case command.GetImport() != nil:
+				sequence = &entrySequence{sequence.descriptor, map[string]bool{}}
 			}
+			if command == nil || sequence.descriptor != nil && apply.IsRejected(sequence.descriptor, command) {
+				continue
+			}
+			if change := command.Change; change != nil {
+				sequence, generation = &entrySequence{change.Range, map[string]bool{}}, change.Range.Generation
+				r.followChange(rangeID, change)
+			}
+			lastTime = max(lastTime, command.UnixNanoseconds)
+			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: generation, Position: uint64(entry.Position)}
+			commands, command.UnixNanoseconds = append(commands, remainingCommand{command, position, sequence}), lastTime
 		}
 	}
-	slices.SortStableFunc(commands, func(a, b *wire.Command) int { return cmp.Compare(a.UnixNanoseconds, b.UnixNanoseconds) })
+	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.UnixNanoseconds, b.UnixNanoseconds) })
 	return commands, nil
 }
 
-// applyRemainders applies each unconditional write to the incomplete copy that has its key. A lost entry may be a split
-// or a merge, so the descriptors no longer tell the range of a key.
+// followChange includes the ranges that change, in the remainder of rangeID, absorbs or creates.
+func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
+	for _, id := range []uint64{rangeID, change.Absorbed.GetRangeId()} {
+		if c := r.copies[id]; c != nil {
+			c.markEndUnknown()
+		}
+	}
+	for _, child := range change.Children {
+		r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.RangeID == child.RangeId })
+	}
+}
+
+// applyRemainders applies each write with a known outcome to the incomplete copy that has its key. A lost entry
+// may be a split or a merge, so the descriptors no longer tell the range of a key.
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
-	for _, c := range copies {
-		c.state.LastVersion += lostVersionCount
-	}
-	for index := 0; index < len(commands) && err == nil; index++ {
-		command := commands[index]
+	for _, command := range commands {
 		for _, write := range command.Writes {
-			// A lost entry may have changed the key, so the range may have refused a conditional write.
-			if write.IfAbsent || (write.IfVersion != 0 && !write.AcknowledgesGarbage) {
-				continue
+			index := sort.Search(len(copies), func(index int) bool { return bytes.Compare(copies[index].state.Range.EndKey, write.Key) > 0 })
+			if err == nil && index < len(copies) && routing.ContainsKey(copies[index].state.Range, write.Key) {
+				err = cmp.Or(r.applyRemainingWrite(copies[index], command, write), context.Cause(ctx))
 			}
-			err = cmp.Or(err, r.applyAtKey(copies, write.Key, &wire.Command{UnixNanoseconds: command.UnixNanoseconds, Writes: []*wire.Write{write}}))
 		}
-		if load := command.Import; len(load.GetRecords()) > 0 {
-			key := apply.GetOwnerSpan(storage.Span{Start: load.LastKey, End: load.LastKey}).Start
-			err = r.applyAtKey(copies, key, &wire.Command{Import: load})
-		}
-		err = cmp.Or(err, context.Cause(ctx))
+	}
+	for _, c := range copies {
+		c.skipVersions() // A restored cluster must start above the versions of the lost entries.
 	}
 	return err
 }
 
-// applyAtKey skips command if none of copies has key, or if its condition needs a damaged file.
-func (r *replayer) applyAtKey(copies []*rangeCopy, key []byte, command *wire.Command) error {
-	index := sort.Search(len(copies), func(index int) bool { return bytes.Compare(copies[index].state.Range.EndKey, key) > 0 })
-	if index == len(copies) || !routing.ContainsKey(copies[index].state.Range, key) {
-		return nil
-	}
-	c := copies[index]
-	if command.WitnessEpoch = c.state.Range.WitnessEpoch; command.Import != nil {
-		command.Import.Generation = c.state.Range.Generation
-	}
-	if c.state.Range.FrozenFor != nil {
-		c.state.Range = c.state.Range.CloneVT()
-		c.state.Range.FrozenFor = nil
-	}
-	outcome, err := r.commitEntry(c.state, routing.Position(c.state.AppliedPosition), command, nil)
-	if err == nil {
-		c.state = outcome.State
-	} else if _, isDamage := errors.AsType[*storage.SpanError](err); !isDamage {
-		return err
+// decideWrite returns write without its conditions, or nil unless it is known to have applied.
+func (s *entrySequence) decideWrite(write *wire.Write) *wire.Write {
+	isPresent, isKnown := s.isPresent[string(write.Key)]
+	switch {
+	case write.AcknowledgesGarbage:
+		return write
+	case !isConditional(write), isKnown && !isPresent && write.IfVersion == 0:
+		s.isPresent[string(write.Key)] = !write.IsDelete
+		return removeConditions(write, isKnown)
+	case isPresent && !write.IfAbsent:
+		delete(s.isPresent, string(write.Key))
 	}
 	return nil
+}
+
+func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, write *wire.Write) error {
+	d, position := c.state.Range, proto.CloneOf(command.position)
+	if position.Generation = max(position.Generation, d.Generation); position.RangeId != d.RangeId {
+		c.markEndUnknown()
+		position.Generation = max(position.Generation, d.Generation+1)
+	}
+	if isStored, err := r.isAlreadyStored(c, write.Key, command.UnixNanoseconds); err != nil || isStored {
+		return err
+	}
+	if write = command.sequence.decideWrite(write); write == nil {
+		return nil
+	}
+	if c.skipVersions(); d.FrozenFor != nil {
+		c.state.Range = d.CloneVT()
+		c.state.Range.FrozenFor = nil
+	}
+	return r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
+}
+
+// isAlreadyStored reports whether c has no range record, and its object at key is from unixNanoseconds or later.
+// Without the applied positions, that is the only sign that the state includes an entry.
+func (r *replayer) isAlreadyStored(c *rangeCopy, key []byte, unixNanoseconds int64) (bool, error) {
+	if c.state.Range.RangeId != 0 || r.keys[string(key)] != nil {
+		return false, nil
+	}
+	value, _, err := r.readValue(key)
+	for fields := (keys.FieldReader{Rest: value}); fields.ReadNext(); {
+		if fields.Number == keys.ModifiedAtField {
+			modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
+			return modifiedAt.UnixNano() >= unixNanoseconds, nil
+		}
+	}
+	return false, err
 }

@@ -27,13 +27,18 @@ import (
 // That includes the entries beyond the commit index: a write is acknowledged once a majority has it, which
 // a follower learns only later. The others among them belong to writes whose outcome no client knows.
 type replayer struct {
+	engine  storage.Engine
 	machine *apply.StateMachine
 	logger  *slog.Logger
 	// groups has the logs that no range has claimed.
 	groups map[raftlog.GroupID]*raftlog.IntactGroup
 	copies map[uint64]*rangeCopy
 	// remainders has, for each log, the entries from the first that does not continue a state.
-	remainders [][]raft.Entry
+	remainders []remainder
+	// keys has every key that the replay has written or failed to decide.
+	keys map[string]*loggedKey
+	// missedImports has the spans of the uploads that a range may have installed, and the state lacks.
+	missedImports []storage.Span
 }
 
 // listCopies returns the copies in key order.
@@ -63,10 +68,13 @@ func (r *replayer) replayLog(ctx context.Context, summary apply.Summary) error {
 }
 
 // replayRanges goes from right to left, so that a range is complete before its left neighbour absorbs it.
-// lastExact is that of their parent.
-func (r *replayer) replayRanges(ctx context.Context, ranges []*wire.RangeState, lastExact *zephyrv1.RangePosition) error {
+// parent, unless it is nil, has just created them by a split.
+func (r *replayer) replayRanges(ctx context.Context, ranges []*wire.RangeState, parent *rangeCopy) error {
 	for _, state := range slices.Backward(ranges) {
-		c := &rangeCopy{state, lastExact}
+		c := &rangeCopy{state: state, lastVersion: version{base: state.LastVersion}}
+		if parent != nil {
+			c.lastExact, c.lastVersion, c.hasSkippedVersions = parent.lastExact, parent.lastVersion, parent.hasSkippedVersions
+		}
 		r.copies[state.Range.RangeId] = c
 		if err := r.replayRange(ctx, c); err != nil {
 			return err
@@ -97,8 +105,9 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 		return nil
 	}
 	delete(r.groups, id)
-	newest := c.state.Range
-	for entries := log.GetEntriesAfter(routing.Position(c.state.AppliedPosition)); len(entries) > 0; entries = entries[1:] {
+	newest, entries := c.state.Range, log.GetEntriesAfter(routing.Position(c.state.AppliedPosition))
+	c.hasLastEntry = len(entries) > 0 && !log.MayLackEnd
+	for ; len(entries) > 0; entries = entries[1:] {
 		command, err := replica.DecodeCommand(&wire.Command{}, entries[0])
 		if err != nil {
 			return fmt.Errorf("decode entry %s of range %d: %w", entries[0].Position, id.RangeID, err)
@@ -114,7 +123,7 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 			return cmp.Or(err, context.Cause(ctx))
 		} else if err != nil {
 			r.reportLoss(c, err)
-			r.remainders, c.state.AppliedPosition = append(r.remainders, entries), uint64(entries[len(entries)-1].Position)
+			r.remainders, c.state.AppliedPosition = append(r.remainders, remainder{id.RangeID, entries}), uint64(entries[len(entries)-1].Position)
 			return nil
 		}
 	}
@@ -154,46 +163,86 @@ func (r *replayer) applyEntry(ctx context.Context, c *rangeCopy, position routin
 	if position.Index() != routing.Position(c.state.AppliedPosition).Index()+1 {
 		return fmt.Errorf("the log continues at %s", position)
 	}
-	absorbedID := command.GetChange().GetAbsorbed().GetRangeId()
-	absorbed := cmp.Or(r.copies[absorbedID], &rangeCopy{})
-	outcome, err := r.commitEntry(c.state, position, command, absorbed.state)
-	for trySkipDamagedReads(command, err) {
-		outcome, err = r.commitEntry(c.state, position, command, absorbed.state)
+	switch {
+	case apply.IsRejected(c.state.Range, command):
+		return r.commitEntry(c, position, nil)
+	case command.GetImport().GetFiles() != nil:
+		return r.applyImportedFiles(c, position, command)
+	case command.GetChange() != nil:
+		return r.applyChange(ctx, c, position, command)
+	case command.GetImport() != nil:
+		return r.applyImportedRecords(c, position, command.Import)
 	}
-	if errors.Is(err, apply.ErrUploadMissing) {
-		// The later entries need only the descriptor and the versions of the import.
-		r.reportLoss(c, err)
-		c.state.LastVersion = max(c.state.LastVersion, command.Import.MaxVersion)
-		outcome, err = r.commitEntry(c.state, position, &wire.Command{Change: command.Change}, nil)
-	}
+	writes, err := r.decideWrites(c, command.GetWrites())
 	if err != nil {
 		return err
 	}
-	if c.state = outcome.State; !outcome.IsRejected {
-		c.lastExact = cmp.Or(c.lastExact, absorbed.lastExact)
-		delete(r.copies, absorbedID)
+	logged := &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: uint64(position)}
+	return r.commitWrites(c, position, writes, command.GetUnixNanoseconds(), logged)
+}
+
+func (r *replayer) applyChange(ctx context.Context, c *rangeCopy, position routing.Position, command *wire.Command) error {
+	absorbedID := command.Change.GetAbsorbed().GetRangeId()
+	absorbed := cmp.Or(r.copies[absorbedID], &rangeCopy{})
+	outcome, err := r.commitCommand(c, position, command, absorbed.state)
+	if err != nil {
+		return err
 	}
-	return r.replayRanges(ctx, outcome.Children, c.lastExact)
+	c.lastExact, c.lastVersion = cmp.Or(c.lastExact, absorbed.lastExact), getMaxVersion(c.lastVersion, absorbed.lastVersion)
+	if absorbed.hasSkippedVersions {
+		c.skipVersions()
+	}
+	delete(r.copies, absorbedID)
+	return r.replayRanges(ctx, outcome.Children, c)
+}
+
+// commitWrites applies writes, which have no conditions, and records them with the position logged.
+func (r *replayer) commitWrites(c *rangeCopy, position routing.Position, writes []*wire.Write, unixNanoseconds int64, logged *zephyrv1.RangePosition) error {
+	command := &wire.Command{WitnessEpoch: c.state.Range.WitnessEpoch, UnixNanoseconds: unixNanoseconds, Writes: writes}
+	outcome, err := r.commitCommand(c, position, command, nil)
+	for trySkipDamagedReads(command, err) {
+		outcome, err = r.commitCommand(c, position, command, nil)
+	}
+	for index, result := range outcome.Results {
+		if write := writes[index]; !write.AcknowledgesGarbage {
+			last := &zephyrv1.LoggedWrite{Key: write.Key, Position: logged}
+			if r.getLoggedKey(write.Key).lastWrite = last; !write.IsDelete {
+				last.Value = keys.AppendValue(nil, result.Version, unixNanoseconds, write.Body)
+			}
+		}
+	}
+	return err
 }
 
 // trySkipDamagedReads makes the writes in the damaged span of err, if it has one, ignore their previous
-// values. Their keys are lost anyway, and all writes keep their versions. It reports whether any has changed.
+// values, which are lost anyway. It reports whether any has changed.
 func trySkipDamagedReads(command *wire.Command, err error) (hasChanged bool) {
 	damage, isDamage := errors.AsType[*storage.SpanError](err)
 	for _, write := range command.GetWrites() {
-		if isDamage && damage.Span.Contains(write.Key) && (write.ReturnPrevious || write.EnqueuePrevious) {
-			write.ReturnPrevious, write.EnqueuePrevious, hasChanged = false, false, true
+		if isDamage && damage.Span.Contains(write.Key) && write.EnqueuePrevious {
+			write.EnqueuePrevious, hasChanged = false, true
 		}
 	}
 	return hasChanged
 }
 
-func (r *replayer) commitEntry(state *wire.RangeState, position routing.Position, command *wire.Command, absorbed *wire.RangeState) (apply.Outcome, error) {
+// commitEntry applies command, which is neither a split nor a merge, and is nil for an entry without effect.
+func (r *replayer) commitEntry(c *rangeCopy, position routing.Position, command *wire.Command) error {
+	_, err := r.commitCommand(c, position, command, nil)
+	return err
+}
+
+// commitCommand advances the state of c, unless it fails.
+func (r *replayer) commitCommand(c *rangeCopy, position routing.Position, command *wire.Command, absorbed *wire.RangeState) (apply.Outcome, error) {
 	batch := r.machine.NewBatch()
 	defer batch.Abort()
-	outcome, err := batch.Apply(state, position, command, absorbed, false)
-	if err != nil {
-		return outcome, err
+	outcome, err := batch.Apply(c.state, position, command, absorbed, true)
+	if err == nil {
+		err = batch.Commit()
 	}
-	return outcome, batch.Commit()
+	if err != nil {
+		return apply.Outcome{}, err
+	}
+	c.state = outcome.State
+	return outcome, nil
 }

@@ -1,21 +1,22 @@
 // Package salvage reads the replicas of a stopped store, without its cluster, as the source of a backup.
+//
+// It applies each logged write whose outcome is known, and no other. A span that may lack a write is marked
+// in the backup, until another disk proves to have everything that had reached this one.
 package salvage
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -50,6 +51,8 @@ type Disk struct {
 	engine storage.Engine
 	// copies are in key order.
 	copies []*rangeCopy
+	// writes has the last write of each key that the log has changed, in key order.
+	writes []*zephyrv1.LoggedWrite
 }
 
 // Open replays the log.
@@ -81,7 +84,7 @@ func (d *Disk) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r := &replayer{machine: machine, logger: d.config.Logger, groups: log.Groups, copies: map[uint64]*rangeCopy{}}
+	r := &replayer{engine: d.engine, machine: machine, logger: d.config.Logger, groups: log.Groups, copies: map[uint64]*rangeCopy{}, keys: map[string]*loggedKey{}}
 	if err := r.replayLog(ctx, summary); err != nil {
 		return err
 	}
@@ -96,15 +99,23 @@ func (d *Disk) load(ctx context.Context) error {
 			}
 		}
 		for _, c := range r.copies {
-			c.markIncomplete()
+			if c.markIncomplete(); !c.hasLastEntry || d.config.CopyDamage != nil {
+				c.markEndUnknown()
+			}
 		}
-		r.addUnclaimedLogs(summary.Tombstones)
+		// These include the ranges that only a lost split would have created.
+		r.addUnclaimedLogs(func(id raftlog.GroupID) bool { return id.ReplicaID > summary.Tombstones[id.RangeID] })
 	}
 	if d.copies = r.listCopies(); len(d.copies) == 0 {
 		return ErrNoReplica
 	}
 	if err := r.applyRemainders(ctx); err != nil {
 		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(r.keys)) {
+		if write := r.keys[key].lastWrite; write != nil && !keys.IsGarbage(write.Key) {
+			d.writes = append(d.writes, write)
+		}
 	}
 	return d.deleteDamagedGarbage()
 }
@@ -122,7 +133,7 @@ func checkLog(log *raftlog.Intact, point apply.RecoveryPoint) error {
 	return nil
 }
 
-// newCopyOfAllKeys stands in for range records that are lost. Any other copy of a key counts as newer.
+// newCopyOfAllKeys stands in for range records that are lost. It has no position.
 func (d *Disk) newCopyOfAllKeys() (*rangeCopy, error) {
 	state := &wire.RangeState{Range: &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}}
 	_, err := d.visitIntactRecords(storage.Span{Start: state.Range.StartKey, End: []byte(keys.GarbageEnd)}, func(_, value []byte) bool {
@@ -179,62 +190,6 @@ func (d *Disk) ListRanges(context.Context) (ranges []*zephyrv1.RangeStatus, _ er
 		})
 	}
 	return ranges, nil
-}
-
-// ExportPart executes request from the replica listed. It returns backup.UnavailableError if that is nil,
-// is damaged, or is older than the request's previous part.
-func (d *Disk) ExportPart(ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
-	files, err := d.config.OpenRepository(request.Location)
-	if err := errors.Join(err, backup.CheckClusterID(request.ClusterId, d.config.ClusterID)); err != nil {
-		return nil, err
-	}
-	if listed == nil {
-		return nil, backup.UnavailableError{EndBound: request.EndBound}
-	}
-	c := d.copies[slices.IndexFunc(d.copies, func(c *rangeCopy) bool { return c.state.Range.RangeId == listed.Id })]
-	replacesPrevious, incompleteUntil := c.compareWith(request.Previous)
-	if !replacesPrevious {
-		return nil, backup.UnavailableError{EndBound: request.EndBound, IncompleteUntil: incompleteUntil}
-	}
-	view, err := d.engine.NewView(apply.GetSpans(c.state.Range)...)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Close()
-	export := &backup.Export{Request: request, Repository: files, PartBytes: int(d.config.MemoryBytes / 8)}
-	export.Prepare(ctx)
-	err = export.Read(view, c.state)
-	if damage, isDamage := errors.AsType[*storage.SpanError](err); isDamage {
-		return d.exportBeforeDamage(ctx, request, listed, damage)
-	} else if err != nil {
-		return nil, err
-	}
-	part, err := export.Write(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if part.IncompleteUntil = incompleteUntil; c.lastExact != nil {
-		part.RangeId, part.Generation, part.Position = c.lastExact.RangeId, c.lastExact.Generation, c.lastExact.Position
-	}
-	return &zephyrv1.ExportPartResponse{ClusterId: d.config.ClusterID, Part: part}, nil
-}
-
-// exportBeforeDamage ends the part where a damaged file starts, or else gives up only that file's keys.
-func (d *Disk) exportBeforeDamage(
-	ctx context.Context, request *zephyrv1.ExportPartRequest, listed *zephyrv1.RangeStatus, damage *storage.SpanError,
-) (*zephyrv1.ExportPartResponse, error) {
-	damaged := apply.GetOwnerSpan(damage.Span)
-	start, end := backup.EncodeBound(damaged.Start), backup.EncodeBound(damaged.End)
-	switch requested := (storage.Span{Start: request.StartBound, End: request.EndBound}); {
-	case !requested.Overlaps(storage.Span{Start: start, End: end}):
-		return nil, damage
-	case bytes.Compare(start, request.StartBound) > 0:
-		request = proto.CloneOf(request)
-		request.EndBound = start
-		return d.ExportPart(ctx, request, listed)
-	}
-	d.config.Logger.Warn("skipping the keys of a damaged file", "error", damage)
-	return nil, backup.UnavailableError{EndBound: end}
 }
 
 // Close releases the files.

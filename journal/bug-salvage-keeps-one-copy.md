@@ -1,0 +1,15 @@
+# A lagging disk replaced the later writes of a damaged one, and cleared their listed loss
+
+**Found by** an independent model-run test of the backup fixes. That two copies were never combined was a known issue.
+
+**Symptom.** After a damaged, current disk and then an intact, lagging one, `restore` needed no flag and lacked a put that was intact in the first disk's log.
+
+**Cause.** The span of a damaged file was a gap without a position, and a disk without range records had position 0. So any other copy won and counted as complete. The same held if the lost frame was the last one of a range, or a split.
+
+**Fix.** The span of a damaged file is now a part with the disk's position and the writes of its log. If a disk cannot show where a range's log ended, no other disk clears the mark. An incomplete part stores its later writes, deletes included, in a file of its own. The copy with every write up to the later position supplies the state, and the later writes of both are added, in any order of the disks. A disk without range records is the later copy if it has a version that the other had yet to issue.
+
+**Rejected.** Taking the higher version of each key loses deletes, and the versions after a lost entry are not comparable.
+
+**Cost.** Two fields and a kind of file in the backup format. Salvage holds the last write of each logged key in memory. A combined span stays listed although it may be complete, and so does an idle range of a disk with a damaged log.
+
+**Tests.** `TestSalvageCombinesADamagedDiskWithALaggingOne`, `TestSalvagePrefersTheLaterStateWithoutRangeRecords`, `TestLaggingDiskDoesNotHideTheLossOfALastEntry` and two mutants.
