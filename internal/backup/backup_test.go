@@ -326,6 +326,19 @@ func TestOnlyAFullBackupFollowsADamagedManifest(t *testing.T) {
 	f.requireBackup(2, f.records)
 }
 
+func TestFullBackupTakesTheClusterIDFromAnIntactManifest(t *testing.T) {
+	f := newFixture(t, 1, 10)
+	clusterID := f.backUp().ClusterId
+	require.NotZero(t, clusterID)
+	f.backUp()
+	names, _ := f.listFiles("manifests")
+	require.NoError(t, f.files.Write(t.Context(), names[len(names)-2], []byte("damaged"))) // Its claim follows it.
+	job, err := backup.NewJob(t.Context(), f.files, nil, backup.Full, time.Time{})
+	require.NoError(t, err)
+	_, err = job.AddPart(job.Plan(nil)[0], &zephyrv1.ExportPartResponse{ClusterId: clusterID + 1, Part: &zephyrv1.BackupPart{}})
+	require.ErrorContains(t, err, "use another URL")
+}
+
 func TestCommitRefusesGapsAndInvisibleFiles(t *testing.T) {
 	f := newFixture(t, 1, 10)
 	_, err := f.runJob(backup.Incremental, [][]byte{getKey(4)}, string(getKey(4))).Commit(t.Context())

@@ -56,6 +56,8 @@ type Job struct {
 	// previous has those parts of the previous backup whose files exist.
 	previous []*zephyrv1.BackupPart
 	manifest *zephyrv1.BackupManifest
+	// followsUnknownCluster is set if the previous backup has no cluster ID.
+	followsUnknownCluster bool
 }
 
 // NewJob starts the next backup in files, which stores find at location.
@@ -69,11 +71,20 @@ func NewJob(ctx context.Context, files repository.Repository, location *zephyrv1
 	}
 	j.previousNumber = slices.Max(c.listNumbers())
 	previous, err := c.findManifest(ctx, files, j.previousNumber)
-	if j.manifest.ClusterId = previous.GetClusterId(); mode == Full {
-		return j, nil
+	// The newest intact manifest tells whose backups the job may supersede.
+	for numbers := c.listNumbers(); mode == Full && errors.Is(err, errChecksumMismatch); {
+		if numbers = numbers[:len(numbers)-1]; len(numbers) == 0 {
+			return j, nil
+		}
+		previous, err = c.findManifest(ctx, files, numbers[len(numbers)-1])
 	}
-	if err != nil {
+	if errors.Is(err, errChecksumMismatch) {
 		return nil, fmt.Errorf("%w; a full backup does not need it", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if j.manifest.ClusterId, j.followsUnknownCluster = previous.ClusterId, previous.ClusterId == 0; mode == Full {
+		return j, nil
 	}
 	sizes, err := files.List(ctx, dataDirectory)
 	j.previous = slices.DeleteFunc(previous.Parts, func(part *zephyrv1.BackupPart) bool { return checkFiles(part, sizes) != nil })
@@ -172,6 +183,15 @@ func (j *Job) AddPart(request *zephyrv1.ExportPartRequest, response *zephyrv1.Ex
 func CheckClusterID(expectedID, clusterID uint64) error {
 	if expectedID != 0 && clusterID != 0 && expectedID != clusterID {
 		return fmt.Errorf("the URL has the backups of cluster %016x, and this is cluster %016x; use another URL", expectedID, clusterID)
+	}
+	return nil
+}
+
+// CheckPreviousCluster returns an error if the previous backup comes only from disks without an identity
+// file. A running cluster must not supersede it, because that may be the one that was restored from it.
+func (j *Job) CheckPreviousCluster() error {
+	if j.followsUnknownCluster {
+		return errors.New("the URL has the salvaged disks of an unknown cluster; use another URL")
 	}
 	return nil
 }

@@ -96,10 +96,10 @@ func TestBackupRestoresIntoAClusterOfAnotherShape(t *testing.T) {
 	target.runClientCommand("restore", "--from", url).requireSuccess(t)
 	require.Equal(t, expected, target.readContent())
 	require.NotEqual(t, target.findRange(backupBucket, "000000").Cell, target.findRange(backupBucket, "003000").Cell)
-	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty: it has clips/000000")
 	for _, key := range []string{"!", "003000", "lost"} {
 		require.Greater(t, target.putObject(key).Version, lostVersion+1<<39)
 	}
+	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty: it has clips/!")
 	target.waitUntilVerified()
 
 	for role, expected := range map[string]int{certs.RoleClient: http.StatusForbidden, certs.RoleNode: http.StatusForbidden, certs.RoleAdmin: http.StatusBadRequest} {

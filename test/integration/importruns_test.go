@@ -197,6 +197,27 @@ func TestRepeatedRestores(t *testing.T) {
 		})
 	}
 
+	t.Run("the last entry has applied", func(t *testing.T) {
+		target := startCluster(t, localcluster.Options{Caches: 1})
+		target.splitRange(backupBucket, "m")
+		target.runClientCommand("restore", "--from", url, "--cluster-id", "0000000000000001", "--timeout", "1h").requireFailure(t, 1, "the request is for cluster")
+		for range 2 {
+			require.Contains(t, target.runClientCommand("restore", "--from", url).requireSuccess(t), "restored backup 1")
+			target.requireKeys("a", "b", "z")
+		}
+		target.deleteKeys("z")
+		target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty")
+	})
+
+	t.Run("clients have deleted all loaded objects", func(t *testing.T) {
+		target := startCluster(t, localcluster.Options{Caches: 1})
+		target.splitRange(backupBucket, "m")
+		require.ErrorContains(t, target.runInterceptedRestore(directory, interruptAtLastObject), errInterrupted.Error())
+		target.deleteKeys("a", "b")
+		target.runClientCommand("restore", "--from", url).requireSuccess(t)
+		target.requireKeys("z")
+	})
+
 	t.Run("a newer backup follows an interruption", func(t *testing.T) {
 		target := startCluster(t, localcluster.Options{Caches: 1})
 		target.splitRange(backupBucket, "m")

@@ -48,6 +48,9 @@ func BackUp(ctx context.Context, source Source, files repository.Repository, opt
 		return nil, err
 	}
 	job, err := backup.NewJob(ctx, files, options.Location, options.Mode, time.Now())
+	if _, isCluster := source.(Cluster); err == nil && isCluster {
+		err = job.CheckPreviousCluster()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,10 +4,13 @@ import (
 	"context"
 	"io"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/backuptest"
 )
@@ -43,4 +46,21 @@ func TestBackupWithMissingSpansDeletesNoEarlierOne(t *testing.T) {
 	}
 	_, err := backup.FindManifest(t.Context(), files, 1)
 	require.NoError(t, err)
+}
+
+// emptyAdmin lists no range.
+type emptyAdmin struct {
+	zephyrv1connect.AdminServiceClient
+}
+
+func (emptyAdmin) ListRanges(context.Context, *connect.Request[zephyrv1.ListRangesRequest]) (*connect.Response[zephyrv1.ListRangesResponse], error) {
+	return connect.NewResponse(&zephyrv1.ListRangesResponse{}), nil
+}
+
+func TestClusterDoesNotSupersedeTheSalvageOfAnUnknownOne(t *testing.T) {
+	files, options := &backuptest.Repository{}, Options{Mode: backup.Partial, Progress: io.Discard}
+	_, err := BackUp(t.Context(), listedSource{}, files, options)
+	require.NoError(t, err)
+	_, err = BackUp(t.Context(), Cluster{Admin: emptyAdmin{}, Timeout: time.Minute, SkipsOutages: true}, files, options)
+	require.ErrorContains(t, err, "unknown cluster")
 }

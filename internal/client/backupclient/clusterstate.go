@@ -56,11 +56,22 @@ func (s clusterState) findInterruptedRestore() (newest *wire.RestoreMarker) {
 	return newest
 }
 
+// findCompletedRestore returns nil unless a restore has ended in every range, and no client has written since.
+func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
+	for _, target := range s {
+		if marker = target.ImportHistory.GetRestore(); !marker.GetIsComplete() || marker.HasDeletes || target.LastVersion != marker.Version+1 {
+			return nil
+		}
+	}
+	return marker
+}
+
 // chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached.
 func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, now time.Time) *wire.RestoreMarker {
 	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number}
 	if interrupted := s.findInterruptedRestore(); bytes.Equal(interrupted.GetInputId(), marker.InputId) {
-		return interrupted
+		marker.Version = interrupted.Version
+		return marker
 	}
 	for _, part := range manifest.Parts {
 		marker.Version = max(marker.Version, part.LastVersion)
@@ -79,7 +90,8 @@ func (s clusterState) newRun(inputID []byte) *wire.ImportRun {
 		histories = append(histories, target.ImportHistory)
 	}
 	run := importhistory.NewRun(inputID, histories)
-	if run.Sequence += uint64(rand.Uint32()); s.isEmpty() && len(importhistory.ListLoaded(run, histories...)) > 0 {
+	isRepetition := bytes.Equal(s.findInterruptedRestore().GetInputId(), inputID)
+	if run.Sequence += uint64(rand.Uint32()); s.isEmpty() && !isRepetition && len(importhistory.ListLoaded(run, histories...)) > 0 {
 		run.Round++
 	}
 	return run

@@ -62,19 +62,31 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 	}
 	var state clusterState
 	if !options.IsVerificationOnly {
+		// The loader would retry a wrong endpoint or cluster ID until its timeout.
+		if _, err := options.Loader.ListCells(ctx, options.Admin); err != nil {
+			return nil, err
+		}
 		if state, err = readClusterState(ctx, options.Loader); err != nil {
 			return nil, err
 		}
 	}
-	if interrupted := state.findInterruptedRestore(); interrupted != nil && !state.isEmpty() {
+	earlier, description := state.findInterruptedRestore(), "an interrupted"
+	if earlier == nil {
+		earlier, description = state.findCompletedRestore(), "a completed"
+	}
+	if earlier != nil && !state.isEmpty() {
 		if options.Number == 0 {
-			manifest, err = backup.FindManifest(ctx, files, interrupted.BackupNumber)
+			manifest, err = backup.FindManifest(ctx, files, earlier.BackupNumber)
 		}
-		if err == nil && !bytes.Equal(interrupted.InputId, computeInputID(manifest)) {
+		if err == nil && !bytes.Equal(earlier.InputId, computeInputID(manifest)) {
 			err = errors.New("this is another backup")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("the cluster is not empty: it has an interrupted restore of backup %d, but %w", interrupted.BackupNumber, err)
+			return nil, fmt.Errorf("the cluster is not empty: it has %s restore of backup %d, but %w", description, earlier.BackupNumber, err)
+		}
+		if earlier.IsComplete { // The command may have been killed after its last entry.
+			fmt.Fprintf(options.Progress, "an earlier run has restored backup %d, and no client has written since\n", manifest.Number)
+			return summarize(manifest), nil
 		}
 	}
 	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest)}
@@ -116,7 +128,9 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := r.loadParts(ctx); err != nil {
 		return err
 	}
-	return r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version + 1})
+	marker = marker.CloneVT()
+	marker.IsComplete = true
+	return r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version + 1, Restore: marker})
 }
 
 // checkEmptiness returns an error unless the ranges are empty or belong to an interrupted restore, which
@@ -165,7 +179,7 @@ func (r *restorer) verifyFiles(ctx context.Context) error {
 }
 
 func (r *restorer) loadParts(ctx context.Context) error {
-	cells, err := adminclient.ListCells(ctx, r.Admin)
+	cells, err := r.Loader.ListCells(ctx, r.Admin)
 	if err != nil {
 		return err
 	}

@@ -72,11 +72,9 @@ type Result struct {
 // Run imports the objects of inputs.
 func Run(ctx context.Context, config Config, inputs []Input) (result Result, err error) {
 	// A wrong endpoint or certificate is reported before a long sort.
-	statusContext, cancel := context.WithTimeout(ctx, config.Loader.Timeout)
-	defer cancel()
-	cells, err := adminclient.ListCells(statusContext, config.Admin)
+	cells, err := config.Loader.ListCells(ctx, config.Admin)
 	if err != nil {
-		return result, fmt.Errorf("list the cells: %w", err)
+		return result, err
 	}
 	sorted := &sortedRuns{directory: config.TemporaryDirectory, mergeWidth: defaultMergeWidth}
 	defer sorted.close()
@@ -135,6 +133,17 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		return result, err
 	}
 	return result, earlier.markRanges(ctx, config.Loader, importhistory.Loaded, span)
+}
+
+// ListCells returns the cells that take new ranges. It makes one attempt.
+func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServiceClient) ([]uint32, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	cells, err := adminclient.ListCells(ctx, admin)
+	if err != nil {
+		return nil, fmt.Errorf("list the cells: %w", err)
+	}
+	return cells, nil
 }
 
 // scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where

@@ -28,10 +28,14 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 			}
 		}
 	}
-	if len(added) == 0 {
+	marker := history.GetRestore()
+	if marker != nil && !marker.HasDeletes {
+		marker = marker.CloneVT()
+		marker.HasDeletes = true
+	} else if len(added) == 0 {
 		return history
 	}
-	return Merge(history, &wire.ImportHistory{Spans: added})
+	return Merge(history, &wire.ImportHistory{Spans: added, Restore: marker})
 }
 
 // removeCoveredSpans returns the spans that still matter beside the loaded ones. spans is the result of joinSpans.

@@ -109,12 +109,21 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 	}
 	merged := &wire.ImportHistory{
 		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
-		MinSequence: max(a.MinSequence, b.MinSequence), Restore: b.Restore, IsTruncated: a.IsTruncated || b.IsTruncated,
-	}
-	if order := cmp.Compare(a.Restore.GetVersion(), b.Restore.GetVersion()); order > 0 || order == 0 && a.Restore.GetIsComplete() {
-		merged.Restore = a.Restore
+		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
 	}
 	truncateHistory(merged)
+	return merged
+}
+
+func mergeMarkers(a, b *wire.RestoreMarker) *wire.RestoreMarker {
+	switch {
+	case b == nil || a.GetVersion() > b.Version:
+		return a
+	case a == nil || a.Version < b.Version:
+		return b
+	}
+	merged := b.CloneVT()
+	merged.IsComplete, merged.HasDeletes = a.IsComplete || b.IsComplete, a.HasDeletes || b.HasDeletes
 	return merged
 }
 

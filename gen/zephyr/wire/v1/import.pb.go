@@ -675,7 +675,9 @@ type RestoreMarker struct {
 	// The last version of each range, until a client writes or all is loaded.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Set once all is loaded.
-	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// Set once a client has deleted a key of the range, which does not raise its last version.
+	HasDeletes    bool `protobuf:"varint,5,opt,name=has_deletes,json=hasDeletes,proto3" json:"has_deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *RestoreMarker) GetVersion() uint64 {
 func (x *RestoreMarker) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *RestoreMarker) GetHasDeletes() bool {
+	if x != nil {
+		return x.HasDeletes
 	}
 	return false
 }
@@ -868,13 +877,15 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
-	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\x8a\x01\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\xab\x01\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\"\x87\x01\n" +
+	"isComplete\x12\x1f\n" +
+	"\vhas_deletes\x18\x05 \x01(\bR\n" +
+	"hasDeletes\"\x87\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +

@@ -246,6 +246,7 @@ func (m *RestoreMarker) CloneVT() *RestoreMarker {
 	r.BackupNumber = m.BackupNumber
 	r.Version = m.Version
 	r.IsComplete = m.IsComplete
+	r.HasDeletes = m.HasDeletes
 	if rhs := m.InputId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -566,6 +567,9 @@ func (this *RestoreMarker) EqualVT(that *RestoreMarker) bool {
 		return false
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.HasDeletes != that.HasDeletes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1171,6 +1175,16 @@ func (m *RestoreMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDeletes {
+		i--
+		if m.HasDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -1502,6 +1516,9 @@ func (m *RestoreMarker) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
 	if m.IsComplete {
+		n += 2
+	}
+	if m.HasDeletes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3090,6 +3107,26 @@ func (m *RestoreMarker) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4817,6 +4854,26 @@ func (m *RestoreMarker) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
