@@ -58,12 +58,8 @@ func startImports(faults *injector) *importWorkload {
 
 func (w *importWorkload) loadRandomKeys(ctx context.Context) error {
 	c, random := w.cluster, w.process.Rand()
-	keyCount := importKeyCount
-	if c.options.Store.MaxRangeBytes != 0 {
-		keyCount /= 30 // Nearly every key gets a range.
-	}
-	first := random.IntN(keyCount)
-	bodies := make([][]byte, min(pick(random, 2, 8, 8, 8, 8, 8, 8, 8, 8, 30, 100), keyCount-first))
+	first := random.IntN(importKeyCount)
+	bodies := make([][]byte, min(pick(random, 2, 8, 8, 8, 8, 8, 8, 8, 8, 30, 100), importKeyCount-first))
 	for index := range bodies {
 		location := make([]byte, max(100, 10*len(bodies))) // The largest set has several chunks.
 		for offset := range location {
