@@ -15,12 +15,22 @@ lacks the files of an import. It keeps its log and its vote.
 
 **Test.** `TestDamageDuringReplayCostsOnlyItsReplica`.
 
-## Still open: damage before a split
+## Damage before a split
 
-An independent model-run test of the fix lost a write with it. The snapshot of a parent skipped a split that was not
+An independent model-run test of that fix lost a write with it. The snapshot of a parent skipped a split that was not
 replayed, so the store dropped the child's log, and voted for the child without the entries that it had acknowledged. With
-two such stores, a lagging third replica won.
+two such stores, a lagging third replica won. For a while the store gave up its ID in that case, so two such stores stopped their cell.
 
-For that case the fix is undone: the store gives up its ID, and two such stores stop their cell, with their data in
-quarantine. A complete fix keeps the child's log across checkpoints, reports it as evidence, and lets the child's snapshot
-continue it. `TestKnownBugDamageBeforeAReplayedSplitCostsTheStore` shows the case.
+**Cause.** A log without a replica counted as dead once the replay had ended. That is missing information taken for proof.
+
+**Fix.** A log is dead only if its replica has a tombstone or a successor. The store keeps any other, also across checkpoints and
+restarts, and gives no evidence about its range. It asks each replica that wants that evidence for a snapshot, which continues
+the log. The same now holds if the parent is removed, lacks imported files, or cannot replay a merge.
+
+Creating the children as replicas without data was rejected on paper. Every read, snapshot, merge and salvage would have to know of them.
+
+**Cost.** If the child leaves the store before its snapshot arrives, nothing releases the log. It holds at most the entries between two checkpoints.
+
+**Tests.** `TestDamageBeforeAReplayedSplitCostsNoStoreAndNoWrite` and `TestLogOfASkippedSplitOutlastsCheckpointsAndRestarts`.
+
+The same test suspected that damage in the right half of a replayed merge repeats its job without end. A merge reads no keys, so it meets no damage.

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"fmt"
-
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -84,11 +82,6 @@ func (s *Store) handleApplyDamage(task *applyTask, damage *storage.SpanError) {
 
 // abandonLogApplication requires that no worker has the state of r.
 func (s *Store) abandonLogApplication(r *localReplica) {
-	if s.replicas.hasUnclaimedChildLog(r) {
-		// A snapshot would drop that log, and the store would go on to vote without the entries that it has acknowledged.
-		s.retire(fmt.Sprintf("the data is damaged: range %d cannot replay a split whose new range has a log", r.GetRangeID()))
-		return
-	}
 	r.apply.phase = applyEnded
 	s.awaitSnapshot(r)
 }

@@ -53,15 +53,18 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
 		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(),
 	}
-	s.replicas.dropDeadLogs() // A log that the response denies must not return.
+	s.replicas.dropDeadLogs()
 	for _, rangeID := range request.RangeIds {
 		r := s.replicas.get(rangeID)
 		switch {
 		case r != nil && r.GetID() != 0:
 			response.Replicas = append(response.Replicas, r.GetEvidence())
 			s.recovery.AddContact(rangeID, request.From)
-		case r == nil && !s.replicas.mayReplay(rangeID):
+		case r != nil:
+		case !s.replicas.hasUnclaimedLog(rangeID):
 			response.Replicas = append(response.Replicas, &wire.ReplicaEvidence{RangeId: rangeID, Tombstone: s.replicas.tombstones[rangeID]})
+		case !s.replicas.isReplaying():
+			response.MissingRangeIds = append(response.MissingRangeIds, rangeID)
 		}
 	}
 	c.Reply(&wire.Message{Body: &wire.Message_EvidenceResponse{EvidenceResponse: response}})
@@ -84,6 +87,7 @@ func (r recoveringReplica) HandleCommittedDescriptor(d *wire.Descriptor) {
 }
 
 func (r recoveringReplica) SetFence(fence recovery.Fence) { r.execute(r.Replica.SetFence(fence)) }
+func (r recoveringReplica) SendSnapshot(storeID uint32)   { r.execute(r.HandleReplicaMissing(storeID)) }
 func (r recoveringReplica) HasLeader() bool               { return r.GetLeaderID() != 0 }
 
 // mayHaveLastCopy reports whether a replica has committed entries that its range has lost, or the other

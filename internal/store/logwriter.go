@@ -212,5 +212,11 @@ func (w *logWriter) saveSegmentHeader() {
 		w.open.Append(r.getGroupID(), r.GetLog().GetEntriesAfter(r.GetApplied().Index()))
 		w.saveHardState(r, r.GetLog().HardState, false)
 	}
+	for _, id := range w.replicas.listUnclaimedLogs() {
+		log := w.replicas.recoveredLogs[id]
+		w.open.Rebase(id, log.Base)
+		w.open.Append(id, log.Entries)
+		w.open.SetHardState(id, log.HardState)
+	}
 	w.open.callbacks, w.onSegmentStarted = append(w.open.callbacks, w.onSegmentStarted), nil
 }

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
-	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 // A store boots with the state of its last flush, and replays the entries that it had committed since.
@@ -41,40 +42,39 @@ func (s *replicaSet) claimRecoveredLog(id raftlog.GroupID) *raftlog.Recovered {
 	return recovered
 }
 
-// mayReplay reports whether the replay of a split may yet create a replica of the range with a log.
-func (s *replicaSet) mayReplay(rangeID uint64) bool {
+// hasUnclaimedLog reports whether the store may have voted or acknowledged entries in a range of which it
+// has no replica. The split that creates it is not replayed yet, or a snapshot or removal of the parent has
+// skipped that split. In the second case a snapshot of the range continues the log.
+func (s *replicaSet) hasUnclaimedLog(rangeID uint64) bool {
 	for id := range s.recoveredLogs {
-		if id.RangeID == rangeID && id.ReplicaID > s.tombstones[rangeID] {
-			return s.mayClaimRecoveredLog()
+		if id.RangeID == rangeID && !s.isLogDead(id) {
+			return true
 		}
 	}
 	return false
 }
 
-// hasUnclaimedChildLog reports whether an unapplied split of r creates a range that has a recovered log.
-func (s *replicaSet) hasUnclaimedChildLog(r *localReplica) bool {
-	for _, entry := range r.GetLog().GetEntriesAfter(r.GetApplied().Index()) {
-		if !replica.IsAdminEntry(entry) {
-			continue
-		}
-		for _, child := range replica.MustDecodeCommand(entry).GetChange().GetChildren() {
-			if s.mayReplay(child.RangeId) {
-				return true
-			}
-		}
-	}
-	return false
+// isLogDead reports whether the replica of an unclaimed log has been destroyed or succeeded by another.
+func (s *replicaSet) isLogDead(id raftlog.GroupID) bool {
+	r := s.get(id.RangeID)
+	return id.ReplicaID <= s.tombstones[id.RangeID] || r != nil && r.GetID() >= id.ReplicaID
 }
 
-// mayClaimRecoveredLog reports whether a recovered log may still get a replica. Once every replica has
-// applied what it had committed before the boot, the remaining logs are those of dead replicas.
+// listUnclaimedLogs returns the IDs of the logs that a checkpoint must keep, in ascending order.
+func (s *replicaSet) listUnclaimedLogs() []raftlog.GroupID {
+	return slices.SortedFunc(maps.Keys(s.recoveredLogs), func(a, b raftlog.GroupID) int {
+		return cmp.Or(cmp.Compare(a.RangeID, b.RangeID), cmp.Compare(a.ReplicaID, b.ReplicaID))
+	})
+}
+
+// mayClaimRecoveredLog reports whether a replay may still give a recovered log its replica.
 func (s *replicaSet) mayClaimRecoveredLog() bool {
 	return len(s.listUnreplayed()) > 0 && len(s.recoveredLogs) > 0
 }
 
-// dropDeadLogs releases the recovered logs once no replica can claim them.
+// dropDeadLogs releases the recovered logs that no replica can claim.
 func (s *replicaSet) dropDeadLogs() {
 	if !s.mayClaimRecoveredLog() {
-		s.recoveredLogs = nil
+		maps.DeleteFunc(s.recoveredLogs, func(id raftlog.GroupID, _ *raftlog.Recovered) bool { return s.isLogDead(id) })
 	}
 }

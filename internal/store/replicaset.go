@@ -26,7 +26,7 @@ type replicaSet struct {
 	// tombstones holds, per range, the highest replica ID that this store has destroyed.
 	tombstones map[uint64]uint32
 	// recoveredLogs holds the logs that were found at boot and have no replica yet. Replaying a
-	// split that was not flushed creates such a replica.
+	// split that was not flushed creates such a replica, and so does a snapshot.
 	recoveredLogs map[raftlog.GroupID]*raftlog.Recovered
 	// replaying holds the replicas that may not have reached their replayIndex.
 	replaying []*localReplica

@@ -13,6 +13,11 @@ import (
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
+func (s *scenario) queryEvidence(store *node, rangeID uint64) []*wire.ReplicaEvidence {
+	query := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: &wire.EvidenceRequest{RangeIds: []uint64{rangeID}}}}
+	return s.requireSuccess(s.startCall(store, query, time.Second)).GetEvidenceResponse().Replicas
+}
+
 // One follower acknowledges a split and misses its commit. The other gets the parent by a snapshot.
 // The leader then loses the only replica of the child.
 func TestUnappliedSplitOutlastsItsParentReplica(t *testing.T) {
@@ -93,8 +98,7 @@ func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 			current.Start()
 			s.RunFor(20 * time.Second)
 			require.Equal(t, id, current.GetID())
-			query := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: &wire.EvidenceRequest{RangeIds: []uint64{rangeID}}}}
-			require.Equal(t, applied, s.requireSuccess(s.startCall(current, query, time.Second)).GetEvidenceResponse().Replicas[0].LastPosition)
+			require.Equal(t, applied, s.queryEvidence(current, rangeID)[0].LastPosition)
 			current.Wipe()
 		})
 	}

@@ -106,17 +106,52 @@ func TestDamageDuringReplayCostsOnlyItsReplica(t *testing.T) {
 	}
 }
 
-// The store may keep its ID only once it also keeps the child's log: see journal/bug-damage-during-replay.md.
-func TestKnownBugDamageBeforeAReplayedSplitCostsTheStore(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	latest := s.writeUnflushedConditions(leftKey)
+// damageBeforeUnflushedSplit leaves an acknowledged write of the child only in the logs of two stores that
+// cannot replay its split. All stores are down.
+func (s *scenario) damageBeforeUnflushedSplit() (lagging *node, damaged []*node, latest simulation.Value) {
+	damagedKeys := []string{leftKey, rightKey}
+	s.writeUnflushedConditions(damagedKeys...)
 	s.splitRange(splitKey)
-	s.putValue(rightKey)
 	s.RunFor(settleDelay)
-	_, damaged, _ := s.getReplicas(leftKey)
-	d := s.getRoute(leftKey).Range
-	damaged.CutPower()
-	s.damageKey(damaged, encodeKey(leftKey), simulation.FlipBit(0.001))
-	damaged.Start()
-	s.requireRebuilt(damaged, d, latest[leftKey])
+	leader, follower, lagging := s.getReplicas(rightKey)
+	lagging.Kill()
+	latest, damaged = s.putValue(rightKey), []*node{leader, follower}
+	for index, store := range damaged {
+		store.Kill()
+		s.damageKey(store, encodeKey(damagedKeys[index]), simulation.FlipBit(0.001))
+	}
+	return lagging, damaged, latest
+}
+
+func TestDamageBeforeAReplayedSplitCostsNoStoreAndNoWrite(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	stores := s.GetNodes(1, simulation.RoleStore)
+	members := getMembers(stores)
+	_, _, latest := s.damageBeforeUnflushedSplit()
+	s.StartAll()
+	require.Equal(t, latest, s.getValue(rightKey))
+	s.putValue(rightKey)
+	s.RunFor(10 * time.Second)
+	require.Equal(t, members, getMembers(stores))
+}
+
+func TestLogOfASkippedSplitOutlastsCheckpointsAndRestarts(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, latest := s.damageBeforeUnflushedSplit()
+	parentID, childID := s.getRangeID(leftKey), s.getRangeID(rightKey)
+	offers := s.holdMessages(func(p *simloop.Packet) bool {
+		return p.Message.GetStoreRequest().GetOfferSnapshot().GetState().GetRange().GetRangeId() == childID
+	})
+	s.StartAll()
+	s.putValue(leftKey)
+	s.waitForCheckpoint()
+	for _, store := range damaged {
+		require.Equal(t, encodeKey(splitKey), s.inspectReplica(store, parentID).Range.EndKey)
+		require.Nil(t, s.inspectReplica(store, childID))
+		require.Empty(t, s.queryEvidence(store, childID))
+	}
+	restartNodes(damaged...)
+	s.requireNoElection(childID)
+	offers.stop()
+	require.Equal(t, latest, s.getValue(rightKey))
 }

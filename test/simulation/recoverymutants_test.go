@@ -57,6 +57,9 @@ var recoveryMutants = []mutant{
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},
 
 	{"replica-is-destroyed-during-replay", scenariosPackage, replace("store/removal.go", " && !s.replicas.isReplaying()", "")},
+	{"unclaimed-log-is-denied", scenariosPackage, replace("store/evidence.go", "case !s.replicas.hasUnclaimedLog(rangeID):", "case !s.replicas.isReplaying():")},
+	{"checkpoint-drops-unclaimed-log", scenariosPackage, replace("store/logwriter.go", "w.replicas.listUnclaimedLogs()", "w.replicas.listUnclaimedLogs()[:0]")},
+	{"unclaimed-log-gets-no-snapshot", scenariosPackage, replace(collectorFile, "i.replica.SendSnapshot(s.storeID)", "")},
 
 	{"replay-discards-intact-disk", simulationPackage, slices.Concat(
 		replace("store/removal.go", " && !s.replicas.isReplaying()", ""),

@@ -228,6 +228,11 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 			i.record(s, evidence)
 		}
 	}
+	for _, rangeID := range response.MissingRangeIds {
+		if i := c.inquiries[rangeID]; i != nil && !s.isLost {
+			i.replica.SendSnapshot(s.storeID)
+		}
+	}
 	c.updateVerification()
 	for _, rangeID := range request.RangeIds {
 		if i := c.inquiries[rangeID]; i != nil {

@@ -15,6 +15,8 @@ type Replica interface {
 	// SetFence admits the replica, or lowers the floor of an admitted one.
 	SetFence(fence Fence)
 	HasLeader() bool
+	// SendSnapshot sends the applied state to a store that has only the log of its replica.
+	SendSnapshot(storeID uint32)
 	// HandleCommittedDescriptor takes the newest descriptor in any answer. It may stop the replica.
 	HandleCommittedDescriptor(d *wire.Descriptor)
 }

@@ -86,6 +86,13 @@ func (r *Replica) recordUnlistedSender(storeID, replicaID uint32) {
 	r.unlistedSenders[replicaID] = storeID
 }
 
+// HandleReplicaMissing takes the news that the store with storeID needs a snapshot before it gives evidence.
+// Applied state is committed, so a replica that is still recovering may send it.
+func (r *Replica) HandleReplicaMissing(storeID uint32) Actions {
+	r.handleMissing(routing.FindReplicaOnStore(r.GetDescriptor(), storeID))
+	return r.getActions()
+}
+
 // handleMissing reacts to a notice that the store of member has no replica of the range.
 func (r *Replica) handleMissing(member *wire.Replica) {
 	if member == nil {

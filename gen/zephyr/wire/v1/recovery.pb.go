@@ -158,8 +158,10 @@ type EvidenceResponse struct {
 	IsDiskVerified bool `protobuf:"varint,5,opt,name=is_disk_verified,json=isDiskVerified,proto3" json:"is_disk_verified,omitempty"`
 	// Of a witness: its ID, if the controller has renewed its lease since the asking store's boot.
 	ConfirmedWitnessId uint32 `protobuf:"varint,6,opt,name=confirmed_witness_id,json=confirmedWitnessId,proto3" json:"confirmed_witness_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Of a store: the ranges of which it has only the log. It answers about them once it has received a snapshot.
+	MissingRangeIds []uint64 `protobuf:"fixed64,7,rep,packed,name=missing_range_ids,json=missingRangeIds,proto3" json:"missing_range_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EvidenceResponse) Reset() {
@@ -232,6 +234,13 @@ func (x *EvidenceResponse) GetConfirmedWitnessId() uint32 {
 		return x.ConfirmedWitnessId
 	}
 	return 0
+}
+
+func (x *EvidenceResponse) GetMissingRangeIds() []uint64 {
+	if x != nil {
+		return x.MissingRangeIds
+	}
+	return nil
 }
 
 // ReplicaEvidence is what a node knows about a range. A witness sets only last_position and
@@ -555,7 +564,7 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12M\n" +
 	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12\x1d\n" +
 	"\n" +
-	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xb4\x02\n" +
+	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xe0\x02\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
@@ -563,7 +572,8 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12(\n" +
 	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
-	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\"\x9c\x02\n" +
+	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
+	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\"\x9c\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +

@@ -80,6 +80,11 @@ func (m *EvidenceResponse) CloneVT() *EvidenceResponse {
 		}
 		r.Replicas = tmpContainer
 	}
+	if rhs := m.MissingRangeIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MissingRangeIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -290,6 +295,15 @@ func (this *EvidenceResponse) EqualVT(that *EvidenceResponse) bool {
 	}
 	if this.ConfirmedWitnessId != that.ConfirmedWitnessId {
 		return false
+	}
+	if len(this.MissingRangeIds) != len(that.MissingRangeIds) {
+		return false
+	}
+	for i, vx := range this.MissingRangeIds {
+		vy := that.MissingRangeIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -590,6 +604,15 @@ func (m *EvidenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MissingRangeIds) > 0 {
+		for iNdEx := len(m.MissingRangeIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissingRangeIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingRangeIds)*8))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.ConfirmedWitnessId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedWitnessId))
@@ -977,6 +1000,9 @@ func (m *EvidenceResponse) SizeVT() (n int) {
 	}
 	if m.ConfirmedWitnessId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedWitnessId))
+	}
+	if len(m.MissingRangeIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MissingRangeIds)*8)) + len(m.MissingRangeIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1542,6 +1568,58 @@ func (m *EvidenceResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MissingRangeIds = append(m.MissingRangeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MissingRangeIds) == 0 {
+					m.MissingRangeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MissingRangeIds = append(m.MissingRangeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingRangeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -2626,6 +2704,58 @@ func (m *EvidenceResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MissingRangeIds = append(m.MissingRangeIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MissingRangeIds) == 0 {
+					m.MissingRangeIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MissingRangeIds = append(m.MissingRangeIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingRangeIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
