@@ -103,3 +103,46 @@ func TestReplacedStoreKeepsCommittedEntriesThatItsRangeLost(t *testing.T) {
 		})
 	}
 }
+
+// With a committed change of members that it cannot apply, the follower could not campaign. The other one has
+// the shorter log, and no state to send.
+func TestReplicaWithoutImportedFilesBlocksNoElection(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, lagging, unstaged := s.getReplicas(leftKey)
+	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
+	chunks, appends := s.holdSnapshotChunks(unstaged), s.holdAppends(leftKey, lagging)
+	s.waitForImport(s.startImport(asFiles))
+	s.RunFor(settleDelay)
+	learner := s.getSpareStores(leftKey)[0]
+	learnerChunks := s.holdSnapshotChunks(learner)
+	s.startMove(leftKey, leader, lagging, learner)
+	s.RunFor(settleDelay)
+	leader.Kill()
+	chunks.stop()
+	learnerChunks.stop()
+	appends.stop()
+	s.putValue(leftKey)
+}
+
+// The leader that has skipped a voter may restart before the range changes for another reason.
+func TestSkipReachesTheDescriptorAtOnce(t *testing.T) {
+	for _, restartsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsFirst=", restartsFirst), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{Store: store.Config{AbsenceDelay: time.Hour}})
+			silent, first, second := s.getReplicas(leftKey)
+			id, term := silent.GetID(), s.getRoute(leftKey).Term
+			silent.Kill()
+			restartNodes(first, second)
+			s.DeclareLost(id)
+			s.waitUntil("an election", func() bool { return s.getRoute(leftKey).Term > term })
+			if restartsFirst {
+				s.RunFor(5 * time.Millisecond)
+				require.Empty(t, s.getRoute(leftKey).Range.SkipPositions)
+				silent.Start()
+				restartNodes(first, second)
+			}
+			s.RunFor(settleDelay)
+			require.NotEmpty(t, s.getRoute(leftKey).Range.SkipPositions)
+		})
+	}
+}

@@ -71,8 +71,11 @@ var recoveryMutants = []mutant{
 		replace("store/replay.go", "return !r.NeedsSnapshot()", "return false"),
 		replace("store/heartbeat.go", "s.mayHaveLastCopy()", "false"))},
 	{"descriptor-names-no-pending-child", scenariosPackage, replace("store/replica/lastcopy.go", " || slices.Contains(d.PendingChildIds, child.RangeId)", "")},
-	{"inapplicable-split-is-acknowledged", scenariosPackage, replace("store/replica/message.go", "r.omitInapplicableSplit(message)", "")},
+	{"inapplicable-split-is-acknowledged", scenariosPackage, replace("store/replica/message.go", "r.omitInapplicableChange(message)", "")},
+	{"inapplicable-change-of-members-is-acknowledged", scenariosPackage, replace("store/replica/lastcopy.go", " || !hasSameRaftMembers(change.Range, r.GetDescriptor())", "")},
 	{"descriptor-records-no-skip", scenariosPackage, replace("store/replica/rafthost.go", "r.recordSkip(entries)", "")},
+	{"skip-waits-for-another-change", scenariosPackage, replace("store/replica/leader.go", "\tl.publishSkip()\n", "")},
+	{"restart-forgets-skip", scenariosPackage, replace("store/replica/replica.go", "r.recordSkip(recovered.Entries)", "")},
 	{"diverged-store-retires", scenariosPackage, replace("store/heartbeat.go", "s.mayHaveLastCopy()", "false")},
 
 	{"broken-link-makes-voter-absent", scenariosPackage, replace("store/liveness/tracker.go", " || t.isLiveForAnotherPeer(p)", "")},

@@ -21,7 +21,7 @@ const (
 func encodeCommand(command *wire.Command) []byte {
 	data := make([]byte, 1+command.SizeVT())
 	data[0] = writeEntryKind
-	if command.Change != nil || command.ComputesChecksum || command.Import != nil || len(command.Writes) == 0 {
+	if hasAdminOperation(command) || len(command.Writes) == 0 {
 		data[0] = adminEntryKind
 	}
 	if _, err := command.MarshalToSizedBufferVT(data[1:]); err != nil {
@@ -33,6 +33,15 @@ func encodeCommand(command *wire.Command) []byte {
 // IsAdminEntry reports whether entry has a command other than writes, which is applied alone.
 func IsAdminEntry(entry raft.Entry) bool {
 	return len(entry.Data) > 0 && entry.Data[0] == adminEntryKind
+}
+
+// IsEmptyAdminEntry reports whether entry is that of [Leader.ReservePosition], or another admin entry without effect.
+func IsEmptyAdminEntry(entry raft.Entry) bool {
+	return IsAdminEntry(entry) && !hasAdminOperation(MustDecodeCommand(entry))
+}
+
+func hasAdminOperation(command *wire.Command) bool {
+	return command.Change != nil || command.ComputesChecksum || command.Import != nil
 }
 
 // GetEncodedCommand returns the data of entry without its kind byte.

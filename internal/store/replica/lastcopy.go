@@ -5,6 +5,7 @@ import (
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/recovery"
 )
@@ -84,11 +85,27 @@ func (r *Replica) updateLastCopyEvidence(next *wire.Descriptor) {
 	}
 }
 
-// omitInapplicableSplit ends an append before an uncommitted split that the replica may be unable to
-// apply. Its acknowledgement would count as a copy of the new ranges. The leader sends the entry again.
-func (r *Replica) omitInapplicableSplit(message *raft.Message) {
+// publishSkip changes the descriptor for a skip, which nothing else records once the log is truncated.
+func (l *Leader) publishSkip() {
+	r := l.replica
+	if r.skipPosition == 0 || !l.CanPropose() || r.GetSummary().FrozenFor != nil {
+		return
+	}
+	if !slices.ContainsFunc(r.GetDescriptor().SkipPositions, func(known uint64) bool { return known >= uint64(r.skipPosition) }) {
+		l.IncrementGeneration(rpc.IncomingCall{})
+	}
+}
+
+// omitInapplicableChange ends an append before an uncommitted split or change of members that the replica may be
+// unable to apply. Its acknowledgement would count as a copy of the new ranges, or commit a configuration in
+// which it cannot campaign although it has the longest log. The leader sends the entry again.
+func (r *Replica) omitInapplicableChange(message *raft.Message) {
 	index := slices.IndexFunc(message.Entries, func(entry raft.Entry) bool {
-		return IsAdminEntry(entry) && entry.Position.Index() > message.Commit && len(MustDecodeCommand(entry).GetChange().GetChildren()) > 0
+		if !IsAdminEntry(entry) || entry.Position.Index() <= message.Commit {
+			return false
+		}
+		change := MustDecodeCommand(entry).GetChange()
+		return change != nil && (len(change.Children) > 0 || !hasSameRaftMembers(change.Range, r.GetDescriptor()))
 	})
 	needsFiles := func(entry raft.Entry) bool {
 		return entry.Position.Index() > r.applied.Index() && IsAdminEntry(entry) && MustDecodeCommand(entry).GetImport().GetFiles() != nil

@@ -154,6 +154,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.resignIfReplicationIsStalled()
 	l.updateAbsences()
 	l.fillReservedPosition()
+	l.publishSkip()
 	l.advanceReconfiguration()
 	l.advanceMerge()
 	l.resumeAbandonedMerge()

@@ -140,7 +140,7 @@ func (r *Replica) receiveFromLeader(message *raft.Message, replicatedIndex uint6
 	case r.state.LacksKeys && len(message.Entries) > 0 && r.log.Contains(message.Position) && message.Commit > r.applied.Index():
 		// An acknowledgement would count as a copy of the range. Only a leader that has no later state to send needs it.
 	default:
-		r.omitInapplicableSplit(message)
+		r.omitInapplicableChange(message)
 		r.step(message)
 		if replicatedIndex > r.replicatedIndex {
 			r.replicatedIndex = replicatedIndex

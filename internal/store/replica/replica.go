@@ -84,6 +84,8 @@ func (r *Replica) Start(env *Environment, storeID uint32, state *wire.RangeState
 	if r.log, isContinued = newMemoryLog(recovered, r.applied); !isContinued {
 		r.outbox.add(ResetLog{r.log.GetBase()})
 		raftHost{r}.SaveHardState(true)
+	} else if len(recovered.Entries) > 0 {
+		r.recordSkip(recovered.Entries)
 	}
 	r.raft.Start(r.id, &r.log.Log, getRaftMembers(state.Range), raftHost{r})
 	r.applicableIndex = r.applied.Index()

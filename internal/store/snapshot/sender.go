@@ -248,7 +248,7 @@ func (t *outgoingTransfer) takeLogTail() (tail []byte) {
 	log := t.source.GetLog()
 	for t.lastIndex >= log.GetBase().Index() && t.lastIndex < t.source.GetApplied().Index() && len(tail) < maxLogTailBytes {
 		entry := log.GetEntriesAfter(t.lastIndex)[0]
-		if replica.IsAdminEntry(entry) {
+		if replica.IsAdminEntry(entry) && !replica.IsEmptyAdminEntry(entry) {
 			break
 		}
 		tail = apply.AppendTailEntry(tail, entry.Position, replica.GetEncodedCommand(entry))
