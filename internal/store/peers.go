@@ -21,7 +21,7 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		OnLivenessChange:       s.handleLivenessChange,
 		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },
 		OnLongDown:             s.handleLongDown,
-		OnRosterChange:         func() { s.announcer.RecheckRevocations() },
+		OnRosterChange:         s.handleRosterChange,
 		HandOffLeaderships:     s.handOffLeaderships,
 	})
 }

@@ -90,6 +90,13 @@ func (s *Store) sendBaseline(l *leadership, d *wire.Descriptor) {
 	}
 }
 
+func (s *Store) handleRosterChange() {
+	s.announcer.RecheckRevocations()
+	for _, r := range s.replicas.list() {
+		r.execute(r.HandleRosterChange())
+	}
+}
+
 func haveSameWitnesses(a, b *wire.Descriptor) bool {
 	return slices.EqualFunc(recovery.GetWitnesses(a), recovery.GetWitnesses(b), (*wire.Member).EqualVT)
 }
@@ -97,6 +104,9 @@ func haveSameWitnesses(a, b *wire.Descriptor) bool {
 // handleControllerResponse also gives the system ranges that this store leads their recovery witnesses.
 func (s *Store) handleControllerResponse(response *wire.HeartbeatResponse, sentSinceBoot time.Duration, sentWallTime time.Time) {
 	s.handleHeartbeatResponse(response, sentSinceBoot, sentWallTime)
+	if response.Roster == nil { // The response lists no members.
+		return
+	}
 	for _, hosted := range s.controllers.hosted {
 		hosted.leader.execute(hosted.leader.SetRecoveryWitnesses(response.RecoveryWitnesses))
 	}

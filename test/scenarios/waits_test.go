@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -58,6 +59,27 @@ func TestLostVoterOfFiveMakesNoAbsentVoterNecessary(t *testing.T) {
 	stores[1].Wipe()
 	restartNodes(append(s.GetNodes(1, simulation.RoleWitness), stores[1], stores[2])...)
 	s.requireWriteWithin(leftKey, maxRecoveryDuration)
+}
+
+func TestCellWithoutWitnessesSurvivesTheLossOfAStore(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	latest := s.putValue(leftKey)
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness) {
+		witness.Kill()
+	}
+	s.RunFor(member.DefaultDeadTimeout)
+	s.getLeader(leftKey).Kill()
+	s.requireWriteWithin(rightKey, maxRecoveryDuration)
+	require.Equal(t, latest, s.getValue(leftKey))
+
+	for _, witness := range s.GetNodes(1, simulation.RoleWitness) {
+		witness.Wipe()
+		witness.Start()
+	}
+	s.controller.stop()
+	s.waitUntil("the ranges have witnesses again", func() bool {
+		return len(s.getRoute(leftKey).Range.Witnesses) > 0 && len(s.getSystemRoute().Range.RecoveryWitnesses) > 0
+	})
 }
 
 // A majority and all witnesses run. This test must fail once the range serves: see journal/bug-absent-voter.md.

@@ -80,6 +80,8 @@ var recoveryMutants = []mutant{
 
 	{"broken-link-makes-voter-absent", scenariosPackage, replace("store/liveness/tracker.go", " || t.isLiveForAnotherPeer(p)", "")},
 	{"merge-extends-no-fence", scenariosPackage, replace("store/replica/applied.go", "r.fence.ExtendTo(d)", "")},
+	{"revoked-witnesses-stay", scenariosPackage, replace("store/replica/leader.go", "\tl.removeRevokedWitnesses()\n", "")},
+	{"lost-recovery-witnesses-stay", scenariosPackage, replace("store/replica/witnessing.go", "witnesses = nil\n\t}", "witnesses = current\n}")},
 	{"no-voter-is-absent", scenariosPackage, replace("store/replica/leader.go", "\tl.updateAbsences()\n", "")},
 	{"absent-voter-acknowledges", scenariosPackage, replace("store/raft/leader.go", " && !n.host.IsIgnored(member.ID)", "")},
 	{"absent-voter-votes", scenariosPackage, replace("store/raft/election.go", "if n.host.IsIgnored(voter.ID) {", "if false {")},

@@ -9,14 +9,11 @@ import (
 )
 
 // chooseRecoveryWitnesses returns three witnesses in as many zones and on as many machines as possible,
-// or nil if there are too few. Equal members give an equal result, so that a new controller changes nothing.
+// or all if there are fewer. Equal members give an equal result, so that a new controller changes nothing.
 func (m *membership) chooseRecoveryWitnesses() (chosen []*wire.Member) {
 	candidates := slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return n.isStore() || n.IsRevoking })
 	zoneCounts, machineCounts := map[string]int{}, map[string]int{}
-	for len(chosen) < routing.WitnessCount {
-		if len(candidates) == 0 {
-			return nil
-		}
+	for len(chosen) < routing.WitnessCount && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b *node) int {
 			return cmp.Or(cmp.Compare(zoneCounts[a.Node.Zone], zoneCounts[b.Node.Zone]),
 				cmp.Compare(machineCounts[a.Node.Machine], machineCounts[b.Node.Machine]), cmp.Compare(a.Node.Address, b.Node.Address))

@@ -39,6 +39,8 @@ type Environment struct {
 	Peers  Peers
 	// IsLost reports whether store is known to have lost its data for good.
 	IsLost func(store *wire.Member) bool
+	// IsWitnessRevoked reports whether the revocation of a witness has been published.
+	IsWitnessRevoked func(witnessID uint32) bool
 	// OnReplicationStall is called when a leader resigns because its entries do not arrive.
 	OnReplicationStall func()
 	// HasHadLeader reports whether the store knows that the range has committed an entry.

@@ -72,6 +72,7 @@ func newGroup() *group {
 func (g *group) startStore(id uint32, state *wire.RangeState, fence recovery.Fence) {
 	s := &fakeStore{group: g, env: Environment{
 		Clock: g, Peers: g, Random: rand.New(rand.NewPCG(1, uint64(id))),
+		IsWitnessRevoked: func(uint32) bool { return false },
 		HasHadLeader:     func(uint64) bool { return false },
 		IsLost:           func(*wire.Member) bool { return false },
 		FindRouteBefore:  func([]byte) *wire.Route { return g.leftRoute },

@@ -155,6 +155,7 @@ func (l *Leader) tick(hasWaitingRequests bool) {
 	l.updateAbsences()
 	l.fillReservedPosition()
 	l.publishSkip()
+	l.removeRevokedWitnesses()
 	l.advanceReconfiguration()
 	l.advanceMerge()
 	l.resumeAbandonedMerge()

@@ -48,14 +48,51 @@ func (l *Leader) DiscardAcknowledgements() Actions {
 	return l.replica.getActions()
 }
 
-// SetRecoveryWitnesses proposes witnesses for a system range, unless it has them or is busy.
+// An entry that no witness has acknowledged needs every voter, because the witnesses of its descriptor might
+// otherwise deny it. A range whose witnesses are all gone could then not even record the absence of a voter.
+// So it removes them from its descriptor while its voters are complete. That allows no proof, and needs none.
+
+// SetRecoveryWitnesses takes the witnesses that the controller has for a system range. Fewer than three
+// replace nothing.
 func (l *Leader) SetRecoveryWitnesses(witnesses []*wire.Member) Actions {
 	r := l.replica
-	if len(witnesses) == routing.WitnessCount && l.CanPropose() && l.reconfiguration == nil && r.index.isSettled &&
-		!slices.EqualFunc(witnesses, r.GetDescriptor().RecoveryWitnesses, (*wire.Member).EqualVT) {
+	current := r.GetDescriptor().RecoveryWitnesses
+	if len(witnesses) < routing.WitnessCount {
+		if slices.ContainsFunc(current, func(witness *wire.Member) bool { return slices.ContainsFunc(witnesses, witness.EqualVT) }) {
+			return r.getActions()
+		}
+		witnesses = nil
+	}
+	if l.canChangeWitnesses() && !slices.EqualFunc(witnesses, current, (*wire.Member).EqualVT) {
 		next := l.newDescriptor()
 		next.RecoveryWitnesses = witnesses
 		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
 	}
 	return r.getActions()
+}
+
+// HandleRosterChange lets an idle leader remove its revoked witnesses.
+func (r *Replica) HandleRosterChange() Actions {
+	if r.leader != nil && r.hasOnlyRevokedWitnesses() {
+		r.wake()
+	}
+	return r.getActions()
+}
+
+func (l *Leader) removeRevokedWitnesses() {
+	if l.replica.hasOnlyRevokedWitnesses() && l.canChangeWitnesses() {
+		next := l.newDescriptor()
+		next.Witnesses = nil
+		next.WitnessEpoch++
+		l.proposeChange(rpc.IncomingCall{}, &wire.Change{Range: next})
+	}
+}
+
+func (r *Replica) hasOnlyRevokedWitnesses() bool {
+	witnesses := r.GetSummary().Witnesses
+	return len(witnesses) > 0 && !slices.ContainsFunc(witnesses, func(witness *wire.Member) bool { return !r.env.IsWitnessRevoked(witness.Id) })
+}
+
+func (l *Leader) canChangeWitnesses() bool {
+	return l.CanPropose() && l.reconfiguration == nil && l.replica.index.isSettled
 }
