@@ -11,14 +11,19 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/control/controller"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/internal/witness"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
+
+// earlyDeadTimeout lets a recovery run while the witnesses still answer for a range without a leader.
+var earlyDeadTimeout = controller.Config{DeadTimeout: witness.RenewalTimeout * 2 / 5}
 
 // newFixtureWithoutMajority returns a cell whose user range has one replica left, and the request
 // that recovers it. beforeLoss runs while the range still serves.
 func newFixtureWithoutMajority(t *testing.T, beforeLoss func(*fixture)) (*fixture, *wire.Control) {
-	f := newFixture(t, simulation.Options{StoreCount: 5})
+	f := newFixture(t, simulation.Options{StoreCount: 5, Controller: earlyDeadTimeout})
 	stores := f.GetNodes(1, simulation.RoleStore)[2:]
 	change := &wire.Reconfigure{}
 	for _, store := range stores {
@@ -226,7 +231,7 @@ func TestRepeatedRecoveryOutranksAnInterruptedOne(t *testing.T) {
 }
 
 func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T) {
-	f := newFixture(t, simulation.Options{StoreCount: 6})
+	f := newFixture(t, simulation.Options{StoreCount: 6, Controller: earlyDeadTimeout})
 	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
 	writer, outdated := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
 	f.blockPlannedMoves()
