@@ -28,3 +28,8 @@ costs only evenness, so it was left alone.
 A second reader found two of the first repairs weaker than the tests they replaced. `TestLossOfManifestBesideAnOlderOne` now covers
 the case that `TestLossOfFileIsFoundAtBoot` had met only by chance, and the damaged store of the repair scenarios has an intact file
 of the other range again. The total time of the 24,000 puts is not bounded again, because that bound asserted the machine's speed.
+
+Three older loosenings were traced too. `TestPowerLossOfAllReplicasAfterTruncation` and `TestAbsorbedRangeServesNoReadWhereMergeIsUnapplied`
+wait only for the state in which their fault means something, and assert as much as before. The first also assumed that its last write is not
+flushed at once, and now writes until that holds. The bound on the write outage that `TestScriptSuspendedControllerGrantsNoOutdatedLease` had lost is
+back in `TestScriptSuspendedControllerDelaysNoRevocation`.

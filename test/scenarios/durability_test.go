@@ -72,8 +72,15 @@ func TestPowerLossOfAllReplicasAfterTruncation(t *testing.T) {
 	s.RunFor(settleDelay) // The followers must apply it before their last checkpoint.
 	s.putValue(splitKey)
 	s.RunFor(settleDelay)
-	unflushed := s.putValue(rightKey)
-	unflushedPosition := s.getAppliedPosition(leader, leftKey)
+	var unflushed simulation.Value
+	var unflushedPosition uint64
+	s.pollUntil("a write is acknowledged before any store has flushed it", func() bool {
+		unflushed = s.putValue(rightKey)
+		unflushedPosition = s.getAppliedPosition(leader, leftKey)
+		return len(s.selectStores(func(store *node) bool {
+			return s.readState(store.SaveDisk(), s.getRangeID(leftKey)).AppliedPosition >= unflushedPosition
+		})) == 0
+	})
 
 	// One write is now only in the flushed state, and the other only in the log.
 	for _, store := range s.GetNodes(1, simulation.RoleStore) {

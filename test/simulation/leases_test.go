@@ -419,3 +419,13 @@ func TestScriptSuspendedControllerGrantsNoOutdatedLease(t *testing.T) {
 	}
 	s.requireFreshReads()
 }
+
+func TestScriptSuspendedControllerDelaysNoRevocation(t *testing.T) {
+	s := newLeaseScript(t, Options{})
+	deposed := s.getController()
+	deposed.Suspend()
+	s.RunFor(5 * time.Second)
+	s.separate(s.witnesses[0], s.witnesses[1], deposed)
+	require.Less(t, s.measureWrite(), maxWriteOutage)
+	require.Equal(t, 2, s.countRevoked())
+}
