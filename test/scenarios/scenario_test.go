@@ -72,7 +72,7 @@ func newScenarioWithoutBootstrap(t *testing.T, options simulation.Options) *scen
 	t.Cleanup(s.Close)
 	t.Cleanup(s.checkOutcome)
 	s.process, s.peers, s.Filter = s.StartProcess(scriptAddress), map[*simloop.Process]*rpc.Peer{}, s.filterPacket
-	s.controller = s.holdMessages(isPlacementRequest)
+	s.controller = s.holdMessages(s.isPlacementRequest)
 	caches := s.GetNodes(1, simulation.RoleCache)
 	s.readerCache, s.writerCache = caches[0], caches[1]
 	s.reader, s.writer = s.NewPinnedClient(s.readerCache), s.NewPinnedClient(s.writerCache)
@@ -80,11 +80,12 @@ func newScenarioWithoutBootstrap(t *testing.T, options simulation.Options) *scen
 }
 
 // isPlacementRequest matches the controller's changes, except the first assignment of witnesses.
-func isPlacementRequest(packet *simloop.Packet) bool {
+func (s *scenario) isPlacementRequest(packet *simloop.Packet) bool {
 	request := packet.Message.GetStoreRequest()
 	switch request.GetOperation().(type) {
 	case *wire.StoreRequest_Reconfigure:
-		isFirstAssignment := request.GetReconfigure().Generation == 1 && len(request.GetReconfigure().Witnesses) > 0
+		isFirstAssignment := s.Ranges.FindByID(request.RangeId).GetRange().GetWitnessEpoch() == 1 && request.RangeId == routing.FirstUserRangeID &&
+			len(request.GetReconfigure().Witnesses) > 0
 		return packet.From != scriptAddress && !isFirstAssignment
 	case *wire.StoreRequest_Split, *wire.StoreRequest_Freeze, *wire.StoreRequest_CommitMerge,
 		*wire.StoreRequest_Unfreeze, *wire.StoreRequest_RemoveReplica:
