@@ -12,7 +12,7 @@ Only a socket that had sent nothing was charged for its time in the accept queue
 
 ## Fix
 
-Queue time counts unless the first TLS record is complete. It counts even then for an address that has stalled a whole budget of handshakes without finishing one, which covers a replayed ClientHello.
+Queue time counts unless the first TLS record is complete. A [replayed ClientHello](bug-replayed-client-hello.md) needs another rule.
 
 At a cache's limit, the address with the most connections yields one if it has over 64. Clients can share an address, so it also yields to itself, but then only a connection without a request. Probes are served beyond the limit.
 
@@ -20,8 +20,8 @@ The gateway closes the connection that has been without an authenticated request
 
 ## Cost
 
-An address with more connections than a cache admits now sees idle ones closed, where it used to get `resource_exhausted` on new ones. A sender that replays a ClientHello from a node's own address, or from very many addresses, can still delay handshakes.
+An address with more connections than a cache admits now sees idle ones closed, where it used to get `resource_exhausted` on new ones.
 
 ## Tests
 
-`TestQueueTimeCountsUntilTheFirstRecordIsComplete`, `TestQueueTimeCountsForASourceWhoseHandshakesAllStall`, `TestSourceWithMostConnectionsLocksNobodyOut`, `TestProbeIsServedBeyondTheConnectionLimit`, `TestUnauthenticatedConnectionsDisplaceNoClient`.
+`TestQueueTimeCountsUntilTheFirstRecordIsComplete`, `TestSourceWithMostConnectionsLocksNobodyOut`, `TestProbeIsServedBeyondTheConnectionLimit`, `TestUnauthenticatedConnectionsDisplaceNoClient`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,14 +31,25 @@ func NewForHandshakes(capacityBytes, maxConnectionCount int) *Budget {
 // ones meanwhile wait in the kernel, where they take no descriptor. An eviction fails the
 // connection's reads and writes, after which the caller closes it and the lease.
 func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TCPConn, *Lease, error) {
-	tcp, err := acceptLiveConnection(listener)
-	if err != nil {
-		return nil, nil, err
-	}
 	for ctx.Err() == nil {
-		if lease, err := b.Open(GetSourceAddress(tcp), handshakeBytes, func() { Interrupt(tcp) }); err == nil {
+		tcp, err := acceptLiveConnection(listener)
+		if err != nil {
+			return nil, nil, err
+		}
+		if lease := b.waitForSlot(ctx, GetSourceAddress(tcp), func() { Interrupt(tcp) }); lease != nil {
 			lease.beginHandshake(inspectSocket(tcp))
 			return tcp, lease, nil
+		}
+		_ = tcp.Close() // nothing was written
+	}
+	return nil, nil, net.ErrClosed
+}
+
+// waitForSlot returns nil if ctx ends, or if no slot is free and address is flooding.
+func (b *Budget) waitForSlot(ctx context.Context, address netip.Addr, evict func()) *Lease {
+	for ctx.Err() == nil {
+		if lease, err := b.Open(address, handshakeBytes, evict); err == nil || b.isFlooding(address) {
+			return lease
 		}
 		select {
 		case <-ctx.Done():
@@ -45,17 +57,27 @@ func (b *Budget) Accept(ctx context.Context, listener *net.TCPListener) (*net.TC
 		case <-time.After(b.getEvictionDelay()):
 		}
 	}
-	_ = tcp.Close()
-	return nil, nil, net.ErrClosed
+	return nil
+}
+
+// isFlooding reports whether address has stalled a whole budget of handshakes after their first record, and
+// finished none. The stalls of departed sources count for every address, so that changing it does not help.
+//
+// Nothing tells a replayed ClientHello from a real one before it is answered. If they all waited for a slot, the
+// kernel's queue would outlast every dialer's timeout. A dialer that is refused at once tries again, and some
+// attempt gets a slot.
+func (b *Budget) isFlooding(address netip.Addr) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.getSource(address).stallCount+b.departedStallCount >= b.config.MaxConnectionCount
 }
 
 // beginHandshake counts the connection's age, which it has spent in the kernel's queue, as a stall unless it
 // was probably waiting for the node. A queue full of stalled connections must not take a StallTimeout for each.
 func (l *Lease) beginHandshake(age time.Duration, hasFirstRecord bool) {
-	b := l.budget
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if l.hasFirstRecord = hasFirstRecord; !hasFirstRecord || l.source.stallCount >= b.config.MaxConnectionCount {
+	l.budget.mutex.Lock()
+	defer l.budget.mutex.Unlock()
+	if l.hasFirstRecord = hasFirstRecord; !hasFirstRecord {
 		l.RecordActivity(time.Now().Add(-age))
 	}
 }
@@ -74,7 +96,7 @@ func (b *Budget) getEvictionDelay() time.Duration {
 func (l *Lease) FinishHandshake() {
 	b := l.budget
 	b.mutex.Lock()
-	l.source.stallCount = 0
+	l.source.stallCount, b.departedStallCount = 0, 0
 	now := time.Since(b.origin)
 	if timeout := 2 * (now - time.Duration(l.activeAt.Load())); timeout > b.extendedTimeout || now >= b.extensionEnd {
 		b.extendedTimeout, b.extensionEnd = timeout, now+timeout

@@ -59,6 +59,8 @@ type Budget struct {
 	connectionCount, protectedCount, fixedBytes int
 	// extendedTimeout replaces a shorter StallTimeout until extensionEnd. See [Lease.FinishHandshake].
 	extendedTimeout, extensionEnd time.Duration
+	// departedStallCount sums the stallCount of the sources that have left since a handshake last finished.
+	departedStallCount int
 }
 
 // New returns a budget without leases.
@@ -215,6 +217,7 @@ func (b *Budget) countLease(l *Lease, sign int) {
 		b.sources[l.source.address] = l.source
 	} else {
 		delete(b.sources, l.source.address)
+		b.departedStallCount, l.source.stallCount = b.departedStallCount+l.source.stallCount, 0
 	}
 	if l.isProtected {
 		b.protectedCount += sign

@@ -44,28 +44,53 @@ func TestSourceWithMostConnectionsLocksNobodyOut(t *testing.T) {
 	})
 }
 
-func TestQueueTimeCountsForASourceWhoseHandshakesAllStall(t *testing.T) {
+func TestFloodOfStalledHandshakesIsRefusedWithoutWaiting(t *testing.T) {
 	const slotCount = 4
-	runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
-		acceptFrom := func(address netip.Addr) *Lease {
-			lease, err := f.openFrom(address)
-			require.NoError(f.t, err)
-			lease.beginHandshake(time.Second, true)
-			return lease
-		}
-		for range 2 * slotCount {
-			acceptFrom(firstAddress)
+	for _, changesAddress := range []bool{false, true} {
+		runWithBudget(t, Config{MaxConnectionCount: slotCount}, func(f *fixture) {
+			floodAddress := secondAddress
+			acceptFrom := func(address netip.Addr) *Lease {
+				lease := f.waitForSlot(f.t.Context(), address, func() {})
+				if lease != nil {
+					f.t.Cleanup(lease.Close)
+					lease.beginHandshake(time.Second, true)
+				}
+				return lease
+			}
+			acceptFromFlood := func() *Lease {
+				if changesAddress {
+					floodAddress = floodAddress.Next()
+				}
+				return acceptFrom(floodAddress)
+			}
+			for range 2 * slotCount {
+				require.NotNil(f.t, acceptFromFlood())
+			}
 			time.Sleep(time.Second)
-		}
-		other := acceptFrom(secondAddress)
-		for range 100 {
-			acceptFrom(firstAddress)
-		}
-		require.False(f.t, other.isEvicted)
+			if !changesAddress {
+				for range slotCount {
+					require.NotNil(f.t, acceptFromFlood())
+				}
+			}
 
-		acceptFrom(firstAddress).FinishHandshake()
-		require.Equal(f.t, time.Since(f.origin), acceptFrom(firstAddress).getStallStart())
-	})
+			// Another source waits for a slot unless the flood has many addresses. No flood shortens its time.
+			genuine := acceptFrom(firstAddress)
+			require.NotNil(f.t, genuine)
+			startedAt, refusalCount := time.Now(), 0
+			for range 100 {
+				if acceptFromFlood() == nil {
+					refusalCount++
+				}
+			}
+			require.Equal(f.t, 100-(slotCount-1), refusalCount)
+			require.Zero(f.t, time.Since(startedAt))
+			require.False(f.t, genuine.isEvicted)
+
+			time.Sleep(time.Second)
+			acceptFromFlood().FinishHandshake()
+			require.False(f.t, f.isFlooding(floodAddress))
+		})
+	}
 }
 
 func TestQueueTimeCountsUntilTheFirstRecordIsComplete(t *testing.T) {
