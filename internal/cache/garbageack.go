@@ -9,6 +9,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
+// An acknowledgement counts for at most 1/ackLimitDivisor of the request limit. At its full cost, a low limit would
+// refuse it beside any other request of its account, and would refuse all accounts while it runs.
+const ackLimitDivisor = 4
+
 // startAckGarbage starts a write for each entry. They are routed and retried like any other, and
 // those of one range share a log entry.
 func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
@@ -26,13 +30,15 @@ func (w *worker) startAckGarbage(r request, body *zephyrv1.AckGarbageRequest) {
 	for _, entry := range body.Entries {
 		totalCost, totalBytes = totalCost+admission.GetWriteCost(len(entry.Key)), totalBytes+operationBytes+len(entry.Key)
 	}
+	totalCost = min(totalCost, max(1, w.requestLimit.Get()/ackLimitDivisor))
 	if !w.admitRequest(&r, account, totalCost, totalBytes-operationBytes) {
 		return
 	}
 	r.client = &replyCombiner{replier: r.client, pendingCount: len(body.Entries)}
-	for _, entry := range body.Entries {
+	for index, entry := range body.Entries {
+		cost := totalCost*(index+1)/len(body.Entries) - totalCost*index/len(body.Entries)
 		r.reservedBytes = operationBytes + len(entry.Key)
-		ack := w.newWrite(r, body.Account, entry.Bucket, entry.Key, account, admission.GetWriteCost(len(entry.Key)))
+		ack := w.newWrite(r, body.Account, entry.Bucket, entry.Key, account, cost)
 		e := &ack.encoded
 		*e = wire.Write{
 			Key: e.Key, Account: w.hashAccount(body.Account, entry.Bucket), IsDelete: true, IfVersion: entry.Version, AcknowledgesGarbage: true,

@@ -22,3 +22,21 @@ func TestAcknowledgementLargerThanTheRequestLimitIsAdmittedWhole(t *testing.T) {
 	require.Zero(t, h.getStats().shed[shedByCache].Load())
 	require.Zero(t, h.cache.workers[0].requestLimiter.GetTotalCost())
 }
+
+func TestFullAcknowledgementSharesALowRequestLimit(t *testing.T) {
+	h, body := newHarness(t, Config{MaxInFlightCost: 256}), &zephyrv1.AckGarbageRequest{}
+	h.warmKey("a")
+	for index := range keys.MaxListKeys {
+		body.Entries = append(body.Entries, &zephyrv1.ObjectVersion{Bucket: testBucket, Key: fmt.Sprint(index), Version: 1})
+	}
+	submitPut := func(account string) *call {
+		return h.submitTo(h.cache, &wire.Message{Body: &wire.Message_Put{Put: &zephyrv1.PutRequest{Bucket: testBucket, Key: "a", Account: account}}})
+	}
+	earlierPut := submitPut("")
+	ack := h.submitTo(h.cache, &wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: body}})
+	laterPut, otherPut := submitPut(""), submitPut("other")
+	h.requireCode(ack, wire.Code_CODE_FAILED_PRECONDITION)
+	for _, put := range []*call{earlierPut, laterPut, otherPut} {
+		h.requireCode(put, wire.Code_CODE_UNSPECIFIED)
+	}
+}
