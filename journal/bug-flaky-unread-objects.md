@@ -1,0 +1,19 @@
+# A test of unread replies asserted speed under the race detector
+
+Found when `TestClientsCannotExhaustNodes/unread_native_objects` failed once under `-race` on a loaded machine.
+
+## How it showed
+
+The healthy client's put took 2.3 to 4.8 s in passing runs, and its timeout was 5 s.
+
+## Cause
+
+The other clients send 120,000 gets, of which about 7,700 are answered with 8 KB each. Under the race detector that is over 4 s of CPU time, 57% of it inside the detector. An iteration of the cache's loop then takes 0.3 to 0.8 s, a put needs two or three, and each attempt ends after 0.9 s. So the put succeeds when the burst is over, and the test compared that CPU time with 5 s.
+
+## Wrong guess
+
+Reading the clients with queued input last, and 4,096 of their messages per iteration, changed nothing: 2.6 to 4.8 s. Most of an iteration is the copying of replies to requests that were already admitted. The change was dropped.
+
+## Fix
+
+Under the race detector, which already turns off the test's check of memory, the healthy client has the timeout that detects a hang. Every call must still succeed. Without the detector, which CI also runs, the 5 s remain.
