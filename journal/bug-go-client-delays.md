@@ -16,28 +16,31 @@ Only a success taught the client that a hedge had helped. The congestion estimat
 
 Under real congestion the client still waits longer than `MaxBatchDelay`, because only that [lowers a cache's packet rate](fleet-overload.md). The field's comment now says so.
 
-## Still open
+## Distance counted as congestion
 
-With the default `MaxBatchDelay`, a round trip above 40 ms counts as congestion until the baseline has risen, by 1 ms per second. Two fixes were tried on the simulated fleet, whose clients start against congested caches. Its test requires 30,000 successes per second at twice the capacity.
+With the default `MaxBatchDelay`, a round trip above 40 ms counted as congestion until the baseline had risen, by 1 ms per second. Two fixes failed on the simulated fleet, whose clients start against congested caches. Its test requires 30,000 successes per second at twice the capacity.
 
 | Baseline of a new connection | Successes per second |
 | --- | --- |
-| At most 20 ms (kept) | 32,906 |
+| At most 20 ms | 32,906 |
 | The first latency | 16,852 |
 | A latency that stays within 5 ms for eight round trips | 16,111 |
 
-Latency alone did not tell a standing queue from distance, and the collapse is worse than the delay. The kernel's minimum round-trip time might, and was not tried.
+Latency alone does not tell a standing queue from distance. The kernel's minimum round-trip time does, because a cache's kernel acknowledges a segment before its process reads it. Each new connection now raises the baseline to that time. The simulation reports the delay of the link, so it cannot show how a host that is saturated by packets inflates the figure. Behind a TCP proxy, the figure covers only the path to the proxy.
 
-## Two loosened tests
+## Loosened and unsteady tests
 
-`TestProvenLossIsRepairedBeyondTheBudget` computes its wait again, which is 69 ms instead of a flat 80. `TestKeysLeaveSlowCacheAndReturn` has its lower bound of 10% back. Its old upper bound of 14% does not hold: 13.8% to 16.7% of the attempts move. That bound belonged to caches that reported their overload, a mechanism that hedging replaced.
+- `TestProvenLossIsRepairedBeyondTheBudget` computes its wait again, which is 69 ms instead of a flat 80.
+- `TestKeysLeaveSlowCacheAndReturn` has its lower bound of 10% back, and an upper one of 18% instead of 20%. On 20 seeds, 13.1% to 17.4% of the attempts move. The old 14% belonged to caches that reported their overload. Hedging replaced that, and the test has since also bounded the attempts and their queue delay. No promise names the share.
+- `TestRetryReachesPenalizedCache` checks again that the cache is avoided, and the cache's harness that no call to a store is left pending.
+- `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, and failed on 4 of 20 seeds. On those, random arrivals delayed 13 to 73 attempts by the 25 ms after which a hedge is right, and 1 to 6 moved. The limit is now the number of such attempts, which is 0 on the test's seed.
 
 ## Cost
 
-None.
+One `getsockopt` for each dialed connection.
 
 ## Tests
 
-`TestHedgeThatFailsItsConditionCountsAsUseful`, `TestKnownBugDistantCacheCountsAsCongestedAtFirst`, `TestNegativeMaxBatchDelayHoldsNothingUnderCongestion`, `TestCanceledOperationDoesNotCountAgainstMaxOutstanding`.
+`TestHedgeThatFailsItsConditionCountsAsUseful`, `TestDistantCacheIsNotCongested`, `TestNegativeMaxBatchDelayHoldsNothingUnderCongestion`, `TestCanceledOperationDoesNotCountAgainstMaxOutstanding`.
 
-`TestCallThatWasNeverADatagramProvesNoLoss` relied on the first bug. It now uses `invalid_argument` as the answer that earns no token.
+`TestCallThatWasNeverADatagramProvesNoLoss` relied on the first bug. It now uses `invalid_argument` as the answer that earns no token. `TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses` relied on distance, and now adds its delay after the dial.

@@ -97,6 +97,7 @@ func (h *harness) startCache(address string, cell uint32, config Config) *Cache 
 		require.Zero(h.t, w.accountStallLimiter.GetTotalCost())
 		for _, store := range w.router.stores {
 			require.Zero(h.t, store.limiter.GetTotalCost()+store.writes.accounts.GetTotalCost())
+			require.Zero(h.t, store.peer.GetSilence(), "a call is still pending")
 		}
 		started.Close()
 	})

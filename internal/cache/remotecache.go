@@ -46,7 +46,7 @@ func (c *remoteCache) forwardRequest(request *wire.Message, timeout, gracePeriod
 	sentAt, isGet := c.writeAt, request.GetGet() != nil
 	c.peer.CallWithGracePeriod(request, sentAt-now, timeout, gracePeriod, func(reply *wire.Message) {
 		if isGet {
-			c.congestion.RecordReply(reply, sentAt, c.loop.Now())
+			c.congestion.RecordReply(reply, c.peer.GetPathRoundTrip(), sentAt, c.loop.Now())
 		}
 		done(reply)
 	})

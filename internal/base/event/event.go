@@ -83,6 +83,9 @@ type Conn interface {
 	// TryDatagrams reports whether a call with MayBeLost can now travel as a datagram, which is cheaper.
 	// If not, it checks in the background whether later ones can. Only the dialer calls it.
 	TryDatagrams() bool
+	// GetPathRoundTrip returns the network's round trip when the connection was established, without any wait
+	// for the peer's process. It is 0 until then. Only the dialer calls it.
+	GetPathRoundTrip() time.Duration
 	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
 	BufferedBytes() int
 	// TryReserve reports whether the node's memory budget lets a request of this inbound connection use

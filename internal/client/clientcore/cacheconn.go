@@ -168,7 +168,7 @@ func (c *cacheConn) allocateAttempt() *attempt {
 	a := &attempt{}
 	a.handleReply = func(reply *wire.Message) {
 		if a.isGet && c.mayHold {
-			c.congestion.RecordReply(reply, a.sentAt, c.loop.Now())
+			c.congestion.RecordReply(reply, c.peer.GetPathRoundTrip(), a.sentAt, c.loop.Now())
 		}
 		if a.operation != nil {
 			c.countEndedAttempt()

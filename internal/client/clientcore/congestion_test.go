@@ -47,6 +47,7 @@ func TestConstantRoundTripIsNotCongestion(t *testing.T) {
 func TestHeldAttemptsEndWhenTheCacheStopsOrTheClientCloses(t *testing.T) {
 	for _, isClosing := range []bool{false, true} {
 		f := newFixture(t, Config{})
+		f.runSparseGets() // The delay follows the dial, so it is a queue.
 		f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
 		f.runSparseGets()
 		f.successCount = 0
@@ -81,12 +82,12 @@ func TestRetriesOfASparseClientAreAFractionOfItsRequests(t *testing.T) {
 	require.Less(t, len(f.received), getCount*6/5)
 }
 
-// No get should be held, so all 200 should arrive separately. journal/bug-go-client-delays.md has the attempts.
-func TestKnownBugDistantCacheCountsAsCongestedAtFirst(t *testing.T) {
+func TestDistantCacheIsNotCongested(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.world.SetLinkDelay("d", "client", 110*time.Millisecond)
-	f.runSparseGets()
-	require.Less(t, f.runSparseGets(), 200, "the bug is gone: require 200, and update the README")
+	require.Equal(t, 200, f.runSparseGets())
+	f.world.SetLinkDelay("d", "client", 220*time.Millisecond)
+	require.Less(t, f.runSparseGets(), 100, "a queue behind a long path")
 }
 
 func TestNegativeMaxBatchDelayHoldsNothingUnderCongestion(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	keysPerCell  = 10_000
 	// A modelCache sheds a request that has waited for longer than shedDelay.
 	shedDelay = 100 * time.Millisecond
+	// maxNetworkRoundTrip is that of a new simloop.World.
+	maxNetworkRoundTrip = 600 * time.Microsecond
 	// The costs of a modelCache's work, in percent of its serviceTime.
 	requestCost, refusalCost, pingCost, handshakeCost = 100, 50, 50, 300
 )
@@ -46,6 +48,8 @@ type fleetCounts struct {
 	attempts, foreignAttempts int
 	// movedAttempts counts the attempts in the key's cell that are not at its first cache.
 	movedAttempts int
+	// overdueAttempts counts those that a cache's queue has delayed for long enough to be hedged.
+	overdueAttempts int
 	// dials counts the connections that caches have accepted from clients and other caches.
 	dials         int
 	queueDelaySum time.Duration
@@ -188,6 +192,9 @@ func (c *modelCache) handleRequest(request *wire.Message, sendReply func(*wire.M
 	}
 	queueDelay := max(0, c.busyUntil-c.process.Now())
 	c.fleet.counts.queueDelaySum += queueDelay
+	if queueDelay+c.serviceTime+maxNetworkRoundTrip >= hedgePolicy.MinDelay {
+		c.fleet.counts.overdueAttempts++
+	}
 	if queueDelay > shedDelay || c.fleet.isShed != nil && c.fleet.isShed(keyIndex) {
 		c.enqueueWork(refusalCost, func() { sendReply(rpc.WrapError(&wire.Error{Code: exhausted, RetryAfterMilliseconds: 20})) })
 		return

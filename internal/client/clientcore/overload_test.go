@@ -20,7 +20,7 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.Less(t, counts.getRatio(counts.movedAttempts), 0.2) // A ninth has to move.
+		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18) // A ninth has to move.
 		require.Greater(t, counts.getRatio(counts.movedAttempts), 0.1)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
 		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
@@ -49,7 +49,11 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 			f.world.RunFor(8 * time.Second)
 			counts := f.measureCounts(5 * time.Second)
 			t.Logf("%+v", counts)
-			require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare)
+			if test.maxMovedShare > 0 {
+				require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare)
+			} else { // Random arrivals can make one healthy cache slower than another for a moment.
+				require.LessOrEqual(t, counts.movedAttempts, counts.overdueAttempts)
+			}
 		})
 	}
 }
@@ -57,9 +61,12 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 func TestRetryReachesPenalizedCache(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.runLoad(30, time.Millisecond, func(index int) { f.startGet("clips", index) })
+	f.waitForResults(30)
+	f.takeCounts()
 	f.world.SetLinkDelay("a", "client", 150*time.Millisecond)
 	f.runLoad(1200, 3*time.Millisecond, func(index int) { f.startGet("clips", index) })
 	f.waitForResults(1230)
+	require.InDelta(t, 30, f.takeCounts()["a"], 29, "without a penalty it would get 400")
 
 	f.respond = func(cache string) *wire.Message {
 		if cache == "a" {

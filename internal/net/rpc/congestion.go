@@ -31,17 +31,23 @@ type CongestionEstimator struct {
 	lowestLatency, meanQueueDelay time.Duration
 	// sampledAt is 0 before the first sample.
 	sampledAt time.Duration
+	// pathRoundTrip is the last one that RecordReply was given.
+	pathRoundTrip time.Duration
 }
 
 // RecordReply records the end of a get. Refusals and timeouts count, because a cache that has collapsed
-// returns nothing else. UNAVAILABLE has other causes than a queue.
-func (e *CongestionEstimator) RecordReply(reply *wire.Message, sentAt, now time.Duration) {
+// returns nothing else. UNAVAILABLE has other causes than a queue. pathRoundTrip is that of the
+// connection. Latency alone cannot tell distance from a queue that was there before the first get.
+func (e *CongestionEstimator) RecordReply(reply *wire.Message, pathRoundTrip, sentAt, now time.Duration) {
 	if reply.GetError().GetCode() == wire.Code_CODE_UNAVAILABLE {
 		return
 	}
 	latency := max(0, now-sentAt) // A held request leaves early with any message that is not held.
 	if e.sampledAt == 0 {
 		e.lowestLatency = min(latency, congestedQueueDelay)
+	}
+	if pathRoundTrip != e.pathRoundTrip {
+		e.pathRoundTrip, e.lowestLatency = pathRoundTrip, max(e.lowestLatency, pathRoundTrip)
 	}
 	e.lowestLatency = min(latency, e.lowestLatency+(now-max(e.sampledAt, now-time.Second))/baselineDriftDivisor)
 	e.meanQueueDelay += (min(latency-e.lowestLatency, MaxSendInterval) - e.meanQueueDelay) / congestionSmoothing

@@ -100,6 +100,14 @@ func (p *Peer) BufferedBytes() int {
 	return p.conn.BufferedBytes()
 }
 
+// GetPathRoundTrip is event.Conn.GetPathRoundTrip of the current connection, or 0.
+func (p *Peer) GetPathRoundTrip() time.Duration {
+	if p.conn == nil {
+		return 0
+	}
+	return p.conn.GetPathRoundTrip()
+}
+
 // CheckResponsiveness reports whether a call is likely to be answered. It probes a peer that is not, so
 // a caller that avoids the peer still notices its return.
 func (p *Peer) CheckResponsiveness() bool {

@@ -76,10 +76,14 @@ type conn struct {
 	closeError error
 	// peerAddress is the dialed address, or the advertised one of an inbound connection.
 	peerAddress string
-	cancelDial  context.CancelFunc // nil for an inbound connection
+	// pathRoundTrip is 0 for an inbound connection.
+	pathRoundTrip time.Duration
+	cancelDial    context.CancelFunc // nil for an inbound connection
 }
 
 func (c *conn) Role() event.Role { return c.role }
+
+func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 
 func (c *conn) BufferedBytes() int { return len(c.frames) + c.backlog.Len() }
 
@@ -129,6 +133,9 @@ func (c *conn) attach(result *handshakeResult) {
 		return
 	}
 	c.socket, c.tls, c.datagrams, c.binding = result.socket, result.tls, result.datagrams, result.binding
+	if !c.isInbound {
+		c.pathRoundTrip = c.socket.getMinRoundTrip()
+	}
 	c.set.add(c)
 	c.enforceBinding()
 	if c.tls != nil && !c.blocked.inbound {

@@ -2,8 +2,10 @@ package transport
 
 import (
 	"io"
+	"math"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -68,6 +70,15 @@ func (s socket) delayAcknowledgements() {
 	var isQuick int32
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(s), unix.IPPROTO_TCP, unix.TCP_QUICKACK,
 		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+}
+
+// getMinRoundTrip returns the shortest time in which the peer's kernel has acknowledged a segment, or 0 if unknown.
+func (s socket) getMinRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(s), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Min_rtt == math.MaxUint32 {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 // discardOutputOnClose makes close reset the connection, so that the kernel frees its unsent output.

@@ -50,6 +50,8 @@ type conn struct {
 	expectedNodeID uint32
 	// binding is nil until the connection has been accepted. The handshake takes no time.
 	binding *event.Binding
+	// pathRoundTrip is set when a dialer's connection is accepted.
+	pathRoundTrip time.Duration
 
 	// deliveredAt is the time of the last message of an inbound connection.
 	deliveredAt time.Duration
@@ -107,6 +109,8 @@ func (c *conn) sendMessage(message *wire.Message) {
 }
 
 func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != nil }
+
+func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
 
@@ -205,6 +209,9 @@ func (c *conn) deliverSegment(s segment, target *Process) {
 	switch {
 	case s.kind == segmentOpen:
 		c.connect(target)
+		if w := c.loop.process.world; c.remote != nil {
+			c.pathRoundTrip = 2*w.latency.Min + c.link.delay + c.remote.link.delay
+		}
 	case c.remote == nil:
 	case s.kind == segmentClose:
 		c.remote.fail(io.EOF)
