@@ -95,11 +95,10 @@ func TestBalancedCellsStayBalancedThroughPausesInTheLoad(t *testing.T) {
 		f.isLoadPaused = false
 		migrationCount += f.countMigrations(24 * time.Second)
 	}
-	// The first cell to report the resumed load counts as overloaded.
 	require.LessOrEqual(t, migrationCount, 2*pauseCount)
 }
 
-func TestKnownBugNoisyLoadCausesMigrations(t *testing.T) {
+func TestNoisyLoadRarelyCausesMigrations(t *testing.T) {
 	f := newLoadedFleet(t)
 	f.Filter = func(packet *simloop.Packet) bool {
 		f.replaceLoads(packet)
@@ -111,8 +110,5 @@ func TestKnownBugNoisyLoadCausesMigrations(t *testing.T) {
 		return true
 	}
 	f.RunFor(90 * time.Second)
-	deadline := f.Now() + 10*time.Minute
-	for f.countMigrations(time.Second) == 0 {
-		require.Less(t, f.Now(), deadline, "the noise no longer causes migrations")
-	}
+	require.LessOrEqual(t, f.countMigrations(2*time.Minute), 3)
 }

@@ -103,6 +103,7 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	}
 	c.updateDirectory(update)
 	c.summaries[cell] = cellSummary{usage: report.Usage, receivedAt: c.loop.Now()}
+	c.migrationGate.recordMigratedLoad(cell, report.MigratedLoad)
 	c.pairCells()
 
 	response := c.getMissingChanges(report)
@@ -110,6 +111,8 @@ func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	response.RootRange = c.term.Range.GetDescriptor()
 	if report.Cell.State == wire.CellState_CELL_STATE_DRAINING {
 		response.MigrationTargets = c.drainTargets
+	} else if len(response.MigrationTargets) > 0 {
+		response.MigrationBaseline = c.migrationGate.getBaseline(cell, c.pairedAt)
 	}
 	c.storage.runAfterCommits(func() {
 		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_CellReport{CellReport: response}})
@@ -126,6 +129,9 @@ func (c *rootController) updateDirectory(update *wire.RoutingUpdate) {
 	change, records := c.directory.merge(update)
 	if len(records) == 0 {
 		return
+	}
+	if len(change.Spans) > 0 {
+		c.migrationGate.recordMigration(c.loop.Now())
 	}
 	header := c.directory.header
 	header.Version++

@@ -34,6 +34,7 @@ type scheduler struct {
 	assessment *placement.Assessment
 	// assessedMembershipVersion is the membership in that summary, or 0 if it may have lacked ranges.
 	assessedMembershipVersion uint64
+	assessedMigratedLoad      migratedLoad
 }
 
 type pendingOffer struct {
@@ -125,10 +126,11 @@ func (s *scheduler) startPlan() {
 	summary := &placement.Summary{
 		Cell: c.term.Cell, Now: c.loop.Now(), Policy: c.config.Policy, ReplicationFactor: len(c.term.Bootstrap.Stores),
 		Ranges: slices.Clone(c.ranges.summaries), Total: c.uplink.total, MigrationTargets: c.uplink.migrationTargets,
-		IsSettled: c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
+		MigrationBaseline: c.uplink.migrationBaseline,
+		IsSettled:         c.uptime-c.operator.lastChangeAt >= placement.SettlePeriod, IsDraining: !c.isInService(),
 	}
 	summary.Stores, summary.Witnesses = c.members.summarize()
-	offers, waiters := s.offers, s.waiters
+	offers, waiters, migrated := s.offers, s.waiters, c.ranges.migrated
 	for _, pending := range offers {
 		summary.Offers = append(summary.Offers, pending.offer)
 	}
@@ -141,7 +143,7 @@ func (s *scheduler) startPlan() {
 	var actions []placement.Action
 	var assessment *placement.Assessment
 	executePlan := func() {
-		s.assessment, s.assessedMembershipVersion = assessment, membershipVersion
+		s.assessment, s.assessedMembershipVersion, s.assessedMigratedLoad = assessment, membershipVersion, migrated
 		for _, action := range actions {
 			if action.Kind != placement.MigrateIn {
 				c.operator.startAction(action, summary.Total)

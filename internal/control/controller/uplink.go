@@ -36,12 +36,15 @@ type uplink struct {
 	// listingVersion and listingKey continue a full listing, while listingKey is not empty.
 	listingVersion uint64
 	listingKey     []byte
-	// total and migrationTargets are from the last response, and empty while the root is down.
-	total            *wire.CellUsage
-	migrationTargets []*wire.CellUsage
+	// total, migrationBaseline and migrationTargets are from the last response, and empty while the root is down.
+	total             *wire.CellUsage
+	migrationBaseline *wire.MigrationBaseline
+	migrationTargets  []*wire.CellUsage
 
 	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
 	isDirectoryCurrent bool
+
+	reportedMigratedLoad migratedLoad
 
 	lastChangeAt time.Duration
 	lastFailure  string
@@ -110,6 +113,8 @@ func (u *uplink) sendReport() {
 	}
 	if c.scheduler.assessment != nil {
 		report.Usage = c.scheduler.assessment.Usage
+		report.MigratedLoad = c.scheduler.assessedMigratedLoad.getChangeSince(u.reportedMigratedLoad)
+		u.reportedMigratedLoad = c.scheduler.assessedMigratedLoad
 	}
 	if len(u.listingKey) > 0 {
 		report.DirectoryVersion, report.ListingKey = u.listingVersion, u.listingKey
@@ -124,7 +129,7 @@ func (u *uplink) callRoot(report *wire.CellReport) {
 		Cell: rootCell, Body: &wire.Control_CellReport{CellReport: report},
 	}, reportTimeout, func(reply *wire.Message) {
 		response := reply.GetControlResponse().GetCellReport()
-		u.total, u.migrationTargets = response.GetTotal(), response.GetMigrationTargets()
+		u.total, u.migrationBaseline, u.migrationTargets = response.GetTotal(), response.GetMigrationBaseline(), response.GetMigrationTargets()
 		u.isDirectoryCurrent = response.GetUpdate().GetIsComplete()
 		if response != nil {
 			u.handleResponse(response)

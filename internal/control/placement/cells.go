@@ -55,6 +55,11 @@ func (u *cellUsage) addRange(load Load, factor float64) {
 	u.sizeBytes += float64(load.SizeBytes) * factor
 }
 
+func (u *cellUsage) limitTo(limit cellUsage) {
+	u.rangeCount, u.sizeBytes = min(u.rangeCount, limit.rangeCount), min(u.sizeBytes, limit.sizeBytes)
+	u.reads, u.writes = min(u.reads, limit.reads), min(u.writes, limit.writes)
+}
+
 func (u *cellUsage) getVector() vector {
 	return vector{
 		leaderLoad:   u.reads*readCost + u.writes*leaderWriteCost,
@@ -140,20 +145,17 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 	return total, targets
 }
 
-// FindOverloadedCells returns the cells that are more than overloadExcess above the mean in a
-// dimension that can cause a migration. total is from PairCells.
-func FindOverloadedCells(cells []*wire.CellUsage, total *wire.CellUsage, policy Policy) map[uint32]bool {
-	f, isOverloaded := newFleet(total, policy.applyDefaults()), map[uint32]bool{}
-	for _, cell := range cells {
-		usage := decodeUsage(cell)
-		b := f.newBin(&usage)
-		for d := range dimensionCount {
-			if f.getExcess(&b, d) > max(overloadExcess, f.tolerance[d]) {
-				isOverloaded[cell.Cell] = true
-			}
+// HasCellSurged reports whether current exceeds both the mean and the cell's recent minimum by
+// overloadExcess, in a dimension that can cause a migration. total is the sum over all cells.
+func HasCellSurged(current, minimum, total *wire.CellUsage, policy Policy) bool {
+	f, currentUsage, minimumUsage := newFleet(total, policy.applyDefaults()), decodeUsage(current), decodeUsage(minimum)
+	high, low := f.newBin(&currentUsage), f.newBin(&minimumUsage)
+	for d := range dimensionCount {
+		if f.getExcess(&high, d)-max(0, f.getExcess(&low, d)) > max(overloadExcess, f.tolerance[d]) {
+			return true
 		}
 	}
-	return isOverloaded
+	return false
 }
 
 // AreCellsImbalanced reports whether source exceeds target in a dimension that can cause a migration.
@@ -183,8 +185,11 @@ func (p *planner) planOutboundMigrations() {
 	if len(p.MigrationTargets) == 0 {
 		return
 	}
-	f := newFleet(p.Total, p.policy)
-	source, tolerance := f.newBin(&p.usage), p.getSplitTolerance()
+	f, usage := newFleet(cmp.Or(p.MigrationBaseline.GetTotal(), p.Total), p.policy), p.usage
+	if minimum := p.MigrationBaseline.GetSource(); minimum != nil {
+		usage.limitTo(decodeUsage(minimum))
+	}
+	source, tolerance := f.newBin(&usage), p.getSplitTolerance()
 	remainsInCell := func(r *Range) bool {
 		return !r.IsSystem && len(r.Stores) > 0 && (p.isMovable(r) || r.Target != nil && len(r.Target.Stores) > 0)
 	}

@@ -34,6 +34,7 @@
 // above, with cells in place of stores, and splits one if none fits. The target checks each offer
 // against its own current figures, and answers with stores and witnesses. The range's leader then
 // changes stores, witnesses and cell in one step, and both cells report the new span to the root.
+// The source plans with its own minimum and its target's maximum over 20 s, so noise moves nothing.
 // During a bulk load anywhere in the cluster, only reads and writes cause such moves.
 //
 // A draining cell skips the pairing and offers every range, the root range included, to the least

@@ -149,9 +149,10 @@ type Summary struct {
 	// IsDraining means that all ranges go to MigrationTargets, and that nothing is balanced or migrates in.
 	IsDraining bool
 
-	// Total and MigrationTargets come from the root controller, and are empty without it.
-	Total            *wire.CellUsage
-	MigrationTargets []*wire.CellUsage
+	// Total, MigrationBaseline and MigrationTargets come from the root controller, and are empty without it.
+	Total             *wire.CellUsage
+	MigrationBaseline *wire.MigrationBaseline
+	MigrationTargets  []*wire.CellUsage
 	// Offers are requests of other cells. Each gets a MigrateIn action or is refused by omission.
 	Offers []*wire.OfferRange
 }

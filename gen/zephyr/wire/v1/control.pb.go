@@ -2073,7 +2073,9 @@ type CellReport struct {
 	// The cell has every change of the directory up to this version.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Continues a full listing. directory_version is then the version at which the listing began.
-	ListingKey    []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
+	ListingKey []byte `protobuf:"bytes,7,opt,name=listing_key,json=listingKey,proto3" json:"listing_key,omitempty"`
+	// By how much migrations have changed usage since the previous report.
+	MigratedLoad  *LoadChange `protobuf:"bytes,20,opt,name=migrated_load,json=migratedLoad,proto3" json:"migrated_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2157,6 +2159,73 @@ func (x *CellReport) GetListingKey() []byte {
 	return nil
 }
 
+func (x *CellReport) GetMigratedLoad() *LoadChange {
+	if x != nil {
+		return x.MigratedLoad
+	}
+	return nil
+}
+
+type LoadChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ReadsPerSecond  float64                `protobuf:"fixed64,1,opt,name=reads_per_second,json=readsPerSecond,proto3" json:"reads_per_second,omitempty"`
+	WritesPerSecond float64                `protobuf:"fixed64,2,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	SizeBytes       int64                  `protobuf:"zigzag64,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *LoadChange) Reset() {
+	*x = LoadChange{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadChange) ProtoMessage() {}
+
+func (x *LoadChange) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadChange.ProtoReflect.Descriptor instead.
+func (*LoadChange) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LoadChange) GetReadsPerSecond() float64 {
+	if x != nil {
+		return x.ReadsPerSecond
+	}
+	return 0
+}
+
+func (x *LoadChange) GetWritesPerSecond() float64 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *LoadChange) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 type CellReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes after the reported version, or one page of a full listing.
@@ -2169,14 +2238,16 @@ type CellReportResponse struct {
 	Total            *CellUsage   `protobuf:"bytes,5,opt,name=total,proto3" json:"total,omitempty"`
 	MigrationTargets []*CellUsage `protobuf:"bytes,6,rep,name=migration_targets,json=migrationTargets,proto3" json:"migration_targets,omitempty"`
 	// No span tells a cell that the root range has left it, so this does.
-	RootRange     *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RootRange *Descriptor `protobuf:"bytes,7,opt,name=root_range,json=rootRange,proto3" json:"root_range,omitempty"`
+	// Set together with migration_targets, unless the cell is draining.
+	MigrationBaseline *MigrationBaseline `protobuf:"bytes,8,opt,name=migration_baseline,json=migrationBaseline,proto3" json:"migration_baseline,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2259,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2272,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2253,6 +2324,68 @@ func (x *CellReportResponse) GetRootRange() *Descriptor {
 	return nil
 }
 
+func (x *CellReportResponse) GetMigrationBaseline() *MigrationBaseline {
+	if x != nil {
+		return x.MigrationBaseline
+	}
+	return nil
+}
+
+// MigrationBaseline replaces the current usages when a cell chooses ranges for its migration targets.
+type MigrationBaseline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The recent minimum of the cell. Unset after a surge of its usage.
+	Source *CellUsage `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The recent maximum of the sum over all cells.
+	Total         *CellUsage `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationBaseline) Reset() {
+	*x = MigrationBaseline{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationBaseline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationBaseline) ProtoMessage() {}
+
+func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationBaseline.ProtoReflect.Descriptor instead.
+func (*MigrationBaseline) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *MigrationBaseline) GetSource() *CellUsage {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *MigrationBaseline) GetTotal() *CellUsage {
+	if x != nil {
+		return x.Total
+	}
+	return nil
+}
+
 // CellUsage sums up a cell's live stores and its user ranges, with the moves in progress counted
 // at their targets.
 type CellUsage struct {
@@ -2274,7 +2407,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2419,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2432,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2375,7 +2508,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2520,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2533,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -2462,7 +2595,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2607,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2620,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2584,7 +2717,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2729,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2742,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -2659,7 +2792,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2804,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2817,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -2738,7 +2871,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2883,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2896,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -2810,7 +2943,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2955,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2968,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -2889,7 +3022,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3034,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3047,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -2970,7 +3103,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3115,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3128,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3190,7 +3323,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_before\x18\x02 \x01(\bR\bisBefore\"!\n" +
 	"\vLookupSpans\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xb1\x02\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\xf2\x02\n" +
 	"\n" +
 	"CellReport\x12\x1d\n" +
 	"\n" +
@@ -3201,7 +3334,14 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
 	"\vlisting_key\x18\a \x01(\fR\n" +
-	"listingKey\"\xf4\x02\n" +
+	"listingKey\x12?\n" +
+	"\rmigrated_load\x18\x14 \x01(\v2\x1a.zephyr.wire.v1.LoadChangeR\fmigratedLoad\"\x81\x01\n" +
+	"\n" +
+	"LoadChange\x12(\n" +
+	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
+	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x12R\tsizeBytes\"\xc6\x03\n" +
 	"\x12CellReportResponse\x125\n" +
 	"\x06update\x18\x01 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateR\x06update\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12\x1f\n" +
@@ -3211,7 +3351,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x05 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12F\n" +
 	"\x11migration_targets\x18\x06 \x03(\v2\x19.zephyr.wire.v1.CellUsageR\x10migrationTargets\x129\n" +
 	"\n" +
-	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\"\xa5\x02\n" +
+	"root_range\x18\a \x01(\v2\x1a.zephyr.wire.v1.DescriptorR\trootRange\x12P\n" +
+	"\x12migration_baseline\x18\b \x01(\v2!.zephyr.wire.v1.MigrationBaselineR\x11migrationBaseline\"w\n" +
+	"\x11MigrationBaseline\x121\n" +
+	"\x06source\x18\x01 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x06source\x12/\n" +
+	"\x05total\x18\x02 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\"\xa5\x02\n" +
 	"\tCellUsage\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vstore_count\x18\x02 \x01(\rR\n" +
@@ -3303,7 +3447,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -3326,116 +3470,122 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*LookupRange)(nil),          // 18: zephyr.wire.v1.LookupRange
 	(*LookupSpans)(nil),          // 19: zephyr.wire.v1.LookupSpans
 	(*CellReport)(nil),           // 20: zephyr.wire.v1.CellReport
-	(*CellReportResponse)(nil),   // 21: zephyr.wire.v1.CellReportResponse
-	(*CellUsage)(nil),            // 22: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),           // 23: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),     // 24: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),        // 25: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),       // 26: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),           // 27: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 28: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 29: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 30: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 31: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 32: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 33: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 34: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 35: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 36: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 37: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 38: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 39: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 40: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 41: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 42: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 43: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 44: zephyr.wire.v1.Bootstrap
-	(*DurableLogPosition)(nil),   // 45: zephyr.wire.v1.DurableLogPosition
-	(*Roster)(nil),               // 46: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 47: zephyr.wire.v1.Member
-	(*v1.NamedLoad)(nil),         // 48: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 49: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 50: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 51: zephyr.wire.v1.Span
-	(*Descriptor)(nil),           // 52: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 53: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 54: zephyr.wire.v1.Recover
+	(*LoadChange)(nil),           // 21: zephyr.wire.v1.LoadChange
+	(*CellReportResponse)(nil),   // 22: zephyr.wire.v1.CellReportResponse
+	(*MigrationBaseline)(nil),    // 23: zephyr.wire.v1.MigrationBaseline
+	(*CellUsage)(nil),            // 24: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),           // 25: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),     // 26: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),        // 27: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),       // 28: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),           // 29: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 30: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 31: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 32: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 33: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 34: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 35: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 36: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 37: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 38: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 39: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 40: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 41: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 42: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 43: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 44: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 45: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 46: zephyr.wire.v1.Bootstrap
+	(*DurableLogPosition)(nil),   // 47: zephyr.wire.v1.DurableLogPosition
+	(*Roster)(nil),               // 48: zephyr.wire.v1.Roster
+	(*Member)(nil),               // 49: zephyr.wire.v1.Member
+	(*v1.NamedLoad)(nil),         // 50: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 51: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 52: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 53: zephyr.wire.v1.Span
+	(*Descriptor)(nil),           // 54: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 55: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 56: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	31, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	33, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	32, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	33, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	34, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	35, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	34, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	35, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	36, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	37, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
 	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	23, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	25, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
 	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
 	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	8,  // 13: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	36, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	38, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
 	14, // 15: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
 	16, // 16: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	37, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	38, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	39, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	40, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	21, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	41, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	42, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	39, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	40, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	41, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	42, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	22, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	43, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	44, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
 	7,  // 24: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	43, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	45, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
 	0,  // 26: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
 	0,  // 27: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	44, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	46, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
 	5,  // 29: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	25, // 30: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	45, // 31: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	27, // 30: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	47, // 31: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
 	3,  // 32: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
 	10, // 33: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
 	12, // 34: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	46, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	22, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	48, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	24, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
 	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
 	3,  // 38: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	25, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	47, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	42, // 41: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	27, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	49, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	44, // 41: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
 	11, // 42: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	48, // 43: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	48, // 44: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	49, // 45: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	50, // 46: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	49, // 47: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	22, // 48: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	51, // 49: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	43, // 50: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	22, // 51: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	22, // 52: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	52, // 53: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	11, // 54: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	22, // 55: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	22, // 56: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	29, // 57: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	28, // 58: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	27, // 59: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	53, // 60: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	25, // 61: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	29, // 62: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	52, // 63: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	54, // 64: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	40, // 65: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	52, // 66: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	47, // 67: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 68: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	50, // 43: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	50, // 44: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	51, // 45: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	52, // 46: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	51, // 47: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	24, // 48: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	53, // 49: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	21, // 50: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	45, // 51: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	24, // 52: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	24, // 53: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	54, // 54: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	23, // 55: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	24, // 56: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	24, // 57: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 58: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	24, // 59: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	24, // 60: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	31, // 61: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	30, // 62: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	29, // 63: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	55, // 64: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	27, // 65: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	31, // 66: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	54, // 67: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	56, // 68: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	42, // 69: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	54, // 70: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	49, // 71: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	3,  // 72: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3482,7 +3632,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
