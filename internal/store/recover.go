@@ -10,8 +10,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
-// Each attempt to recover a range skips this many versions, so that no version that a client holds
-// can match again.
+// A recovery skips this many versions for each generation gap that it skips, so that no version that a
+// client holds can match again.
 const recoveryVersionGap = 1 << 40
 
 // handleRecover first lets a leader that has lost its quorum step down. Raft takes up to twice
@@ -57,10 +57,11 @@ func (s *Store) recoverRange(c call, r *localReplica, request *wire.Recover) {
 	d.Witnesses, d.WitnessEpoch = slices.Clone(request.Witnesses), 1
 	d.SkipPositions = nil
 	assignVoters(d, request.Stores)
+	gapCount := max(uint64(request.EarlierAttemptCount+1), routing.CountRecoveries(d.Generation)-routing.CountRecoveries(old.Generation))
 	recovered := &wire.RangeState{
 		Range: d.CloneVT(), AppliedPosition: uint64(routing.InitialPosition),
 		ImportHistory: r.GetState().ImportHistory,
-		LastVersion:   r.GetState().LastVersion + uint64(request.EarlierAttemptCount+1)*recoveryVersionGap,
+		LastVersion:   r.GetState().LastVersion + gapCount*recoveryVersionGap,
 	}
 	r.stop()
 	s.workers.MustRun("recover a range", func() error {

@@ -110,6 +110,9 @@ func IsSettled(d *wire.Descriptor) bool {
 // its lost replicas went on to do.
 const RecoveryGenerationGap = 1 << 20
 
+// CountRecoveries returns how many generation gaps a range of the given generation has skipped or inherited.
+func CountRecoveries(generation uint64) uint64 { return generation / RecoveryGenerationGap }
+
 // GetBoundaryID returns the ID by which the left neighbour of d knows their boundary.
 func GetBoundaryID(d *wire.Descriptor) uint64 { return cmp.Or(d.OriginalRangeId, d.RangeId) }
 

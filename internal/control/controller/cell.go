@@ -35,6 +35,7 @@ type cellController struct {
 	cleaner    *cleaner
 	verifier   *verifier
 	recoveries *recoverySet
+	migrations *migrationLog
 }
 
 func newCellController(env *environment, state *persistentState) *cellController {
@@ -52,6 +53,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c, state.inconsistentRangeIDs)
 	c.recoveries = newRecoverySet(c, state.recoveries)
+	c.migrations = &migrationLog{cell: c, spans: state.migrations}
 	c.metrics.isLeader.Set(1)
 	c.caches.publishCell()
 	event.Every(c.loop, tickInterval, func() bool {
@@ -70,6 +72,7 @@ func (c *cellController) tick() {
 		c.pins.tick()
 		c.cleaner.tick()
 		c.recoveries.tick()
+		c.migrations.tick()
 		c.scheduler.tick()
 		c.finishDrain()
 	}

@@ -232,7 +232,7 @@ func (t cacheTarget) getProgress() *zephyrv1.DrainResponse {
 // handleRetireNode ends the ID of a node that an operator has declared lost.
 func handleRetireNode(c *cellController, r request, id uint32) {
 	if n := c.members.find(id); n != nil {
-		if !n.IsRevoking && n.conn != nil && c.uptime-n.lastSeenAt < c.config.SuspectTimeout {
+		if !n.IsRevoking && c.members.isSendingHeartbeats(n) {
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s sends heartbeats; use "zephyr drain" to take it out of service`, n.getName())
 			return
 		}

@@ -106,9 +106,7 @@ func (m *membership) retryBlockedRevocations() {
 func (m *membership) probeLeaseHolders(n *node, cache *registration) {
 	peers, unfenced, intentVersion := m.cell.stores.peers, cache.UnfencedWitness, n.intentVersion
 	probeAddress := func(peer *rpc.Peer, recordExit func()) {
-		peer.Call(newPing(), returnPingTimeout, func(reply *wire.Message) {
-			_, hasOtherNode := errors.AsType[*event.WrongNodeError](peer.GetLastError())
-			hasExited := reply.GetError().GetCode() == wire.Code_CODE_UNAVAILABLE && (hasOtherNode || errors.Is(peer.GetLastError(), syscall.ECONNREFUSED))
+		probeExit(peer, func(hasExited bool) {
 			if hasExited && m.awaitsEvidence(n) && n.intentVersion == intentVersion {
 				recordExit()
 			}
@@ -117,6 +115,14 @@ func (m *membership) probeLeaseHolders(n *node, cache *registration) {
 	probeAddress(peers.GetMember(n.getMember()), func() { n.HasExited = true })
 	probeAddress(peers.GetMember(unfenced), func() { m.registry.recordFencedWitness(unfenced.Id) })
 	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
+}
+
+// probeExit tells done whether the address of peer refuses connections or has another node.
+func probeExit(peer *rpc.Peer, done func(hasExited bool)) {
+	peer.Call(newPing(), returnPingTimeout, func(reply *wire.Message) {
+		_, hasOtherNode := errors.AsType[*event.WrongNodeError](peer.GetLastError())
+		done(reply.GetError().GetCode() == wire.Code_CODE_UNAVAILABLE && (hasOtherNode || errors.Is(peer.GetLastError(), syscall.ECONNREFUSED)))
+	})
 }
 
 // declareExited takes an operator's word that the revoking witness n is gone.

@@ -155,6 +155,10 @@ func (m *membership) tick() {
 	}
 }
 
+func (m *membership) isSendingHeartbeats(n *node) bool {
+	return n.conn != nil && m.cell.uptime-n.lastSeenAt < m.cell.config.SuspectTimeout
+}
+
 // isReplaced reports whether a working store has taken the name of store.
 func (m *membership) isReplaced(store *node) bool {
 	return slices.ContainsFunc(m.nodes, func(n *node) bool { return n.isStore() && n.isWorking() && n.getName() == store.getName() })

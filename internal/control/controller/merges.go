@@ -26,7 +26,7 @@ func (o *operator) startMerge(left *rangeRecord) {
 	}
 	freeze := &wire.Freeze{Generation: right.route.Range.Generation, Left: left.route.Range}
 	request := &wire.StoreRequest{RangeId: right.id, Operation: &wire.StoreRequest_Freeze{Freeze: freeze}}
-	c.stores.callLeader(request, operationTimeout, func(reply *wire.Message) {
+	handleReply := func(reply *wire.Message) {
 		if failure := reply.GetError(); failure != nil {
 			end(failure) // If the freeze applies after all, the cleaner finds it.
 			return
@@ -38,7 +38,18 @@ func (o *operator) startMerge(left *rangeRecord) {
 				end(nil)
 			}
 		})
-	})
+	}
+	c.members.recordMergedGeneration(max(freeze.Generation, freeze.Left.Generation))
+	c.storage.runAfterCommits(func() { c.stores.callLeader(request, operationTimeout, handleReply) })
+}
+
+// recordMergedGeneration notes that a range is about to inherit the generation and the versions of a
+// recovered one. A later recovery from a replica that has missed the merge has to outrank both.
+func (m *membership) recordMergedGeneration(generation uint64) {
+	if routing.CountRecoveries(generation) > 0 && generation > m.record.MaxMergedGeneration {
+		m.record.MaxMergedGeneration = generation
+		m.save()
+	}
 }
 
 // finishMerge sends the requests that end the freeze of a range, for up to operationTimeout, and

@@ -61,6 +61,9 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		o.cell.scheduler.requestPlan()
 		return
 	}
+	if action.Kind == placement.Transfer && o.cell.members.isFenced(action.Target.Leader) {
+		return // The store would hand the leadership back, because the witnesses refuse it.
+	}
 	switch action.Kind {
 	case placement.Transfer, placement.Move, placement.ChangeWitnesses:
 		o.startReconfiguration(record, action)
@@ -225,11 +228,11 @@ func (o *operator) startManualMigration(record *rangeRecord, cell uint32) {
 
 // startMigration adds the range's load to offer, obtains a placement from cell and moves the range there.
 func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.OfferRange, reason string) {
-	c, generation := o.cell, record.route.Range.Generation
+	c, d := o.cell, record.route.Range
 	load := c.ranges.getSummary(record).Load
 	offer.Load = &wire.RangeLoad{RangeId: record.id, ReadsPerSecond: load.Reads, WritesPerSecond: load.Writes, SizeBytes: load.SizeBytes}
-	if start := record.route.Range.StartKey; c.pins.contains(start) {
-		offer.PinnedKey = start
+	if c.pins.contains(d.StartKey) {
+		offer.PinnedKey = d.StartKey
 	}
 	o.beginOperation(record, placement.Placement{}, true)
 	c.uplink.caller.Call(&wire.Control{
@@ -243,14 +246,18 @@ func (o *operator) startMigration(record *rangeRecord, cell uint32, offer *wire.
 			o.setOperation(record, nil)
 			return
 		}
-		if change.Generation = generation; routing.IsSystem(record.route.Range) {
+		if change.Generation = d.Generation; routing.IsSystem(d) {
 			change.Witnesses = nil
+		} else {
+			c.migrations.add(d, cell)
 		}
-		c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
-			if reply.GetError() == nil {
-				c.events.add("export", record.id, "to cell %d (%s)", cell, reason)
-			}
-			o.endOperation(record, "export", reply.GetError(), balanceCooldown)
+		c.storage.runAfterCommits(func() {
+			c.stores.callLeader(newReconfigureRequest(record.id, change), getCopyTimeout(load, record.failureCount), func(reply *wire.Message) {
+				if reply.GetError() == nil {
+					c.events.add("export", record.id, "to cell %d (%s)", cell, reason)
+				}
+				o.endOperation(record, "export", reply.GetError(), balanceCooldown)
+			})
 		})
 	})
 }

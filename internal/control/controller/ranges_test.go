@@ -187,6 +187,7 @@ func TestRecoverRebuildsARangeFromItsLastReplica(t *testing.T) {
 	stores[1].Wipe()
 	stores[2].Wipe()
 	f.waitUntil("the dead timeout", func() bool { return f.getNodeState(stores[1]) == "dead" && f.getNodeState(stores[2]) == "dead" })
+	f.removeNodes(stores[1:]...)
 
 	plan := f.requireCall(control).GetRecover()
 	require.Contains(t, plan.Description, "from the replica on "+stores[0].Name)

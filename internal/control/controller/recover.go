@@ -58,20 +58,37 @@ func planRecovery(c *cellController, r request, record *rangeRecord, done func(p
 		request := &wire.Recover{
 			Stores:    append([]*wire.Member{survivor}, pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_STORE, replicationFactor-1, survivor.Id)...),
 			Witnesses: pickLeastLoaded(c, wire.NodeRole_NODE_ROLE_WITNESS, routing.WitnessCount, 0),
-			Cell:      c.term.Cell, BaseGeneration: d.Generation, IgnoresMajority: true,
+			Cell:      c.term.Cell, BaseGeneration: getBaseGeneration(c, d), IgnoresMajority: true,
+		}
+		if request.Witnesses == nil {
+			request.Witnesses = d.Witnesses // Only witnesses can enforce the fence of a later recovery.
 		}
 		if len(request.Stores) < replicationFactor {
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "recovery needs %d live stores in cell %d", replicationFactor, c.term.Cell)
 			return
 		}
 		if earlier != nil {
-			request.BaseGeneration, request.EarlierAttemptCount = earlier.getGeneration(), earlier.Request.EarlierAttemptCount+1
+			request.BaseGeneration, request.EarlierAttemptCount = max(request.BaseGeneration, earlier.getGeneration()), earlier.Request.EarlierAttemptCount+1
 		}
 		response := &zephyrv1.RecoverResponse{PlanId: fmt.Sprintf("%d@%s", survivor.Id, position), Description: fmt.Sprintf(
 			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
 			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
-		checkWitnesses(c, r, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
+		checkWitnesses(c, r, func() {
+			checkLostStores(c, r, func() {
+				c.migrations.checkTargets(r, d, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
+			})
+		})
 	})
+}
+
+// getBaseGeneration returns the highest generation that the keys of d can have got, through a merge
+// or in another cell, without the knowledge of its surviving replicas.
+func getBaseGeneration(c *cellController, d *wire.Descriptor) uint64 {
+	generation := max(d.Generation, c.members.record.MaxMergedGeneration)
+	for _, span := range c.directory.FindOverlaps(d.StartKey, d.EndKey) {
+		generation = max(generation, span.Generation)
+	}
+	return generation
 }
 
 // checkRecoverable returns why the range of d must not be recovered now, or nil.
@@ -89,6 +106,9 @@ func checkRecoverable(c *cellController, d *wire.Descriptor, isFenced bool) (fai
 	case isFromBeforeSplit(c, d):
 		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
 			"no replica of range %d has its current bounds: some of its keys belong to a newer range", d.RangeId)
+	case mayBeAbsorbed(c, d):
+		return rpc.NewError(wire.Code_CODE_FAILED_PRECONDITION,
+			"the lost stores may have merged range %d into range %d; recover that range first", d.RangeId, d.FrozenFor.LeftRangeId)
 	}
 	for _, n := range c.members.nodes {
 		if n.isStore() && n.state == placement.Suspect {
@@ -97,6 +117,13 @@ func checkRecoverable(c *cellController, d *wire.Descriptor, isFenced bool) (fai
 		}
 	}
 	return nil
+}
+
+// mayBeAbsorbed reports whether d is frozen for a left neighbour that can still apply the merge. A
+// recovery of d alone would supersede the merged range, but never make its replicas obsolete.
+func mayBeAbsorbed(c *cellController, d *wire.Descriptor) bool {
+	left := c.ranges.find(d.FrozenFor.GetLeftRangeId())
+	return left != nil && left.route.Range.Generation == d.FrozenFor.LeftGeneration && c.members.isReported(left.id)
 }
 
 // isFromBeforeSplit reports whether d is from before a split. The table has such a descriptor if only an

@@ -37,6 +37,7 @@ func newFixtureWithoutMajority(t *testing.T, beforeLoss func(*fixture)) (*fixtur
 	stores[1].Wipe()
 	stores[2].Wipe()
 	f.waitUntil("the dead timeout", func() bool { return f.getNodeState(stores[1]) == "dead" && f.getNodeState(stores[2]) == "dead" })
+	f.removeNodes(stores[1:]...)
 	return f, &wire.Control{Cell: 1, Body: &wire.Control_Recover{Recover: request}}
 }
 
@@ -116,6 +117,12 @@ func (f *fixture) waitUntilDead(stores ...*simulation.Node) {
 	}
 }
 
+func (f *fixture) removeNodes(nodes ...*simulation.Node) {
+	for _, node := range nodes {
+		f.requireCall(&wire.Control{Cell: node.Cell, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: node.GetID()}}})
+	}
+}
+
 func (f *fixture) partitionNodes(left, right []*simulation.Node) {
 	for _, a := range left {
 		for _, b := range right {
@@ -135,6 +142,7 @@ func TestRecoverKeepsTheWritesInTheLogOfTheSurvivor(t *testing.T) {
 	stores[2].CutPower() // before its commit index is durable
 	stores[2].Start()
 	f.waitUntilDead(stores[3:]...)
+	f.removeNodes(stores[3:]...)
 
 	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
 	f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
@@ -150,6 +158,7 @@ func TestRecoverFencesAMajorityThatIsOnlyCutOff(t *testing.T) {
 	f.waitUntilDead(stores[3:]...)
 	f.waitUntil("a write by the old majority", func() bool { return far.PutAndWait("key") == nil })
 
+	f.removeNodes(stores[3:]...) // The operator wrongly declares them lost.
 	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
 	f.waitUntil("a write to the new range", func() bool { return near.PutAndWait("key") == nil })
 	require.Error(t, far.GetAndWait("key"))
@@ -189,6 +198,7 @@ func newFixtureWithTwoSurvivors(t *testing.T) (f *fixture, current *simulation.N
 		store.Wipe()
 	}
 	f.waitUntilDead(stores[2:]...)
+	f.removeNodes(stores[2:]...)
 	stores[1].Start()
 	f.waitUntil("the second survivor", func() bool { return f.getNodeState(stores[1]) == "live" })
 
@@ -251,6 +261,7 @@ func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T
 	f.transferController(1)
 	stores[3].Start()
 	f.waitUntilDead(stores[4:]...)
+	f.removeNodes(stores[4:]...)
 	f.Filter = func(packet *simloop.Packet) bool {
 		return packet.To != caches[1].Address || !strings.HasPrefix(packet.From, "store") || packet.Message.GetControlResponse() != nil
 	}
@@ -288,6 +299,7 @@ func TestRecoveredRangeMergesWithItsLeftNeighbour(t *testing.T) {
 	stores[3].Wipe()
 	stores[4].Wipe()
 	f.waitUntilDead(stores[3:]...)
+	f.removeNodes(stores[3:]...)
 	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
 	f.requireService("key")
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
@@ -312,6 +324,7 @@ func TestRecoverAcceptsARangeWhoseNeighbourHasLeftTheCell(t *testing.T) {
 	f.transferController(1)
 	stores[5].Start()
 	f.waitUntilDead(stores[3:5]...)
+	f.removeNodes(stores[3:5]...)
 	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
 	f.requireService("key")
 }
@@ -332,6 +345,7 @@ func TestRecoverUsesAReplicaInTheCellThatTheRangeWasLeaving(t *testing.T) {
 		store.Wipe()
 	}
 	f.waitUntilDead(targets...)
+	f.removeNodes(targets...)
 
 	require.Nil(t, f.sendRecover(&zephyrv1.RecoverRequest{Cell: 2, RangeId: f.findRoute("key").Range.RangeId, Confirm: true}).GetError())
 	f.waitUntil("a read", func() bool { return f.client.GetAndWait("key") == nil })
@@ -341,7 +355,7 @@ func TestRecoverUsesAReplicaInTheCellThatTheRangeWasLeaving(t *testing.T) {
 }
 
 // No message can reach the far side of a complete partition, which serves without a controller.
-func TestKnownBugRecoverCannotFenceAMajorityThatHasItsOwnWitnesses(t *testing.T) {
+func TestRecoverRefusesWhileACutOffMajorityMayBeRunning(t *testing.T) {
 	options := simulation.Options{StoreCount: 5, WitnessCount: 6}
 	options.Controller.DeadTimeout = shortDeadTimeout
 	f := newFixture(t, options)
@@ -358,10 +372,17 @@ func TestKnownBugRecoverCannotFenceAMajorityThatHasItsOwnWitnesses(t *testing.T)
 		f.requireCall(&wire.Control{Cell: 1, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: witness.Id}}})
 	}
 
-	f.waitUntil("the recovery", func() bool {
-		return f.sendRecover(&zephyrv1.RecoverRequest{RangeId: d.RangeId, Confirm: true}).GetError() == nil
-	})
+	f.RunFor(30 * time.Second)
+	request := &zephyrv1.RecoverRequest{RangeId: d.RangeId, Confirm: true}
+	require.Contains(t, f.sendRecover(request).GetError().GetMessage(), stores[3].Name+", "+stores[4].Name+" may still be running")
 	require.NoError(t, far.PutAndWait("key"), "the old majority still acknowledges writes")
+
+	for _, store := range stores[3:] {
+		store.CutPower()
+	}
+	f.removeNodes(stores[3:]...)
+	require.Nil(t, f.sendRecover(request).GetError())
+	require.NoError(t, f.NewPinnedClient(caches[0]).PutAndWait("key"))
 }
 
 func TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked(t *testing.T) {
@@ -377,6 +398,7 @@ func TestSupersededRangeStaysFencedAfterItsWitnessesAreRevoked(t *testing.T) {
 		store.Process.Pause()
 	}
 	f.waitUntilDead(lost...)
+	f.removeNodes(lost...)
 	// The second cache keeps the old route, and the old replicas are not removed.
 	f.Filter = func(packet *simloop.Packet) bool {
 		request := packet.Message.GetStoreRequest()

@@ -100,6 +100,10 @@ func (m *membership) changeFence(modify func(fence *wire.RecoveryFence), extraRe
 	}
 }
 
+func (m *membership) isFenced(storeID uint32) bool {
+	return slices.Contains(m.record.RecoveryFence.GetStoreIds(), storeID)
+}
+
 // getMissingFence returns the fence if witness has an older version, or nil.
 func (m *membership) getMissingFence(witness *node) *wire.RecoveryFence {
 	if fence := m.record.RecoveryFence; witness.recoveryFenceVersion < fence.GetVersion() {

@@ -25,6 +25,7 @@ const (
 	pinPrefix          = "pin/"          // + key of a manual split: a Unix time in seconds, which is never read
 	inconsistentPrefix = "inconsistent/" // + range ID: when it was found, in Unix seconds
 	recoveryPrefix     = "recovery/"     // + range ID: wire.RecoveryRecord
+	migrationPrefix    = "migration/"    // + range ID: wire.Span
 
 	// The root.
 	founderPrefix = "founder/" // + cell: the incarnation of its first store
@@ -87,13 +88,16 @@ type persistentState struct {
 	pins                 map[string]time.Duration
 	inconsistentRangeIDs []uint64 // ascending
 	recoveries           []*wire.RecoveryRecord
+	migrations           map[uint64]*wire.Span
 
 	founders map[uint32]uint64
 	changes  []*wire.RoutingUpdate // oldest first
 }
 
 func decodeRecords(records []systemrange.Record) (*persistentState, error) {
-	state := &persistentState{directory: newDirectory(), pins: map[string]time.Duration{}, founders: map[uint32]uint64{}}
+	state := &persistentState{
+		directory: newDirectory(), pins: map[string]time.Duration{}, migrations: map[uint64]*wire.Span{}, founders: map[uint32]uint64{},
+	}
 	for _, record := range records {
 		if err := state.addRecord(record); err != nil {
 			return nil, fmt.Errorf("system record %q: %w", record.Key, err)
@@ -136,6 +140,10 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		recovery := &wire.RecoveryRecord{}
 		err = proto.Unmarshal(record.Value, recovery)
 		s.recoveries = append(s.recoveries, recovery)
+	case migrationPrefix:
+		span := &wire.Span{}
+		err = span.UnmarshalVT(record.Value)
+		s.migrations[decodeNumber([]byte(suffix))] = span
 	case founderPrefix:
 		s.founders[uint32(decodeNumber([]byte(suffix)))] = decodeNumber(record.Value)
 	case changePrefix:

@@ -1,0 +1,171 @@
+package controller_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// These tests recover ranges whose lost replicas have gone through changes that the survivor has missed.
+
+// After split(1, 1), these keys are in different ranges.
+const leftKey, rightKey = "", "key"
+
+func (f *fixture) recoverRange(rangeID uint64) *wire.Error {
+	return f.sendRecover(&zephyrv1.RecoverRequest{RangeId: rangeID, Confirm: true}).GetError()
+}
+
+// killUntilDead leaves the machines running, so their addresses refuse connections.
+func (f *fixture) killUntilDead(stores ...*simulation.Node) {
+	for _, store := range stores {
+		store.Kill()
+	}
+	f.waitUntilDead(stores...)
+}
+
+func (f *fixture) getLastVersion(store *simulation.Node, key string) uint64 {
+	request := &wire.StoreRequest{RangeId: f.findRoute(key).Range.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}}}
+	reply := f.Call(func(done func(*wire.Message)) { f.Operator.CallStore(store.Address, request, done) })
+	require.Nil(f.t, reply.GetError())
+	return reply.GetRangeState().LastVersion
+}
+
+func newFixtureWithMerges(t *testing.T, storeCount int) (*fixture, []*simulation.Node) {
+	options := simulation.Options{StoreCount: storeCount}
+	options.Controller.DeadTimeout, options.Controller.SplitPinDuration, options.Controller.Policy.MergeDelay = shortDeadTimeout, time.Minute, time.Second
+	f := newFixture(t, options)
+	f.blockPlannedMoves()
+	f.split(1, 1)
+	return f, f.GetNodes(1, simulation.RoleStore)
+}
+
+func TestRecoveryOutranksAMergeWithARecoveredRange(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 8)
+	survivor := stores[3]
+	f.moveRange(leftKey, stores[3:6]...)
+	f.moveRange(rightKey, stores[5:]...)
+	leftID := f.findRoute(leftKey).Range.RangeId
+	f.killUntilDead(stores[6:]...)
+	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
+	f.StartAll()
+	require.NoError(t, f.WaitUntilConsistent())
+	survivor.Kill()
+	f.moveRange(leftKey, stores[4:7]...)
+	f.moveRange(rightKey, stores[4:7]...)
+	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+	f.requireService(rightKey)
+	lostGeneration, lostVersion := f.findRoute(leftKey).Range.Generation, f.getLastVersion(stores[4], leftKey)
+
+	for _, store := range stores[4:7] {
+		store.Kill()
+	}
+	f.transferController(1)
+	survivor.Start()
+	f.waitUntilDead(stores[4:7]...)
+	require.Nil(t, f.recoverRange(leftID))
+	require.Greater(t, f.findRoute(leftKey).Range.Generation, lostGeneration+routing.RecoveryGenerationGap/2)
+	require.Greater(t, f.getLastVersion(survivor, leftKey), lostVersion+1<<39)
+}
+
+func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 5)
+	survivor, lost := stores[2], stores[3:]
+	f.moveRange(leftKey, lost[0], lost[1], survivor)
+	f.moveRange(rightKey, lost[0], lost[1], survivor)
+	left, right := f.findRoute(leftKey), f.findRoute(rightKey)
+	transfer := &wire.Reconfigure{LeaderStoreId: lost[0].GetID()}
+	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(left, transfer, done) }).GetError())
+	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Freeze(left.Range, right, done) }).GetError())
+	// Only the lost stores learn of the merge.
+	f.Filter = func(packet *simloop.Packet) bool {
+		isFromLost := packet.From == lost[0].Address || packet.From == lost[1].Address
+		isToLost := packet.To == lost[0].Address || packet.To == lost[1].Address
+		return !isFromLost || isToLost || !strings.HasPrefix(packet.To, "store") || packet.Message.GetStoreRequest().GetInspectReplica() != nil
+	}
+	f.Operator.CommitMerge(f.findRoute(leftKey), f.findRoute(rightKey).Range, func(*wire.Message) {})
+	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+	f.killUntilDead(lost...)
+	f.Filter = nil
+
+	require.Contains(t, f.recoverRange(right.Range.RangeId).GetMessage(), "recover that range first")
+	require.Nil(t, f.recoverRange(left.Range.RangeId))
+	require.Nil(t, f.recoverRange(right.Range.RangeId))
+	f.StartAll()
+	require.NoError(t, f.WaitUntilConsistent())
+	f.moveRange(rightKey, survivor, lost[0], lost[1])
+	survivor.Kill()
+	f.requireService(rightKey)
+}
+
+func TestRecoverRefusesARangeThatHasMigratedWhileTheRootIsDown(t *testing.T) {
+	options := simulation.Options{CellCount: 2, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f := newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.split(1, 1)
+	f.moveRange(rightKey, stores[3:]...)
+	rangeID := f.findRoute(rightKey).Range.RangeId
+	f.RunFor(5 * time.Second)
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetControl().GetCellReport() == nil }
+	stores[3].Kill()
+	f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "000", Cell: 2}}})
+	require.EqualValues(t, 2, f.findRoute(rightKey).Range.Cell)
+	f.requireService(rightKey)
+	stores[4].Kill()
+	stores[5].Kill()
+	f.partitionNodes(stores[3:4], f.GetNodes(2, simulation.RoleStore))
+	f.transferController(1)
+	stores[3].Start()
+	f.waitUntilDead(stores[4:]...)
+
+	failure := f.recoverRange(rangeID)
+	f.Filter = nil
+	f.Heal()
+	f.RunFor(10 * time.Second)
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait(rightKey) == nil })
+	require.NoError(t, f.History.Check())
+	require.Contains(t, failure.GetMessage(), "have migrated")
+}
+
+func TestRecoveredRangeHasWitnessesAlthoughOneIsLost(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.moveRange(rightKey, stores[2:]...)
+	f.GetNodes(1, simulation.RoleWitness)[0].Kill()
+	f.killUntilDead(stores[3:]...)
+	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
+	require.Len(t, f.findRoute(rightKey).Range.Witnesses, routing.WitnessCount)
+	f.requireService(rightKey)
+}
+
+func TestFencedStoreIsOfferedNoLeadership(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.split(1, 12)
+	f.moveRange(rightKey, stores[2:]...)
+	f.RunFor(10 * time.Second)
+	rangeID := f.findRoute(rightKey).Range.RangeId
+	f.moveRange(rightKey, stores[2:]...)
+	f.killUntilDead(stores[3:]...)
+	// The recovery stays unfinished, so the returned stores stay fenced.
+	transferCount := 0
+	f.Filter = func(packet *simloop.Packet) bool {
+		request := packet.Message.GetStoreRequest()
+		if change := request.GetReconfigure(); len(change.GetStores()) == 0 &&
+			(change.GetLeaderStoreId() == stores[3].GetID() || change.GetLeaderStoreId() == stores[4].GetID()) {
+			transferCount++
+		}
+		return len(request.GetRecover().GetStores()) == 0 && (request.GetReconfigure() == nil || request.RangeId != rangeID)
+	}
+	require.NotNil(t, f.recoverRange(rangeID))
+	f.StartAll()
+	f.RunFor(30 * time.Second)
+	require.Equal(t, "live", f.getNodeState(stores[3]))
+	require.Zero(t, transferCount)
+}
