@@ -22,7 +22,7 @@ At first only the witnesses enforced the fence. A model-run test of the fix had 
 
 Each recovery invalidates all cached entries of the cell. A store that was down during a recovery can lead no write for a few seconds after its return. The system range keeps one record per recovered range.
 
-**What remains.** If the old majority, a cache and two of the range's witnesses are all running behind one partition, no message reaches them, and they keep acknowledging writes. Without those witnesses they write nothing, but answer that cache's reads until they reach a witness or the cache reaches the controller. To stop that, every range would need a lease from the controller, and a cell would stop serving whenever its controller is down. `TestKnownBugRecoverCannotFenceAMajorityThatHasItsOwnWitnesses` shows it.
+No fence reaches a majority behind a complete partition, so [the command refuses then](bug-recover-beside-running-majority.md).
 
 ## Tests
 

@@ -19,3 +19,7 @@ One more field in such descriptors. A range that an earlier release has recovere
 ## Tests
 
 `TestRecoveredRangeMergesWithItsLeftNeighbour`.
+
+## Ranges that an older release has recovered
+
+Those lack the first ID. The freeze now takes it from the left neighbour, if the leader's own store has exactly that descriptor of it. `TestRangeThatAnOlderReleaseHasRecoveredMerges` shows it.

@@ -32,7 +32,7 @@ While two witnesses of a range and a cache are all silent, its writes wait witho
 new. Seven scripted tests and one fault of the promise check expected writes to resume in that state. They now let an operator remove one witness, and keep
 all their assertions.
 
-One wait is needless and remains. The promise check met it in one of eight runs: a cache of another cell had restarted and
+One wait was needless, and [has been removed](bug-needless-waits-in-status.md). The promise check met it in one of eight runs: a cache of another cell had restarted and
 not registered again, so its address answered, and nothing showed that the process was new. A ping has no incarnation.
 The check follows the advice of `status` in that case too, which it did not need before.
 

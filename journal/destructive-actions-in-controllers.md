@@ -24,15 +24,12 @@ Several lost ranges had one cause: a missing report counted as proof that nothin
 | Delete quarantined data | Full replication in a membership that has the store's new ID. | The store waits, and another's replay ends the full replication. | A controller that knows the new ID has retired the old one. | Every voter must agree. |
 | Remove a replica (`cleaner`) | It is obsolete, which the store checks again. | The store decides when: see its own rules. | The evidence is in the request. | An old descriptor proves nothing. |
 | Commit or abort a merge, finish a move | The range's leader checks the generation and the confirmations. | A store confirms only what it has applied. | The evidence is in the request. | The generation differs. |
-| `drain` or `status` says "drained" for a running store | Its current report has no replica and no transfer, it refuses learners, coverage is confirmed, no descriptor names its address, and no running replica names its ID. | It is suspect, so the drain waits. | It has to confirm again, and ignores an older membership. | They can only delay it. |
+| `drain` or `status` says "drained" for a running store | Its current report has no replica and no transfer, it refuses learners, coverage is confirmed, no descriptor names its address, no running replica names its ID, and no voter that is down has an outdated configuration. | It is suspect, so the drain waits. | It has to confirm again, and ignores an older membership. | They can only delay it. |
 | The same for a store that is down | It had confirmed to this controller, or it is dead and coverage is confirmed without it. | As for a retirement. | It waits for the dead timeout. | As for a retirement. |
 | `drain --cell` says that the nodes may stop | Every store works, refuses migrations and has only the system range, the directory gives the cell no key, and the root has recorded the removal. | The store is suspect. | The report to the root follows the commit. | They can only delay it. |
 | `remove` | The operator's word, and no sign of life. It deletes nothing, and a returning store is treated like any retired one. | The store answers, so it is refused. | Independent of reports. | Independent of reports. |
-| `recover` | The operator's confirmation of one replica and position, no majority, no suspect store, no newer overlapping descriptor, and [a fence](bug-recover-is-not-fenced.md). | The store is suspect, so it waits. | The plan is committed, and the next controller finishes it. | Whatever only the dead stores know is given up, splits included. |
+| `recover` | The operator's confirmation of one replica and position, no majority, no suspect store, no newer overlapping descriptor in this cell or in the target of a migration, [stopped stores](bug-recover-beside-running-majority.md), and [a fence](bug-recover-is-not-fenced.md). | The store is suspect, so it waits. | The plan is committed, and the next controller finishes it. | Whatever only the dead stores know is given up, splits included. |
 
 Revoking a witness and expiring a cache's registration delete no data. `leases.go` and `fencing.go` have their rules.
 
-## Known gaps
-
-- A drained store that restarts accepts a learner from its own cell until its first heartbeat is answered. That takes a move which was planned before the drain and arrives in that moment. `status` then shows the store as draining again.
-- A drain does not wait for a voter that is down and still has a configuration with the drained store.
+This review found two gaps of `drain`, which [are closed](bug-drain-ends-early-or-late.md).

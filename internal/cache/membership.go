@@ -85,6 +85,7 @@ func (m *membership) fillHeartbeat(heartbeat *wire.Heartbeat, _ bool) {
 		m.report.LookupsPerSecond = float64(current.lookups-m.measured.lookups) / elapsed.Seconds()
 		m.report.Accounts, m.report.Buckets = measureNames(m.workers, elapsed)
 		m.measured, m.measuredAt = current, m.loop.Now()
+		m.updateUnreachableStores()
 	}
 	m.report.IsServing = m.isServing()
 	heartbeat.Cache = proto.CloneOf(&m.report)

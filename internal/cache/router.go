@@ -148,6 +148,13 @@ func (r *router) recordFailure(state *rangeState, store *storeClient, failure *w
 	}
 }
 
+// requestRegistration ignores an unknown cell.
+func (r *router) requestRegistration(cell uint32) {
+	if r.cells.GetCell(cell) != nil {
+		r.grants.register(cell)
+	}
+}
+
 func (r *router) applyUpdate(update *wire.RoutingUpdate) {
 	for _, route := range update.Routes {
 		r.routes.Update(route)

@@ -87,6 +87,8 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 	switch {
 	case message.GetWatchRouting() != nil:
 		w.router.feed.addWatcher(conn, message.GetWatchRouting())
+	case message.GetRequestRegistration() != nil:
+		w.router.requestRegistration(message.GetRequestRegistration().Cell)
 	case message.CallId != 0:
 		w.handleRequest(conn, message)
 		if message.GetList() == nil && message.GetListGarbage() == nil { // The other operations copy what they need.

@@ -16,6 +16,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report := s.reporter.takeReport(isFirst)
 	report.IsStopping, report.IsRecovering, report.IsBulkLoading = s.isStopping, !s.hasRecovered || s.reporter.wasReplaying, s.uploads.IsActive()
 	report.DiskCapacityBytes, report.DiskAvailableBytes = s.disk.capacityBytes, s.disk.availableBytes
+	report.IsDiskFull, report.DiskReserveBytes = s.disk.isFull, s.disk.getReserveBytes()
 	report.RefusesMigrations = !s.acceptsMigrations && !s.receiver.IsReceiving(s.isMigration)
 	report.RefusesLearners = s.reporter.isDraining && !s.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
 	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
@@ -26,6 +27,13 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 // A move that was planned before the drain can be carried out at any later time.
 func (s *Store) isRefusedLearner(d *wire.Descriptor) bool {
 	return s.reporter.isDraining && !routing.IsVoter(routing.FindReplicaOnStore(d, s.self.Id))
+}
+
+// ReportRefusal implements snapshot.Source. The move would otherwise hold up the drain until its timeout.
+func (r *localReplica) ReportRefusal(replicaID uint32) {
+	if !r.IsStopped() && r.leader != nil {
+		r.leader.execute(r.leader.HandleLearnerRefused(replicaID))
+	}
 }
 
 func (s *Store) handleHeartbeatResponse(response *wire.HeartbeatResponse, _ time.Duration, _ time.Time) {

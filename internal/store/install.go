@@ -51,7 +51,7 @@ func (s *Store) checkOffer(offered *wire.RangeState) error {
 	case !s.acceptsMigrations && s.isMigration(offered.Range):
 		return fmt.Errorf("store %d accepts no range from another cell", s.self.Id)
 	case s.isRefusedLearner(offered.Range):
-		return fmt.Errorf("store %d is draining", s.self.Id)
+		return snapshot.ErrDraining
 	case errors.Is(err, errReplicaBusy):
 		return nil
 	default:

@@ -30,6 +30,12 @@ type reporter struct {
 	lastShedCount int
 }
 
+// newReporter resumes a drain, because a late move can arrive before the first response of the controller.
+func newReporter(shared *resources, link *member.Link) *reporter {
+	version := shared.config.Identity.Get().DrainRosterVersion
+	return &reporter{resources: shared, link: link, isDraining: version > 0, membershipVersion: version}
+}
+
 // markChanged reports a replica that is new, gone, stopped, or has another descriptor or leader.
 func (r *reporter) markChanged(rangeID uint64) {
 	r.changedRanges.Push(rangeID)

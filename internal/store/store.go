@@ -103,7 +103,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 		FillHeartbeat: s.fillHeartbeat,
 		OnResponse:    s.handleControllerResponse,
 	})
-	s.reporter = &reporter{resources: s.resources, link: s.link}
+	s.reporter = newReporter(s.resources, s.link)
 
 	// The request path.
 	rounds := &batching.Rounds{}

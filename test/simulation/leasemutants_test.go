@@ -14,9 +14,7 @@ var leaseMutants = []mutant{
 		replace("witness/node.go", "\tn.setID(0)\n\tif err := n.identity.Reset(); err != nil {", "\tif err := error(nil); err != nil {")},
 	{"roster-before-intent-confirms", simulationPackage, replace(leasesFile, "n.intentVersion = m.record.Version", "n.intentVersion = m.record.Version - 1")},
 	{"cancelled-revocation-ends-the-next", simulationPackage, replace(leasesFile, "n.intentVersion == awaitedVersion", "awaitedVersion > 0")},
-	{"cancelled-revocation-finishes", simulationPackage, slices.Concat(
-		replace(leasesFile, "m.find(n.Id) == n && n.IsRevoking", "m.find(n.Id) == n"),
-		replace(fencingFile, "n.IsRevoking && n.haveLeasesRunOut", "n.haveLeasesRunOut"))},
+	{"cancelled-revocation-finishes", simulationPackage, replace(fencingFile, "n.IsRevoking && n.haveLeasesRunOut", "n.haveLeasesRunOut")},
 	{"cache-roster-lists-revoking-witness", simulationPackage, replace(leasesFile, "return !witness.IsRevoking", "return true")},
 	{"store-roster-omits-revoking-witness", simulationPackage, replace("control/controller/membership.go", "m.getStoreRoster()", "m.getCacheRoster()")},
 	{"cache-lease-without-read-index", simulationPackage, replace(leasesFile, "c.term.Range.ConfirmLeadership(func() { c.replyToHeartbeat(r, response) })",

@@ -116,9 +116,15 @@ func CountRecoveries(generation uint64) uint64 { return generation / RecoveryGen
 // GetBoundaryID returns the ID by which the left neighbour of d knows their boundary.
 func GetBoundaryID(d *wire.Descriptor) uint64 { return cmp.Or(d.OriginalRangeId, d.RangeId) }
 
+// LacksBoundaryID reports whether right follows left, and may have got a new ID from a recovery in disk format 1
+// or 2, which set no original_range_id. An outdated left has the same effect.
+func LacksBoundaryID(left, right *wire.Descriptor) bool {
+	return CountRecoveries(right.Generation) > 0 && bytes.Equal(left.GetEndKey(), right.StartKey) && left.GetNextRangeId() != GetBoundaryID(right)
+}
+
 // CanMerge reports whether right can be frozen for a merge into left.
 func CanMerge(left, right *wire.Descriptor) bool {
-	return left.NextRangeId == GetBoundaryID(right) && left.Cell == right.Cell &&
+	return (left.NextRangeId == GetBoundaryID(right) || LacksBoundaryID(left, right)) && left.Cell == right.Cell &&
 		IsSettled(left) && IsSettled(right) && len(left.Replicas) == len(right.Replicas) &&
 		!slices.ContainsFunc(left.Replicas, func(replica *wire.Replica) bool {
 			return FindReplicaOnStore(right, replica.Store.GetId()) == nil

@@ -82,7 +82,7 @@ func FoundCell(ctx context.Context, config Config) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	isFirstAttempt := !slices.ContainsFunc(probes, func(probe *wire.ProbeResponse) bool { return probe.Bootstrap != nil })
+	isFirstAttempt := !slices.ContainsFunc(probes, func(probe *wire.ProbeResponse) bool { return probe.Bootstrap != nil || probe.ClusterId != 0 })
 	if isFirstAttempt && joined != nil {
 		if err := checkCellIsNew(ctx, loop, config.JoinAddresses, record.Cell); err != nil {
 			return Result{}, err

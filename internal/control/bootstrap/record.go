@@ -36,7 +36,11 @@ func chooseRecord(probes []*wire.ProbeResponse, joined *wire.ProbeResponse, join
 		return nil, fmt.Errorf("join address %s belongs to no cluster yet", joined.Address)
 	}
 	if record == nil {
-		return createRecord(probes, joined, joinAddresses)
+		if slices.ContainsFunc(probes, func(probe *wire.ProbeResponse) bool { return probe.ClusterId == 0 }) {
+			return createRecord(probes, joined, joinAddresses)
+		}
+		// All have joined a running cell, for example after the disks of its founders were replaced.
+		record = &wire.Bootstrap{ClusterId: probes[0].ClusterId, Cell: probes[0].Cell}
 	}
 	for _, probe := range probes {
 		if probe.ClusterId == 0 && findFounder(record, probe.Address) < 0 {

@@ -81,3 +81,16 @@ func TestUnsafeBootstrapIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestRepetitionAfterTheReplacementOfAllFoundersChangesNothing(t *testing.T) {
+	probes := newEmptyProbes(1)
+	for _, probe := range probes {
+		probe.ClusterId = 7
+	}
+	record, err := chooseRecord(probes, nil, nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, record.ClusterId)
+	require.False(t, slices.ContainsFunc(probes, func(probe *wire.ProbeResponse) bool { return needsRecord(probe, record) }))
+	_, err = chooseRecord(probes, &wire.ProbeResponse{Cell: 2, ClusterId: 8}, nil)
+	require.ErrorContains(t, err, "others belong to cluster")
+}

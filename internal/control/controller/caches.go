@@ -21,6 +21,9 @@ type cacheNode struct {
 	node       *wire.Node
 	report     *wire.CacheReport
 	lastSeenAt time.Duration // controller uptime
+	// storeFault lasts while the cache cannot reach a store that most others can, and sets isCutOffFromStores after cutOffDelay.
+	storeFault         fault
+	isCutOffFromStores bool
 }
 
 // newCacheSet presumes that the last published caches still serve, so that a change of controller
@@ -64,6 +67,7 @@ func (s *cacheSet) tick() {
 		}
 		return isDead
 	})
+	s.updateReachability()
 	s.publishCell()
 }
 
@@ -75,13 +79,13 @@ func (s *cacheSet) isDraining(cache *cacheNode) bool {
 	return s.cell.members.findDrainOrder(cache.node.Address).GetIsDraining()
 }
 
-// getServingAddresses returns the caches for clients. Draining ones count only if there is no other.
+// getServingAddresses returns the caches for clients. Draining and cut-off ones count only if there is no other.
 func (s *cacheSet) getServingAddresses() []string {
 	var serving, draining []string
 	for _, cache := range s.caches {
 		switch {
 		case !s.isServing(cache):
-		case s.isDraining(cache):
+		case s.isDraining(cache) || cache.isCutOffFromStores:
 			draining = append(draining, cache.node.Address)
 		default:
 			serving = append(serving, cache.node.Address)

@@ -3,6 +3,8 @@ package controller
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
@@ -34,6 +36,7 @@ type cellController struct {
 	operator   *operator
 	cleaner    *cleaner
 	verifier   *verifier
+	alarms     *alarmSet
 	recoveries *recoverySet
 	migrations *migrationLog
 }
@@ -42,6 +45,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c := &cellController{environment: env, events: &eventLog{environment: env}, directory: state.directory}
 	c.scheduler = newScheduler(c)
 	c.pins = &pinSet{cell: c, expiries: state.pins}
+	c.alarms = &alarmSet{cell: c, spans: state.alarms, legacyRangeIDs: state.inconsistentRangeIDs}
 	c.ranges = newRangeTable(c)
 	c.coverage = newCoverage(c)
 	c.feed = newFeed(c)
@@ -51,7 +55,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.members = newMembership(c, state.membership)
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
-	c.verifier = newVerifier(c, state.inconsistentRangeIDs)
+	c.verifier = newVerifier(c)
 	c.recoveries = newRecoverySet(c, state.recoveries)
 	c.migrations = &migrationLog{cell: c, spans: state.migrations}
 	c.metrics.isLeader.Set(1)
@@ -70,6 +74,7 @@ func (c *cellController) tick() {
 	c.checkReports()
 	if c.hasAllReports {
 		c.pins.tick()
+		c.alarms.convertLegacyRecords()
 		c.cleaner.tick()
 		c.recoveries.tick()
 		c.migrations.tick()
@@ -96,6 +101,9 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 	switch body := control.Body.(type) {
 	case *wire.Control_Heartbeat:
 		c.handleHeartbeat(r, body.Heartbeat)
+	case *wire.Control_AnnounceRoot:
+		c.uplink.announcedRootAddresses = proto.CloneOf(body.AnnounceRoot).GetAddresses()
+		r.send(&wire.Message{})
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
 	case *wire.Control_LookupSpans:

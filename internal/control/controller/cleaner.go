@@ -58,6 +58,8 @@ func (l *cleaner) cleanRange(rangeID uint64) (count int) {
 	if record := c.ranges.find(rangeID); record != nil && record.route.Range.FrozenFor != nil {
 		c.operator.finishMerge(rangeID, func() {})
 		count++
+	} else if record != nil && routing.CountRecoveries(record.route.Range.Generation) > 0 {
+		c.ranges.refresh(record) // Its summary depends on its left neighbour, which may have been reported later.
 	}
 	var foreign *wire.Descriptor
 	for _, store := range c.members.nodes {

@@ -173,6 +173,9 @@ func (t memberTarget) findObstacle() string {
 		if !c.coverage.isComplete() {
 			return "some ranges have no reachable replica"
 		}
+		if c.ranges.isRecoveryWitness(n.Node.Address) {
+			return fmt.Sprintf("a system range still has the witness %s", n.getName())
+		}
 		return ""
 	case !n.isWorking():
 		if n.state != placement.Dead || c.members.isNeeded(n.Id) {
@@ -188,6 +191,9 @@ func (t memberTarget) findObstacle() string {
 	}
 	if c.isAddressNeeded(n.Node.Address) {
 		return fmt.Sprintf("a range without a majority, or with an earlier ID of %s, may need its disk; or the root controller does not answer", n.getName())
+	}
+	if voter := c.ranges.findOutdatedAbsentVoter(); voter != nil {
+		return fmt.Sprintf("%s is down, and may still count the vote of %s; start it, or wait for its replacement", voter.getName(), n.getName())
 	}
 	return ""
 }

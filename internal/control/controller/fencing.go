@@ -9,6 +9,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
@@ -115,6 +116,8 @@ func (m *membership) probeLeaseHolders(n *node, cache *registration) {
 	probeAddress(peers.GetMember(n.getMember()), func() { n.HasExited = true })
 	probeAddress(peers.GetMember(unfenced), func() { m.registry.recordFencedWitness(unfenced.Id) })
 	probeAddress(peers.Get(cache.Address), func() { cache.hasExited = true })
+	// A later process at the address shows itself by a registration, which it may not need by itself.
+	peers.Get(cache.Address).Send(&wire.Message{Body: &wire.Message_RequestRegistration{RequestRegistration: &wire.RequestRegistration{Cell: m.cell.term.Cell}}})
 }
 
 // probeExit tells done whether the address of peer refuses connections or has another node.
@@ -132,9 +135,20 @@ func (m *membership) declareExited(n *node) {
 	m.finishExpiredRevocation(n)
 }
 
+// mayBlockWrites reports whether a range may have witness and a second one that does not work.
+func (m *membership) mayBlockWrites(witness *node) bool {
+	isSecondFailure := func(id uint32) bool {
+		other := m.find(id)
+		return other != witness && (other == nil || !other.isWorking())
+	}
+	return !m.cell.coverage.isComplete() || slices.ContainsFunc(m.cell.ranges.summaries, func(summary *placement.Range) bool {
+		return slices.Contains(summary.Witnesses, witness.Id) && slices.ContainsFunc(summary.Witnesses, isSecondFailure)
+	})
+}
+
 func (m *membership) describeBlockedRevocations() (descriptions []string) {
 	for _, n := range m.nodes {
-		if cache := m.registry.findBlocker(n); cache != nil && m.awaitsEvidence(n) {
+		if cache := m.registry.findBlocker(n); cache != nil && m.awaitsEvidence(n) && m.mayBlockWrites(n) {
 			descriptions = append(descriptions, fmt.Sprintf(
 				`Writes to ranges with the witnesses %[1]s and %[2]s wait, because both are silent and may still answer the silent cache %[3]s. `+
 					`Start or reconnect one of the three. If %[1]s is switched off for good, run "zephyr remove %[4]s".`,

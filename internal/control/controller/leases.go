@@ -78,7 +78,7 @@ func (m *membership) awaitRevocation(n *node) {
 	n.haveLeasesRunOut = false
 	awaitedVersion := n.intentVersion
 	m.runAfterLeases(func() {
-		if m.find(n.Id) == n && n.IsRevoking && n.intentVersion == awaitedVersion {
+		if n.intentVersion == awaitedVersion {
 			n.haveLeasesRunOut = true
 			m.finishExpiredRevocation(n)
 		}

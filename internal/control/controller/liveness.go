@@ -18,6 +18,8 @@ const (
 	// returns in that time, it only drops its obsolete replicas.
 	retireTimeoutFactor = 10
 	retireCheckInterval = 5 * time.Second
+	// fullDiskDelay lets a store end a shortage by a flush or a merge before its replicas move.
+	fullDiskDelay = 5 * time.Second
 )
 
 // node is a store or witness, and what this term has heard from it. Times are controller uptimes.
@@ -45,6 +47,8 @@ type node struct {
 	isRevocationCancellable bool
 	// haveLeasesRunOut means that only evidence is missing to finish the revocation.
 	haveLeasesRunOut bool
+	// Stores have named only this witness as blocking from blockingSince to lastBlockedAt.
+	blockingSince, lastBlockedAt time.Duration
 	// confirmedListVersion is that of the newest list of registrations that the witness has reported.
 	confirmedListVersion uint64
 	// recoveryFenceVersion is from the witness's last heartbeat.
@@ -65,6 +69,13 @@ type node struct {
 	isDrained bool
 	// isLastReportComplete is false while further changes are waiting to be reported.
 	isLastReportComplete bool
+	// spaceFault lasts while the store reports a full disk, and sets isFull after fullDiskDelay.
+	spaceFault   fault
+	isFull       bool
+	reserveBytes uint64
+	// cacheFault lasts while most caches cannot reach the store, and sets isCutOffFromCaches after cutOffDelay.
+	cacheFault         fault
+	isCutOffFromCaches bool
 	// lastActiveAt is when the store last reported a change.
 	lastActiveAt time.Duration
 }
@@ -101,6 +112,8 @@ func (n *node) recordReport(report *wire.StoreReport, now time.Duration) {
 	n.refusesLearners = report.RefusesLearners && n.IsDraining
 	n.isDrained = n.isDrained && n.refusesLearners && len(report.Replicas) == 0
 	n.diskFault.update(report.IsStalled, now)
+	n.spaceFault.update(report.IsDiskFull, now)
+	n.reserveBytes = report.DiskReserveBytes
 	n.isStopping, n.isRecovering, n.shedPerSecond = report.IsStopping, report.IsRecovering, report.ShedPerSecond
 	n.capacityBytes, n.availableBytes, n.isBulkLoading = report.DiskCapacityBytes, report.DiskAvailableBytes, report.IsBulkLoading
 }
@@ -112,6 +125,8 @@ func (m *membership) computeState(n *node) placement.State {
 	case n.IsRevoking || downtime >= config.DeadTimeout:
 		return placement.Dead
 	case n.conn == nil || n.isUnverified || downtime >= config.SuspectTimeout:
+		return placement.Suspect
+	case !n.isStore() && now < m.excludedUntil[n.Node.Address]:
 		return placement.Suspect
 	case n.isStore() && (!n.hasReportedAll || n.isStopping || n.isRecovering || now < n.catchUpEndsAt):
 		return placement.Suspect
@@ -152,6 +167,16 @@ func (m *membership) tick() {
 			continue
 		}
 		m.updateState(n)
+		m.updateFullness(n)
+	}
+}
+
+func (m *membership) updateFullness(n *node) {
+	if isFull := n.spaceFault.getDuration(m.cell.uptime) >= fullDiskDelay; isFull != n.isFull {
+		if n.isFull = isFull; isFull {
+			m.cell.events.add("suspect", 0, "the disk of store %s is full, so its replicas move to stores with space", n.getName())
+		}
+		m.cell.scheduler.requestPlan()
 	}
 }
 
@@ -188,7 +213,8 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 	for _, n := range m.nodes {
 		summary := placement.Node{
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.state,
-			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, IsBulkLoading: n.isBulkLoading,
+			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
+			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id),
 		}
 		if n.isStore() {
 			stores = append(stores, summary)

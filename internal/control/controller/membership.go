@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,10 +24,12 @@ type membership struct {
 	registry *registry
 	// crashes is soft state, oldest first.
 	crashes []crash
+	// excludedUntil has, by address, the uptime until which a witness receives no range.
+	excludedUntil map[string]time.Duration
 }
 
 func newMembership(c *cellController, record *wire.MembershipRecord) *membership {
-	m := &membership{cell: c, record: record}
+	m := &membership{cell: c, record: record, excludedUntil: map[string]time.Duration{}}
 	if record == nil {
 		m.record = newFoundingRecord(c.term.Bootstrap)
 	}
@@ -234,9 +237,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
-	for _, id := range report.BlockingWitnessIds {
-		m.probeWitness(id)
-	}
+	m.handleBlockingWitnesses(n, report.BlockingWitnessIds)
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),

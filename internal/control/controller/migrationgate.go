@@ -62,6 +62,17 @@ func (g *migrationGate) recordMigratedLoad(cell uint32, migrated *wire.LoadChang
 	}
 }
 
+// pairMaxima pairs the cells of the last recorded usages by their maxima. By their current usages, each
+// pause in the load would form other pairs, of which one usually gains a little from a migration.
+func (g *migrationGate) pairMaxima(usages []*wire.CellUsage, policy placement.Policy) map[uint32][]*wire.CellUsage {
+	maxima := make([]*wire.CellUsage, len(usages))
+	for index, usage := range usages {
+		maxima[index] = g.cells[usage.Cell].maximum
+	}
+	_, targets := placement.PairCells(maxima, policy)
+	return targets
+}
+
 // filterTargets returns the pairs of the last recorded pairing in which the source's minimum usage is
 // out of balance with the target's maximum. An exempt source needs no minimum. Each target is returned as
 // its maximum, because one that has yet to report a resumed load only seems idle.

@@ -56,8 +56,7 @@ func (l *migrationLog) checkTargets(r request, d *wire.Descriptor, done func()) 
 	var spans []*wire.Span
 	for _, rangeID := range l.listRangeIDs() {
 		span := l.spans[rangeID]
-		if routing.IsOverlapping(d, &wire.Descriptor{StartKey: span.StartKey, EndKey: span.EndKey}) &&
-			l.cell.directory.GetCell(span.Cell).GetState() != wire.CellState_CELL_STATE_REMOVED {
+		if isSpanOverlapping(span, d) && l.cell.directory.GetCell(span.Cell).GetState() != wire.CellState_CELL_STATE_REMOVED {
 			spans = append(spans, span)
 		}
 	}

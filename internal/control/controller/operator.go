@@ -61,8 +61,8 @@ func (o *operator) startAction(action placement.Action, total *wire.CellUsage) {
 		o.cell.scheduler.requestPlan()
 		return
 	}
-	if action.Kind == placement.Transfer && o.cell.members.isFenced(action.Target.Leader) {
-		return // The store would hand the leadership back, because the witnesses refuse it.
+	if action.Kind == placement.Transfer && o.cell.members.isUnfitToLead(action.Target.Leader) {
+		return
 	}
 	switch action.Kind {
 	case placement.Transfer, placement.Move, placement.ChangeWitnesses:

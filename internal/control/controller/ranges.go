@@ -203,7 +203,10 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 		d := record.route.Range
 		summary.Generation, summary.NextID, summary.Placement = d.Generation, d.NextRangeId, getPlacement(record.route)
 		summary.IsSystem, summary.IsBusy, summary.IsPinned = routing.IsSystem(d), !routing.IsSettled(d), t.cell.pins.contains(d.StartKey)
-		summary.IsRoot, summary.OriginalID = isRootRange(d), d.OriginalRangeId
+		summary.IsRoot, summary.OriginalID, summary.IsInconsistent = isRootRange(d), d.OriginalRangeId, t.cell.alarms.isRaised(d)
+		if left := t.findLeftOfLostBoundary(d); left != nil {
+			summary.OriginalID = left.NextRangeId
+		}
 		summarizeReports(summary, record.route, t.cell.members.find)
 	}
 	if operation := record.operation; operation != nil {
@@ -217,6 +220,14 @@ func (t *rangeTable) refresh(record *rangeRecord) {
 	}
 	t.summaries[record.index] = summary
 	t.cell.scheduler.requestPlan()
+}
+
+// findLeftOfLostBoundary returns the left neighbour of d if routing.LacksBoundaryID holds, or nil.
+func (t *rangeTable) findLeftOfLostBoundary(d *wire.Descriptor) *wire.Descriptor {
+	if left := t.routes.FindBefore(d.StartKey).GetRange(); routing.LacksBoundaryID(left, d) {
+		return left
+	}
+	return nil
 }
 
 func isLeaving(summary *placement.Range) bool {

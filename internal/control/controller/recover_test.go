@@ -262,6 +262,7 @@ func TestRecoverInvalidatesTheTagOfARangeThatTheSurvivorDoesNotKnow(t *testing.T
 	stores[3].Start()
 	f.waitUntilDead(stores[4:]...)
 	f.removeNodes(stores[4:]...)
+	f.waitUntil("the survivor", func() bool { return f.getNodeState(stores[3]) == "live" })
 	f.Filter = func(packet *simloop.Packet) bool {
 		return packet.To != caches[1].Address || !strings.HasPrefix(packet.From, "store") || packet.Message.GetControlResponse() != nil
 	}

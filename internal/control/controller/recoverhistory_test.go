@@ -169,3 +169,31 @@ func TestFencedStoreIsOfferedNoLeadership(t *testing.T) {
 	require.Equal(t, "live", f.getNodeState(stores[3]))
 	require.Zero(t, transferCount)
 }
+
+func TestRangeThatAnOlderReleaseHasRecoveredMerges(t *testing.T) {
+	f, stores := newFixtureWithMerges(t, 8)
+	survivor := stores[5]
+	f.moveRange(rightKey, stores[5:]...)
+	f.killUntilDead(stores[6:]...)
+	// The other two stores get the descriptor that the older release has made, and the survivor reports no more.
+	f.Filter = func(packet *simloop.Packet) bool {
+		request := packet.Message.GetStoreRequest()
+		if offer := request.GetOfferSnapshot(); offer != nil && packet.From == survivor.Address {
+			offer.State.Range.OriginalRangeId = 0
+		}
+		if recovery := request.GetRecover(); len(recovery.GetStores()) > 0 {
+			recovery.Stores = []*wire.Member{survivor.GetMember(), stores[3].GetMember(), stores[4].GetMember()}
+			for _, founder := range stores[:3] {
+				f.SetPartition(survivor.Address, founder.Address, true)
+			}
+		}
+		return true
+	}
+	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
+	f.requireService(rightKey)
+	survivor.Destroy()
+	f.Heal()
+	require.Zero(t, f.findRoute(rightKey).Range.OriginalRangeId)
+	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
+	f.requireService(rightKey)
+}

@@ -14,7 +14,7 @@ import (
 )
 
 // recoverySet carries out confirmed recoveries. The replicas that a recovery gives up may be running
-// behind a partition, or return later, and may have split into ranges that nobody here knows.
+// despite checkLostStores, or return later, and may have split into ranges that nobody here knows.
 //
 //  1. The controller commits the plan, and a fence against the range and every store that is down.
 //  2. It waits until no quorum of witnesses lacks the fence. The old replicas then commit nothing, and no
@@ -101,7 +101,7 @@ func (m *membership) changeFence(modify func(fence *wire.RecoveryFence), extraRe
 }
 
 func (m *membership) isFenced(storeID uint32) bool {
-	return slices.Contains(m.record.RecoveryFence.GetStoreIds(), storeID)
+	return slices.Contains(m.record.GetRecoveryFence().GetStoreIds(), storeID)
 }
 
 // getMissingFence returns the fence if witness has an older version, or nil.

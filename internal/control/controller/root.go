@@ -7,6 +7,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/placement"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
@@ -39,6 +40,7 @@ type rootController struct {
 	migrationGate    migrationGate
 	// drainTargets holds the cells to which a draining one offers its ranges.
 	drainTargets []*wire.CellUsage
+	caller       *member.Caller
 }
 
 type cellSummary struct {
@@ -59,7 +61,22 @@ func newRootController(env *environment, state *persistentState) *rootController
 		}}})
 	}
 	c.publishMetrics()
+	c.caller = member.NewCaller(c.loop, func(cell uint32) []string { return c.directory.GetCell(cell).GetControllerAddresses() })
+	event.Every(c.loop, usageTimeout, func() bool {
+		c.announceToSilentCells()
+		return true
+	})
 	return c
+}
+
+// announceToSilentCells reaches a cell that was down while all the cells that it knows were removed.
+func (c *rootController) announceToSilentCells() {
+	for _, cell := range c.directory.listCells() {
+		if c.loop.Now()-max(c.startedAt, c.summaries[cell.Id].receivedAt) >= usageTimeout {
+			announcement := &wire.Control_AnnounceRoot{AnnounceRoot: &wire.AnnounceRoot{Addresses: c.getAddresses()}}
+			c.caller.Call(&wire.Control{Cell: cell.Id, Body: announcement}, reportTimeout, func(*wire.Message) {})
+		}
+	}
 }
 
 func (c *rootController) handleRequest(r request, control *wire.Control) {
@@ -75,7 +92,10 @@ func (c *rootController) handleRequest(r request, control *wire.Control) {
 
 func (c *rootController) handleClose(event.Conn) {}
 
-func (c *rootController) stop() { c.metrics.clearRoot() }
+func (c *rootController) stop() {
+	c.caller.Close()
+	c.metrics.clearRoot()
+}
 
 func (c *rootController) handleCellReport(r request, report *wire.CellReport) {
 	cell := report.GetCell().GetId()
@@ -183,10 +203,10 @@ func (c *rootController) pairCells() {
 		}
 	}
 	c.pairedAt = now
-	c.total, c.migrationTargets = placement.PairCells(usages, c.config.Policy)
+	c.total, _ = placement.PairCells(usages, c.config.Policy)
 	c.drainTargets = placement.PickDrainTargets(usages, c.total, c.config.Policy)
 	c.migrationGate.recordUsages(usages, c.total, c.config.Policy, now)
-	c.migrationTargets = c.migrationGate.filterTargets(c.migrationTargets, c.config.Policy, now)
+	c.migrationTargets = c.migrationGate.filterTargets(c.migrationGate.pairMaxima(usages, c.config.Policy), c.config.Policy, now)
 }
 
 func (c *rootController) publishMetrics() {

@@ -95,6 +95,8 @@ func handleSplit(c *cellController, r request, split *zephyrv1.SplitRequest) {
 			})
 		case split.Cell == 0 || split.Cell == c.term.Cell:
 			r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_Split{Split: &zephyrv1.SplitResponse{RangeId: d.RangeId}}})
+		case c.alarms.isRaised(d):
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `the replicas of range %d differ, so it stays in its cell until "zephyr verify" passes`, d.RangeId)
 		case r.deadline-c.loop.Now() < tickInterval:
 			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d has not moved to cell %d yet", d.RangeId, split.Cell)
 		default:

@@ -18,7 +18,7 @@ func handleGetStatus(c *cellController, r request) {
 	status.Controller, status.Nodes, status.Events = c.members.getName(c.term.Host), getNodeStatuses(c), c.events.events
 	status.IsDraining, status.DepartedNodes = !c.isInService(), c.members.listDepartedNodes(status.Nodes)
 	status.BlockedRevocations = append(c.members.describeBlockedRevocations(), c.recoveries.describeUnfinished()...)
-	status.InconsistentRangeIds, status.MayLackRanges = c.verifier.getInconsistentRangeIDs(), !c.coverage.isComplete()
+	status.InconsistentRangeIds, status.MayLackRanges = c.alarms.listRangeIDs(), !c.coverage.isComplete()
 	r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_GetStatus{
 		GetStatus: &zephyrv1.GetStatusResponse{Cells: []*zephyrv1.CellStatus{status}},
 	}})
@@ -43,7 +43,7 @@ func getNodeStatuses(c *cellController) (statuses []*zephyrv1.NodeStatus) {
 	slices.SortStableFunc(statuses, func(a, b *zephyrv1.NodeStatus) int { return strings.Compare(a.Role, b.Role) })
 	for _, cache := range c.caches.caches {
 		state := placement.Live
-		if !c.caches.isServing(cache) {
+		if !c.caches.isServing(cache) || cache.isCutOffFromStores {
 			state = placement.Suspect
 		} else if c.caches.isDraining(cache) {
 			state = placement.Draining
@@ -62,6 +62,9 @@ func newMemberStatus(n *node, usage placement.NodeUsage, isDrained bool) *zephyr
 	status := newNodeStatus(n.Node, n.state, isDrained)
 	status.Id, status.RangeCount, status.LeaderCount, status.StoredBytes = n.Id, uint32(usage.RangeCount), uint32(usage.LeaderCount), usage.SizeBytes
 	status.ReadsPerSecond, status.WritesPerSecond, status.ShedPerSecond = usage.Reads, usage.Writes, n.shedPerSecond
+	if n.isCutOffFromCaches {
+		status.State = placement.Suspect.String()
+	}
 	return status
 }
 
@@ -151,7 +154,7 @@ func publishMetrics(c *cellController) {
 	m.leaderless.Set(float64(assessment.LeaderlessCount))
 	m.underWitnessed.Set(float64(assessment.UnderWitnessedCount))
 	m.moves.Set(float64(assessment.MoveCount))
-	m.inconsistent.Set(float64(len(c.verifier.getInconsistentRangeIDs())))
+	m.inconsistent.Set(float64(len(c.alarms.listRangeIDs())))
 	counts := map[[2]string]int{}
 	for _, status := range getNodeStatuses(c) {
 		counts[[2]string{status.Role, status.State}]++

@@ -23,7 +23,8 @@ const (
 	// A cell.
 	membershipKey      = "membership"    // wire.MembershipRecord
 	pinPrefix          = "pin/"          // + key of a manual split: a Unix time in seconds, which is never read
-	inconsistentPrefix = "inconsistent/" // + range ID: when it was found, in Unix seconds
+	inconsistentPrefix = "inconsistent/" // + range ID: an alarm of disk formats 1 to 3
+	alarmPrefix        = "alarm/"        // + start key: wire.Span, whose replicas differ
 	recoveryPrefix     = "recovery/"     // + range ID: wire.RecoveryRecord
 	migrationPrefix    = "migration/"    // + range ID: wire.Span
 
@@ -87,6 +88,7 @@ type persistentState struct {
 	membership           *wire.MembershipRecord
 	pins                 map[string]time.Duration
 	inconsistentRangeIDs []uint64 // ascending
+	alarms               []*wire.Span
 	recoveries           []*wire.RecoveryRecord
 	migrations           map[uint64]*wire.Span
 
@@ -136,6 +138,10 @@ func (s *persistentState) addRecord(record systemrange.Record) (err error) {
 		s.pins[suffix] = 0
 	case inconsistentPrefix:
 		s.inconsistentRangeIDs = append(s.inconsistentRangeIDs, decodeNumber([]byte(suffix)))
+	case alarmPrefix:
+		span := &wire.Span{}
+		err = span.UnmarshalVT(record.Value)
+		s.alarms = append(s.alarms, span)
 	case recoveryPrefix:
 		recovery := &wire.RecoveryRecord{}
 		err = proto.Unmarshal(record.Value, recovery)

@@ -41,6 +41,8 @@ type uplink struct {
 	migrationBaseline *wire.MigrationBaseline
 	migrationTargets  []*wire.CellUsage
 
+	// announcedRootAddresses is from the last AnnounceRoot, until the root has answered.
+	announcedRootAddresses []string
 	// isDirectoryCurrent means that the root's last response has left no change of the directory out.
 	isDirectoryCurrent bool
 
@@ -66,7 +68,7 @@ func (u *uplink) getSeeds(cell uint32) []string {
 		return c.directory.GetCell(cell).GetControllerAddresses()
 	}
 	start, _ := keys.GetSystemSpan(rootCell)
-	seeds := slices.Clone(c.directory.header.RootAddresses)
+	seeds := slices.Concat(u.announcedRootAddresses, c.directory.header.RootAddresses)
 	if route := c.ranges.routes.Find(start); route != nil {
 		addresses := getStoreAddresses(route.Range, route.LeaderStoreId)
 		if route.Range.Cell == c.term.Cell {
@@ -156,7 +158,7 @@ func (u *uplink) finishReport() {
 
 func (u *uplink) handleResponse(response *wire.CellReportResponse) {
 	c := u.cell
-	u.lastFailure = ""
+	u.lastFailure, u.announcedRootAddresses = "", nil
 	header := &wire.DirectoryRecord{Version: response.DirectoryVersion, RootAddresses: response.RootAddresses}
 	if u.listingVersion, u.listingKey = response.DirectoryVersion, response.ListingKey; len(u.listingKey) > 0 {
 		header.Version = c.directory.header.Version

@@ -7,7 +7,6 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/control/systemrange"
 )
 
 const (
@@ -18,15 +17,13 @@ const (
 // verifier compares the checksums of replicas, on request and by schedule, one range at a time.
 type verifier struct {
 	cell *cellController
-	// inconsistentRangeIDs is ascending, and persistent, so that an alarm outlasts a failover.
-	inconsistentRangeIDs []uint64
 	// nextKey is in the range whose turn is next. It is nil until the first turn.
 	nextKey        []byte
 	lastVerifiedAt time.Duration
 }
 
-func newVerifier(c *cellController, inconsistentRangeIDs []uint64) *verifier {
-	v := &verifier{cell: c, inconsistentRangeIDs: inconsistentRangeIDs, lastVerifiedAt: c.loop.Now()}
+func newVerifier(c *cellController) *verifier {
+	v := &verifier{cell: c, lastVerifiedAt: c.loop.Now()}
 	if c.config.VerifyInterval > 0 {
 		v.awaitTurn()
 	}
@@ -87,17 +84,20 @@ func (v *verifier) handleVerify(r request, query *zephyrv1.VerifyRequest) {
 
 func (v *verifier) verifyRange(rangeID uint64, timeout time.Duration, done func(reply *wire.Message)) {
 	c := v.cell
+	d := c.ranges.find(rangeID).route.Range
 	request := &wire.StoreRequest{RangeId: rangeID, Operation: &wire.StoreRequest_Verify{Verify: &wire.Verify{}}}
 	c.stores.callLeader(request, timeout, func(reply *wire.Message) {
 		result := "incomplete"
 		if response := reply.GetVerifyResponse(); response.GetIsConsistent() {
 			result = "consistent"
-			v.setInconsistent(rangeID, false)
+			if current := c.ranges.find(rangeID); current != nil && bytes.Equal(current.route.Range.EndKey, d.EndKey) {
+				c.alarms.clear(d)
+			}
 		} else if hasDifferentChecksums(response.GetReplicas()) {
 			result = "inconsistent"
 			c.logger.Error("replicas have different checksums", "range", rangeID, "replicas", response.Replicas)
 			c.events.add("inconsistent", rangeID, "replicas have different checksums")
-			v.setInconsistent(rangeID, true)
+			c.alarms.raise(d)
 		}
 		c.metrics.verifications.WithLabelValues(result).Inc()
 		done(reply)
@@ -111,25 +111,4 @@ func hasDifferentChecksums(replicas []*zephyrv1.ReplicaChecksum) bool {
 	return slices.ContainsFunc(answered, func(replica *zephyrv1.ReplicaChecksum) bool {
 		return !bytes.Equal(replica.Checksum, answered[0].Checksum)
 	})
-}
-
-func (v *verifier) setInconsistent(rangeID uint64, isInconsistent bool) {
-	index, isListed := slices.BinarySearch(v.inconsistentRangeIDs, rangeID)
-	if isListed == isInconsistent {
-		return
-	}
-	record := systemrange.Record{Key: newNumberKey(inconsistentPrefix, rangeID)}
-	if isInconsistent {
-		v.inconsistentRangeIDs = slices.Insert(v.inconsistentRangeIDs, index, rangeID)
-		record.Value = encodeNumber(uint64(v.cell.loop.WallTime().Unix()))
-	} else {
-		v.inconsistentRangeIDs = slices.Delete(v.inconsistentRangeIDs, index, index+1)
-	}
-	v.cell.storage.commit(record)
-	v.cell.scheduler.requestPlan()
-}
-
-// getInconsistentRangeIDs omits the ranges that have been merged away or have left the cell.
-func (v *verifier) getInconsistentRangeIDs() []uint64 {
-	return slices.DeleteFunc(slices.Clone(v.inconsistentRangeIDs), func(id uint64) bool { return v.cell.ranges.find(id) == nil })
 }

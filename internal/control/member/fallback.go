@@ -14,30 +14,41 @@ const fallbackDelay = 5 * time.Second
 // fallback leads a node back to its controller if all the stores that it knew were replaced while it was away.
 type fallback struct {
 	// isSilent means that no store has answered from silentSince on.
-	isSilent, isIsolated bool
-	silentSince          time.Duration
+	isSilent    bool
+	silentSince time.Duration
+	// isCellSilent means the same for the stores of the node's own cell, and isIsolated that this has lasted.
+	isCellSilent, isIsolated bool
+	cellSilentSince          time.Duration
 	// answeringAddress is the last store that answered during the current search, or "".
 	answeringAddress string
 	roundCount       int
 }
 
+// recordStoreAnswer takes the address of a store that has redirected a heartbeat, or "" for the controller.
 func (l *Link) recordStoreAnswer(address string) {
 	l.fallback.isSilent, l.fallback.answeringAddress = false, address
-	l.setIsolated(false)
+	l.updateIsolation(address == "" || slices.Contains(l.GetControllerAddresses(), address) ||
+		slices.ContainsFunc(l.members, func(n *wire.Node) bool { return n.Address == address }))
 }
 
 func (l *Link) recordSilence() {
 	if f := &l.fallback; !f.isSilent {
 		f.isSilent, f.silentSince = true, l.loop.Now()
 	}
-	l.setIsolated(l.isSilentFor(DefaultDeadTimeout))
+	l.updateIsolation(false)
 }
 
 func (l *Link) isSilentFor(duration time.Duration) bool {
 	return l.fallback.isSilent && l.loop.Now()-l.fallback.silentSince >= duration
 }
 
-func (l *Link) setIsolated(isIsolated bool) {
+func (l *Link) updateIsolation(hasCellAnswered bool) {
+	f := &l.fallback
+	if !f.isCellSilent {
+		f.cellSilentSince = l.loop.Now()
+	}
+	f.isCellSilent = !hasCellAnswered
+	isIsolated := f.isCellSilent && l.loop.Now()-f.cellSilentSince >= DefaultDeadTimeout
 	if isIsolated != l.fallback.isIsolated && l.config.OnIsolationChange != nil {
 		l.fallback.isIsolated = isIsolated
 		l.config.OnIsolationChange(isIsolated)

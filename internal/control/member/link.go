@@ -49,7 +49,7 @@ type LinkConfig struct {
 	// GetFallbackAddresses returns stores and witnesses that may know the controller once all the
 	// usual stores have been replaced.
 	GetFallbackAddresses func() []string
-	// OnIsolationChange learns whether no store has answered for DefaultDeadTimeout.
+	// OnIsolationChange learns whether no store of the node's cell has answered for DefaultDeadTimeout.
 	OnIsolationChange func(isIsolated bool)
 }
 
@@ -272,10 +272,11 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	if len(witnessAddresses) == 0 {
 		witnessAddresses = l.getIdentity().WitnessAddresses
 	}
+	drainRosterVersion := getDrainRosterVersion(l.getIdentity(), response)
 	modify := func(identity *wire.Identity) *wire.Identity {
 		if identity.Incarnation == incarnation {
 			identity.ClusterId, identity.NodeId, identity.ControllerAddresses = response.ClusterId, response.NodeId, addresses
-			identity.WitnessAddresses = witnessAddresses
+			identity.WitnessAddresses, identity.DrainRosterVersion = witnessAddresses, drainRosterVersion
 			if response.RecoveryFence.GetVersion() > identity.RecoveryFence.GetVersion() {
 				identity.RecoveryFence = response.RecoveryFence
 			}
@@ -287,7 +288,7 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 	}
 	identity := l.getIdentity()
 	if response.IsRetired || identity.NodeId == response.NodeId && slices.Equal(identity.ControllerAddresses, addresses) &&
-		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil {
+		slices.Equal(identity.WitnessAddresses, witnessAddresses) && response.RecoveryFence == nil && identity.DrainRosterVersion == drainRosterVersion {
 		done()
 		return
 	}
@@ -305,6 +306,17 @@ func (l *Link) saveIdentity(incarnation uint64, response *wire.HeartbeatResponse
 			done()
 		}
 	})
+}
+
+// getDrainRosterVersion returns the next Identity.drain_roster_version. A deposed controller may not know of a drain.
+func getDrainRosterVersion(identity *wire.Identity, response *wire.HeartbeatResponse) uint64 {
+	switch version := response.Roster.GetVersion(); {
+	case version <= identity.DrainRosterVersion:
+		return identity.DrainRosterVersion
+	case response.RefusesLearners:
+		return version
+	}
+	return 0
 }
 
 func (l *Link) getPeer() *rpc.Peer {

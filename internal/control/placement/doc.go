@@ -3,7 +3,7 @@
 //
 // # Order of a plan
 //
-//  1. Replace the replicas on dead and draining stores, first in the ranges with the fewest working
+//  1. Replace the replicas on dead, draining and full stores, first in the ranges with the fewest working
 //     replicas. Then separate replicas that share a machine, or else a zone. System ranges take part
 //     in this step only.
 //  2. Complete each witness set, and replace dead and draining witnesses.

@@ -32,7 +32,7 @@ func (p *planner) planCellDrain() {
 		targets = append(targets, newMigrationTarget(f, summary))
 	}
 	for _, r := range p.Ranges {
-		if r.IsSystem && !r.IsRoot || !p.isAvailable(r) || !p.hasQuorum(r) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
+		if r.IsSystem && !r.IsRoot || r.IsInconsistent || !p.isAvailable(r) || !p.hasQuorum(r) || !p.getNode(r.Leader).canCopy(r, copyBudget) {
 			continue
 		}
 		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *migrationTarget) bool { return target.copyBudget < r.getCopyCost() })

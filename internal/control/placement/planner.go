@@ -177,7 +177,7 @@ func (p *planner) isTransferable(r *Range) bool { return p.isAvailable(r) && !r.
 
 // isMovable reports whether r may be changed for a reason that can wait.
 func (p *planner) isMovable(r *Range) bool {
-	return p.isTransferable(r) && !r.IsSystem && slices.Contains(r.Stores, r.Leader) && p.hasOnlyLiveStores(r)
+	return p.isTransferable(r) && !r.IsSystem && !r.IsInconsistent && slices.Contains(r.Stores, r.Leader) && p.hasOnlyLiveStores(r)
 }
 
 func (p *planner) hasOnlyLiveStores(r *Range) bool {
@@ -224,8 +224,9 @@ func (p *planner) chargeCopy(r *Range, stores []uint32) {
 func (n *node) canCopy(r *Range, budget int) bool { return n.copyCost+r.getCopyCost() <= budget }
 
 func (n *node) hasSpaceFor(r *Range) bool {
-	reserve := min(n.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes)
-	return n.CapacityBytes == 0 || n.AvailableBytes >= reserve+n.incomingBytes+r.SizeBytes
+	// The quarter beyond the store's own reserve keeps a replica that has left a full store from returning.
+	reserve := max(min(n.CapacityBytes/diskReserveDivisor, maxDiskReserveBytes), n.ReserveBytes+n.ReserveBytes/4)
+	return n.CapacityBytes == 0 || !n.IsFull && n.AvailableBytes >= reserve+n.incomingBytes+r.SizeBytes
 }
 
 // getUsableBytes returns the part of the disk that ranges use or could use. It is positive.
@@ -293,7 +294,7 @@ func (p *planner) pickStore(r *Range, members []uint32, budget int) *node {
 func (p *planner) pickLeader(r *Range, stores []uint32) (leader uint32) {
 	var bestCost float64
 	for _, id := range stores {
-		if store := p.getNode(id); store.State == Live {
+		if store := p.getNode(id); store.State == Live && !store.IsUnfitToLead {
 			if cost := p.scale.getAdditionCost(&store.bin, r.getLeaderUsage()); leader == 0 || cost < bestCost {
 				leader, bestCost = id, cost
 			}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// repairReplicas replaces the replicas on dead and draining stores, the ranges closest to losing
+// repairReplicas replaces the replicas on dead, draining and full stores, the ranges closest to losing
 // their quorum first, and then separates replicas that share a machine or zone.
 func (p *planner) repairReplicas() {
 	var conflicting []*Range
@@ -17,7 +17,11 @@ func (p *planner) repairReplicas() {
 		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
-		case p.sumConflicts(r.Stores) > achievableConflicts:
+		case !r.IsSystem && p.getNode(r.Leader).IsUnfitToLead:
+			if leader := p.pickLeader(r, r.Stores); leader != 0 {
+				p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
+			}
+		case p.sumConflicts(r.Stores) > achievableConflicts && !r.IsInconsistent:
 			conflicting = append(conflicting, r)
 		}
 	}
@@ -41,8 +45,8 @@ func (p *planner) getUrgency(r *Range) int {
 }
 
 func (p *planner) needsReplacement(id uint32) bool {
-	state := p.getNode(id).State
-	return state == Dead || state == Draining
+	n := p.getNode(id)
+	return n.State == Dead || n.State == Draining || n.State == Live && n.IsFull
 }
 
 func (p *planner) repairRange(r *Range) {
@@ -71,7 +75,7 @@ func (p *planner) repairRange(r *Range) {
 	}
 }
 
-// findWorstNode returns a dead one of ids if there is one, and otherwise a draining one or nil.
+// findWorstNode returns a dead one of ids if there is one, and otherwise a draining or full one, or nil.
 func (p *planner) findWorstNode(ids []uint32) (worst *node) {
 	for _, id := range ids {
 		if n := p.getNode(id); p.needsReplacement(id) && (worst == nil || n.State < worst.State) {

@@ -33,8 +33,13 @@ type Node struct {
 	State         State
 	// CapacityBytes and AvailableBytes describe a store's disk. Both are 0 if unknown.
 	CapacityBytes, AvailableBytes uint64
+	// IsFull means that the available bytes are down to ReserveBytes, so that the store's ranges take no put.
+	IsFull       bool
+	ReserveBytes uint64
 	// IsBulkLoading means that the store has recently received files from an importer.
 	IsBulkLoading bool
+	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write.
+	IsUnfitToLead bool
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.
@@ -82,6 +87,9 @@ type Range struct {
 	StoppedStores []uint32
 	// FailedTargets holds the stores to which a move of the range has failed since its last successful operation.
 	FailedTargets []uint32
+	// IsInconsistent means that the replicas differ. The range then moves only for a repair, because
+	// copies of the leader's replica would replace those that may be right.
+	IsInconsistent bool
 	// IsBusy ranges are left alone.
 	IsBusy bool
 	// Target is set while an operation is in progress or has just succeeded. It is where that

@@ -187,7 +187,7 @@ func TestStatusNamesTheAwaitedStoreAndRemoveNeedsNoController(t *testing.T) {
 		})
 		awaited := getStatuses(t, service)[1].AwaitedStores
 		require.Len(t, awaited, 1)
-		require.Equal(t, "After a restart, 7 ranges on store-2a wait for store-2b, which may have writes that they lack. "+
+		require.Equal(t, "7 ranges on store-2a wait for store-2b, which may have writes that they lack. "+
 			"It is never skipped without an operator: a mark shows a rollback. "+
 			"Start store-2b, or run `zephyr remove store-2b` and accept losing what only it had.", awaited[0].Advice)
 

@@ -60,7 +60,7 @@ func (s *service) queryCell(ctx context.Context, control *wire.Control) (*wire.C
 	status.AwaitedStores = s.listAwaitedStores(ctx, status.Nodes)
 	switch {
 	case len(status.AwaitedStores) > 0:
-		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and restarted stores wait for evidence", control.Cell)
+		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and its stores wait for evidence", control.Cell)
 	case !survey.CanElectController():
 		status.Error = fmt.Sprintf("the controller of cell %d does not answer, and no majority of its system range's stores is reachable", control.Cell)
 	default:
@@ -127,7 +127,7 @@ func formatAdvice(a *zephyrv1.AwaitedStore) string {
 	if a.Veto != "" {
 		ending = fmt.Sprintf("It is never skipped without an operator: %s.", a.Veto)
 	}
-	return fmt.Sprintf("After a restart, %d ranges on %s wait for %s, which may have writes that they lack. %s "+
+	return fmt.Sprintf("%d ranges on %s wait for %s, which may have writes that they lack. %s "+
 		"Start %[3]s, or run `zephyr remove %[3]s` and accept losing what only it had.",
 		a.RangeCount, strings.Join(a.WaitingStores, ", "), a.Name, ending)
 }

@@ -35,11 +35,16 @@ type pendingMerge struct {
 // Freeze is the first step of a merge, on the right range. It requires CanPropose.
 func (l *Leader) Freeze(call rpc.IncomingCall, freeze *wire.Freeze) Actions {
 	r, d := l.replica, l.replica.GetDescriptor()
-	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.reconfiguration != nil {
+	if freeze.GetGeneration() != d.Generation || freeze.Left == nil || !routing.CanMerge(freeze.Left, d) || l.reconfiguration != nil ||
+		// Only a left replica on the same store proves that no merge and split have replaced the boundary.
+		routing.LacksBoundaryID(freeze.Left, d) && !freeze.Left.EqualVT(r.env.FindRouteBefore(d.StartKey).GetRange()) {
 		r.outbox.addError(call, wire.Code_CODE_FAILED_PRECONDITION, "range %d cannot merge into the given range in generation %d", d.RangeId, d.Generation)
 		return r.getActions()
 	}
 	next := l.newDescriptor()
+	if routing.LacksBoundaryID(freeze.Left, d) {
+		next.OriginalRangeId = freeze.Left.NextRangeId
+	}
 	next.WitnessEpoch++
 	next.FrozenFor = &wire.MergeIntent{LeftRangeId: freeze.Left.RangeId, LeftGeneration: freeze.Left.Generation}
 	l.proposeChange(call, &wire.Change{Range: next})

@@ -59,6 +59,14 @@ func (l *Leader) AbandonMove(reason string) Actions {
 	return l.replica.getActions()
 }
 
+// HandleLearnerRefused ends the move in progress, if it has the learner replicaID.
+func (l *Leader) HandleLearnerRefused(replicaID uint32) Actions {
+	if l.reconfiguration != nil && routing.FindReplica(l.replica.GetDescriptor(), replicaID).GetRole() == roleLearner {
+		l.abortReconfiguration(wire.Code_CODE_UNAVAILABLE, "the store of a learner is draining")
+	}
+	return l.replica.getActions()
+}
+
 // IsPlacementValid reports whether the range of d may have stores and witnesses.
 func IsPlacementValid(d *wire.Descriptor, stores, witnesses []*wire.Member) bool {
 	hasValidWitnesses := len(witnesses) == 0 || !routing.IsSystem(d) && len(witnesses) == routing.WitnessCount

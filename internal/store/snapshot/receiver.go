@@ -25,6 +25,8 @@ var (
 	ErrNotNeeded = errors.New("the replica already has the snapshot's position")
 	// ErrNoCapacity refuses a snapshot because of load or a full disk.
 	ErrNoCapacity = errors.New("the store has no capacity for another snapshot")
+	// ErrDraining means that the store accepts no learner, so that a repetition is useless.
+	ErrDraining = errors.New("the store is draining")
 
 	errAborted = errors.New("the transfer of the snapshot has ended")
 )
@@ -136,6 +138,8 @@ func refuseSnapshot(call rpc.IncomingCall, offered *wire.RangeState, err error) 
 		call.Reply(&wire.Message{Body: &wire.Message_RangeState{RangeState: offered}})
 	case errors.Is(err, ErrNoCapacity):
 		call.Shed(err.Error())
+	case errors.Is(err, ErrDraining):
+		call.Fail(wire.Code_CODE_PERMISSION_DENIED, "%v", err)
 	default:
 		call.Fail(wire.Code_CODE_FAILED_PRECONDITION, "%v", err)
 	}

@@ -47,6 +47,8 @@ type Source interface {
 	IsStopped() bool
 	// ReportSnapshot receives the result of [Sender.Send].
 	ReportSnapshot(replicaID uint32, isInstalled bool)
+	// ReportRefusal precedes a result that a repetition would not change.
+	ReportRefusal(replicaID uint32)
 }
 
 // SenderConfig connects a [Sender] to its store.
@@ -196,6 +198,9 @@ func (s *Sender) sendRequest(transfer *outgoingTransfer, request *wire.StoreRequ
 		switch {
 		case s.config.Workers.IsHalted():
 		case reply.GetError() != nil:
+			if reply.GetError().Code == wire.Code_CODE_PERMISSION_DENIED {
+				transfer.source.ReportRefusal(transfer.target.Id)
+			}
 			s.finishTransfer(transfer, errors.New(reply.GetError().Message))
 		case isLast || reply.GetRangeState() != nil:
 			s.finishTransfer(transfer, nil)

@@ -49,6 +49,8 @@ func (f *fixture) GetApplied() routing.Position    { return routing.Position(f.s
 func (f *fixture) GetLog() *raft.Log               { return &f.log }
 func (f *fixture) IsStopped() bool                 { return false }
 
+func (f *fixture) ReportRefusal(uint32) {}
+
 func (f *fixture) ReportSnapshot(_ uint32, isInstalled bool) {
 	f.results = append(f.results, isInstalled)
 }

@@ -95,6 +95,7 @@ type Control struct {
 	//	*Control_LookupRange
 	//	*Control_RetireNode
 	//	*Control_LookupSpans
+	//	*Control_AnnounceRoot
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,6 +262,15 @@ func (x *Control) GetLookupSpans() *LookupSpans {
 	return nil
 }
 
+func (x *Control) GetAnnounceRoot() *AnnounceRoot {
+	if x != nil {
+		if x, ok := x.Body.(*Control_AnnounceRoot); ok {
+			return x.AnnounceRoot
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -319,6 +329,11 @@ type Control_LookupSpans struct {
 	LookupSpans *LookupSpans `protobuf:"bytes,14,opt,name=lookup_spans,json=lookupSpans,proto3,oneof"`
 }
 
+type Control_AnnounceRoot struct {
+	// Answered with a plain acknowledgement.
+	AnnounceRoot *AnnounceRoot `protobuf:"bytes,15,opt,name=announce_root,json=announceRoot,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -345,6 +360,53 @@ func (*Control_RetireNode) isControl_Body() {}
 
 func (*Control_LookupSpans) isControl_Body() {}
 
+func (*Control_AnnounceRoot) isControl_Body() {}
+
+// AnnounceRoot tells a cell that does not report where the root controller runs.
+type AnnounceRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceRoot) Reset() {
+	*x = AnnounceRoot{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceRoot) ProtoMessage() {}
+
+func (x *AnnounceRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceRoot.ProtoReflect.Descriptor instead.
+func (*AnnounceRoot) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AnnounceRoot) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type ControlResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
@@ -369,7 +431,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +443,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +456,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControlResponse) GetBody() isControlResponse_Body {
@@ -620,7 +682,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +694,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +707,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetRole() NodeRole {
@@ -721,13 +783,15 @@ type Identity struct {
 	StoreDurablePositions []*StoreDurablePosition `protobuf:"bytes,12,rep,name=store_durable_positions,json=storeDurablePositions,proto3" json:"store_durable_positions,omitempty"`
 	// On a witness: the newest that it has received.
 	RecoveryFence *RecoveryFence `protobuf:"bytes,40,opt,name=recovery_fence,json=recoveryFence,proto3" json:"recovery_fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a store: the newest version of the roster that it has received while it is draining, or else 0.
+	DrainRosterVersion uint64 `protobuf:"varint,41,opt,name=drain_roster_version,json=drainRosterVersion,proto3" json:"drain_roster_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +803,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +816,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Identity) GetFormatVersion() uint32 {
@@ -846,6 +910,13 @@ func (x *Identity) GetRecoveryFence() *RecoveryFence {
 	return nil
 }
 
+func (x *Identity) GetDrainRosterVersion() uint64 {
+	if x != nil {
+		return x.DrainRosterVersion
+	}
+	return 0
+}
+
 type StoreDurablePosition struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreId         uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -856,7 +927,7 @@ type StoreDurablePosition struct {
 
 func (x *StoreDurablePosition) Reset() {
 	*x = StoreDurablePosition{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +939,7 @@ func (x *StoreDurablePosition) String() string {
 func (*StoreDurablePosition) ProtoMessage() {}
 
 func (x *StoreDurablePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +952,7 @@ func (x *StoreDurablePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDurablePosition.ProtoReflect.Descriptor instead.
 func (*StoreDurablePosition) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreDurablePosition) GetStoreId() uint32 {
@@ -923,7 +994,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1006,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1019,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1030,7 +1101,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1113,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1126,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 type HeartbeatResponse struct {
@@ -1101,7 +1172,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1184,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1197,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -1276,7 +1347,7 @@ type RegistrationList struct {
 
 func (x *RegistrationList) Reset() {
 	*x = RegistrationList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1359,7 @@ func (x *RegistrationList) String() string {
 func (*RegistrationList) ProtoMessage() {}
 
 func (x *RegistrationList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1372,7 @@ func (x *RegistrationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
 func (*RegistrationList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistrationList) GetLastIssuedId() uint64 {
@@ -1358,13 +1429,16 @@ type StoreReport struct {
 	IsBulkLoading bool `protobuf:"varint,31,opt,name=is_bulk_loading,json=isBulkLoading,proto3" json:"is_bulk_loading,omitempty"`
 	// The witnesses for which a write has been waiting since the last report.
 	BlockingWitnessIds []uint32 `protobuf:"varint,20,rep,packed,name=blocking_witness_ids,json=blockingWitnessIds,proto3" json:"blocking_witness_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The store refuses puts for its ranges, because its free space is down to disk_reserve_bytes.
+	IsDiskFull       bool   `protobuf:"varint,60,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	DiskReserveBytes uint64 `protobuf:"varint,61,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1450,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1463,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -1511,6 +1585,20 @@ func (x *StoreReport) GetBlockingWitnessIds() []uint32 {
 	return nil
 }
 
+func (x *StoreReport) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *StoreReport) GetDiskReserveBytes() uint64 {
+	if x != nil {
+		return x.DiskReserveBytes
+	}
+	return 0
+}
+
 type RangeLoad struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	RangeId uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -1526,7 +1614,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1626,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1639,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1602,13 +1690,15 @@ type CacheReport struct {
 	LookupsPerSecond float64         `protobuf:"fixed64,7,opt,name=lookups_per_second,json=lookupsPerSecond,proto3" json:"lookups_per_second,omitempty"`
 	Accounts         []*v1.NamedLoad `protobuf:"bytes,8,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	Buckets          []*v1.NamedLoad `protobuf:"bytes,9,rep,name=buckets,proto3" json:"buckets,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stores of the cell to which the last connection of one of the cache's loops has failed. Ascending.
+	UnreachableStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=unreachable_store_ids,json=unreachableStoreIds,proto3" json:"unreachable_store_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1710,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1723,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -1699,6 +1789,13 @@ func (x *CacheReport) GetBuckets() []*v1.NamedLoad {
 	return nil
 }
 
+func (x *CacheReport) GetUnreachableStoreIds() []uint32 {
+	if x != nil {
+		return x.UnreachableStoreIds
+	}
+	return nil
+}
+
 // ListCells reads the directory of any controller, the root included.
 type ListCells struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1710,7 +1807,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1819,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1832,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -1758,7 +1855,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1867,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1880,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -1819,7 +1916,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1928,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1941,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -1872,7 +1969,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1981,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1994,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -1925,7 +2022,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2034,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2047,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -1972,7 +2069,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2081,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2094,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -2024,7 +2121,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2133,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2146,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -2082,7 +2179,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2191,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2204,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -2177,7 +2274,7 @@ type LoadChange struct {
 
 func (x *LoadChange) Reset() {
 	*x = LoadChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2286,7 @@ func (x *LoadChange) String() string {
 func (*LoadChange) ProtoMessage() {}
 
 func (x *LoadChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2299,7 @@ func (x *LoadChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadChange.ProtoReflect.Descriptor instead.
 func (*LoadChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LoadChange) GetReadsPerSecond() float64 {
@@ -2247,7 +2344,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2356,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2369,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2344,7 +2441,7 @@ type MigrationBaseline struct {
 
 func (x *MigrationBaseline) Reset() {
 	*x = MigrationBaseline{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2453,7 @@ func (x *MigrationBaseline) String() string {
 func (*MigrationBaseline) ProtoMessage() {}
 
 func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2466,7 @@ func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationBaseline.ProtoReflect.Descriptor instead.
 func (*MigrationBaseline) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MigrationBaseline) GetSource() *CellUsage {
@@ -2407,7 +2504,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2516,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2529,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2508,7 +2605,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2617,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2630,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -2597,7 +2694,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2706,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2719,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2726,7 +2823,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2835,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2848,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -2801,7 +2898,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2910,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2923,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -2880,7 +2977,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +2989,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3002,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -2952,7 +3049,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3061,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3074,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3031,7 +3128,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3140,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3153,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -3112,7 +3209,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3221,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3234,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3158,7 +3255,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xa7\x06\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xec\x06\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3180,8 +3277,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\flookup_range\x18\f \x01(\v2\x1b.zephyr.wire.v1.LookupRangeH\x00R\vlookupRange\x12=\n" +
 	"\vretire_node\x18\r \x01(\v2\x1a.zephyr.wire.v1.RetireNodeH\x00R\n" +
 	"retireNode\x12@\n" +
-	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpansB\x06\n" +
-	"\x04body\"\xc3\x06\n" +
+	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpans\x12C\n" +
+	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRootB\x06\n" +
+	"\x04body\",\n" +
+	"\fAnnounceRoot\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc3\x06\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -3210,7 +3310,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x18\n" +
-	"\amachine\x18\a \x01(\tR\amachine\"\xca\x04\n" +
+	"\amachine\x18\a \x01(\tR\amachine\"\xfc\x04\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -3226,7 +3326,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	" \x03(\tR\x10witnessAddresses\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\rR\flostStoreIds\x12\\\n" +
 	"\x17store_durable_positions\x18\f \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x15storeDurablePositions\x12D\n" +
-	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\"\x80\x01\n" +
+	"\x0erecovery_fence\x18( \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x120\n" +
+	"\x14drain_roster_version\x18) \x01(\x04R\x12drainRosterVersion\"\x80\x01\n" +
 	"\x14StoreDurablePosition\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\xca\x03\n" +
@@ -3270,7 +3371,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xcd\x05\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9d\x06\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3292,7 +3393,10 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"is_stalled\x18* \x01(\bR\tisStalled\x12*\n" +
 	"\x11stopped_range_ids\x18+ \x03(\x06R\x0fstoppedRangeIds\x12&\n" +
 	"\x0fis_bulk_loading\x18\x1f \x01(\bR\risBulkLoading\x120\n" +
-	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\"\xba\x01\n" +
+	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\x12 \n" +
+	"\fis_disk_full\x18< \x01(\bR\n" +
+	"isDiskFull\x12,\n" +
+	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -3300,7 +3404,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x1d\n" +
 	"\n" +
-	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\x81\x03\n" +
+	"scan_share\x18\x05 \x01(\x01R\tscanShare\"\xb5\x03\n" +
 	"\vCacheReport\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x01 \x01(\bR\tisServing\x12(\n" +
@@ -3311,7 +3415,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x11errors_per_second\x18\x06 \x01(\x01R\x0ferrorsPerSecond\x12,\n" +
 	"\x12lookups_per_second\x18\a \x01(\x01R\x10lookupsPerSecond\x120\n" +
 	"\baccounts\x18\b \x03(\v2\x14.zephyr.v1.NamedLoadR\baccounts\x12.\n" +
-	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\"\x1d\n" +
+	"\abuckets\x18\t \x03(\v2\x14.zephyr.v1.NamedLoadR\abuckets\x122\n" +
+	"\x15unreachable_store_ids\x18\x14 \x03(\rR\x13unreachableStoreIds\"\x1d\n" +
 	"\tListCells\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"y\n" +
 	"\x11ListCellsResponse\x12\x14\n" +
@@ -3457,145 +3562,147 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),      // 2: zephyr.wire.v1.ControlResponse
-	(*Node)(nil),                 // 3: zephyr.wire.v1.Node
-	(*Identity)(nil),             // 4: zephyr.wire.v1.Identity
-	(*StoreDurablePosition)(nil), // 5: zephyr.wire.v1.StoreDurablePosition
-	(*Heartbeat)(nil),            // 6: zephyr.wire.v1.Heartbeat
-	(*RosterChange)(nil),         // 7: zephyr.wire.v1.RosterChange
-	(*HeartbeatResponse)(nil),    // 8: zephyr.wire.v1.HeartbeatResponse
-	(*RegistrationList)(nil),     // 9: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),          // 10: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),            // 11: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),          // 12: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),            // 13: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),    // 14: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),           // 15: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),   // 16: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),           // 17: zephyr.wire.v1.RetireNode
-	(*LookupRange)(nil),          // 18: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),          // 19: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),           // 20: zephyr.wire.v1.CellReport
-	(*LoadChange)(nil),           // 21: zephyr.wire.v1.LoadChange
-	(*CellReportResponse)(nil),   // 22: zephyr.wire.v1.CellReportResponse
-	(*MigrationBaseline)(nil),    // 23: zephyr.wire.v1.MigrationBaseline
-	(*CellUsage)(nil),            // 24: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),           // 25: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),     // 26: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),        // 27: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),       // 28: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),           // 29: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 30: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 31: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 32: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 33: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 34: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 35: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 36: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 37: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 38: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 39: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 40: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 41: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 42: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 43: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 44: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 45: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 46: zephyr.wire.v1.Bootstrap
-	(*DurableLogPosition)(nil),   // 47: zephyr.wire.v1.DurableLogPosition
-	(*Roster)(nil),               // 48: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 49: zephyr.wire.v1.Member
-	(*v1.NamedLoad)(nil),         // 50: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 51: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 52: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 53: zephyr.wire.v1.Span
-	(*Descriptor)(nil),           // 54: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 55: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 56: zephyr.wire.v1.Recover
+	(*AnnounceRoot)(nil),         // 2: zephyr.wire.v1.AnnounceRoot
+	(*ControlResponse)(nil),      // 3: zephyr.wire.v1.ControlResponse
+	(*Node)(nil),                 // 4: zephyr.wire.v1.Node
+	(*Identity)(nil),             // 5: zephyr.wire.v1.Identity
+	(*StoreDurablePosition)(nil), // 6: zephyr.wire.v1.StoreDurablePosition
+	(*Heartbeat)(nil),            // 7: zephyr.wire.v1.Heartbeat
+	(*RosterChange)(nil),         // 8: zephyr.wire.v1.RosterChange
+	(*HeartbeatResponse)(nil),    // 9: zephyr.wire.v1.HeartbeatResponse
+	(*RegistrationList)(nil),     // 10: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),          // 11: zephyr.wire.v1.StoreReport
+	(*RangeLoad)(nil),            // 12: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),          // 13: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),            // 14: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),    // 15: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),           // 16: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),   // 17: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),           // 18: zephyr.wire.v1.RetireNode
+	(*LookupRange)(nil),          // 19: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),          // 20: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),           // 21: zephyr.wire.v1.CellReport
+	(*LoadChange)(nil),           // 22: zephyr.wire.v1.LoadChange
+	(*CellReportResponse)(nil),   // 23: zephyr.wire.v1.CellReportResponse
+	(*MigrationBaseline)(nil),    // 24: zephyr.wire.v1.MigrationBaseline
+	(*CellUsage)(nil),            // 25: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),           // 26: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),     // 27: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),        // 28: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),       // 29: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),           // 30: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 31: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 32: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 33: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 34: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 35: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 36: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 37: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 38: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 39: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 40: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 41: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 42: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 43: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 44: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 45: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 46: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 47: zephyr.wire.v1.Bootstrap
+	(*DurableLogPosition)(nil),   // 48: zephyr.wire.v1.DurableLogPosition
+	(*Roster)(nil),               // 49: zephyr.wire.v1.Roster
+	(*Member)(nil),               // 50: zephyr.wire.v1.Member
+	(*v1.NamedLoad)(nil),         // 51: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 52: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 53: zephyr.v1.RangeStatus
+	(*Span)(nil),                 // 54: zephyr.wire.v1.Span
+	(*Descriptor)(nil),           // 55: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 56: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 57: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
-	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	33, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	34, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	35, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	36, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	37, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	25, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
-	8,  // 13: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	38, // 14: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	14, // 15: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	16, // 16: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	39, // 17: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	40, // 18: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	41, // 19: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	42, // 20: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	22, // 21: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	43, // 22: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	44, // 23: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 24: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	45, // 25: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	0,  // 26: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 27: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	46, // 28: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	5,  // 29: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	27, // 30: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	47, // 31: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	3,  // 32: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	10, // 33: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	12, // 34: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	48, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	24, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	3,  // 38: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	27, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	49, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	44, // 41: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 42: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	50, // 43: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	50, // 44: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	51, // 45: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	52, // 46: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	51, // 47: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	24, // 48: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	53, // 49: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	21, // 50: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	45, // 51: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	24, // 52: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	24, // 53: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	54, // 54: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	23, // 55: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	24, // 56: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	24, // 57: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	11, // 58: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	24, // 59: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	24, // 60: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	31, // 61: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	30, // 62: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	29, // 63: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	55, // 64: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	27, // 65: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	31, // 66: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54, // 67: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	56, // 68: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	42, // 69: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	54, // 70: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	49, // 71: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	3,  // 72: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	7,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
+	34, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	14, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	16, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	35, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	36, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	37, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	38, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	21, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	26, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	19, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	18, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	20, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	2,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
+	9,  // 14: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	39, // 15: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	15, // 16: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	17, // 17: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	40, // 18: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	41, // 19: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	42, // 20: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	43, // 21: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	23, // 22: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	44, // 23: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	45, // 24: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	8,  // 25: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	46, // 26: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	0,  // 27: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 28: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	47, // 29: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	6,  // 30: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	28, // 31: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	48, // 32: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	4,  // 33: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	11, // 34: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	13, // 35: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	49, // 36: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	25, // 37: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	10, // 38: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	4,  // 39: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	28, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	50, // 41: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	45, // 42: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	12, // 43: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	51, // 44: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	51, // 45: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	52, // 46: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	53, // 47: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	52, // 48: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	25, // 49: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	54, // 50: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	22, // 51: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	46, // 52: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	25, // 53: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	25, // 54: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	55, // 55: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	24, // 56: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	25, // 57: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	25, // 58: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	12, // 59: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	25, // 60: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	25, // 61: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	32, // 62: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	31, // 63: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	30, // 64: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	56, // 65: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	28, // 66: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	32, // 67: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	55, // 68: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	57, // 69: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	43, // 70: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	55, // 71: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	50, // 72: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 73: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3620,8 +3727,9 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_LookupRange)(nil),
 		(*Control_RetireNode)(nil),
 		(*Control_LookupSpans)(nil),
+		(*Control_AnnounceRoot)(nil),
 	}
-	file_zephyr_wire_v1_control_proto_msgTypes[1].OneofWrappers = []any{
+	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
 		(*ControlResponse_GetStatus)(nil),
 		(*ControlResponse_ListCells)(nil),
@@ -3642,7 +3750,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,7 @@ type Message struct {
 	//	*Message_WatchRouting
 	//	*Message_RoutingUpdate
 	//	*Message_Ping
+	//	*Message_RequestRegistration
 	//	*Message_Control
 	//	*Message_ControlResponse
 	//	*Message_StoreRequest
@@ -333,6 +334,15 @@ func (x *Message) GetPing() *Ping {
 	return nil
 }
 
+func (x *Message) GetRequestRegistration() *RequestRegistration {
+	if x != nil {
+		if x, ok := x.Body.(*Message_RequestRegistration); ok {
+			return x.RequestRegistration
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetControl() *Control {
 	if x != nil {
 		if x, ok := x.Body.(*Message_Control); ok {
@@ -581,6 +591,10 @@ type Message_Ping struct {
 	Ping *Ping `protobuf:"bytes,23,opt,name=ping,proto3,oneof"`
 }
 
+type Message_RequestRegistration struct {
+	RequestRegistration *RequestRegistration `protobuf:"bytes,71,opt,name=request_registration,json=requestRegistration,proto3,oneof"`
+}
+
 type Message_Control struct {
 	Control *Control `protobuf:"bytes,24,opt,name=control,proto3,oneof"`
 }
@@ -685,6 +699,8 @@ func (*Message_RoutingUpdate) isMessage_Body() {}
 
 func (*Message_Ping) isMessage_Body() {}
 
+func (*Message_RequestRegistration) isMessage_Body() {}
+
 func (*Message_Control) isMessage_Body() {}
 
 func (*Message_ControlResponse) isMessage_Body() {}
@@ -752,11 +768,56 @@ func (*Ping) Descriptor() ([]byte, []int) {
 	return file_zephyr_wire_v1_message_proto_rawDescGZIP(), []int{1}
 }
 
+// RequestRegistration asks a cache to register with a cell, unless it has. It gets no reply.
+type RequestRegistration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestRegistration) Reset() {
+	*x = RequestRegistration{}
+	mi := &file_zephyr_wire_v1_message_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestRegistration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestRegistration) ProtoMessage() {}
+
+func (x *RequestRegistration) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_message_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestRegistration.ProtoReflect.Descriptor instead.
+func (*RequestRegistration) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_message_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RequestRegistration) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 var File_zephyr_wire_v1_message_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\xb1\x14\n" +
+	"\x1czephyr/wire/v1/message.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x16zephyr/v1/backup.proto\x1a\x18zephyr/v1/metadata.proto\x1a\x1bzephyr/wire/v1/client.proto\x1a\x1czephyr/wire/v1/control.proto\x1a\x19zephyr/wire/v1/data.proto\x1a\x1dzephyr/wire/v1/describe.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1azephyr/wire/v1/error.proto\x1a\x1bzephyr/wire/v1/import.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/state.proto\x1a\x1azephyr/wire/v1/store.proto\x1a\x1czephyr/wire/v1/witness.proto\"\x8b\x15\n" +
 	"\aMessage\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x121\n" +
 	"\x14timeout_milliseconds\x18\x02 \x01(\rR\x13timeoutMilliseconds\x12-\n" +
@@ -785,7 +846,8 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\rinit_response\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.InitResponseH\x00R\finitResponse\x12C\n" +
 	"\rwatch_routing\x18\x15 \x01(\v2\x1c.zephyr.wire.v1.WatchRoutingH\x00R\fwatchRouting\x12F\n" +
 	"\x0erouting_update\x18\x16 \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\rroutingUpdate\x12*\n" +
-	"\x04ping\x18\x17 \x01(\v2\x14.zephyr.wire.v1.PingH\x00R\x04ping\x123\n" +
+	"\x04ping\x18\x17 \x01(\v2\x14.zephyr.wire.v1.PingH\x00R\x04ping\x12X\n" +
+	"\x14request_registration\x18G \x01(\v2#.zephyr.wire.v1.RequestRegistrationH\x00R\x13requestRegistration\x123\n" +
 	"\acontrol\x18\x18 \x01(\v2\x17.zephyr.wire.v1.ControlH\x00R\acontrol\x12L\n" +
 	"\x10control_response\x18\x19 \x01(\v2\x1f.zephyr.wire.v1.ControlResponseH\x00R\x0fcontrolResponse\x12C\n" +
 	"\rstore_request\x18\x1a \x01(\v2\x1c.zephyr.wire.v1.StoreRequestH\x00R\fstoreRequest\x12-\n" +
@@ -808,7 +870,9 @@ const file_zephyr_wire_v1_message_proto_rawDesc = "" +
 	"\vis_indirect\x18! \x01(\bR\n" +
 	"isIndirectB\x06\n" +
 	"\x04body\"\x06\n" +
-	"\x04PingB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
+	"\x04Ping\")\n" +
+	"\x13RequestRegistration\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cellB6Z4github.com/zephyrline/zephyr/gen/zephyr/wire/v1;wireb\x06proto3"
 
 var (
 	file_zephyr_wire_v1_message_proto_rawDescOnce sync.Once
@@ -822,90 +886,92 @@ func file_zephyr_wire_v1_message_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_message_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_zephyr_wire_v1_message_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_zephyr_wire_v1_message_proto_goTypes = []any{
 	(*Message)(nil),               // 0: zephyr.wire.v1.Message
 	(*Ping)(nil),                  // 1: zephyr.wire.v1.Ping
-	(*Error)(nil),                 // 2: zephyr.wire.v1.Error
-	(*v1.GetRequest)(nil),         // 3: zephyr.v1.GetRequest
-	(*GetReply)(nil),              // 4: zephyr.wire.v1.GetReply
-	(*v1.PutRequest)(nil),         // 5: zephyr.v1.PutRequest
-	(*v1.DeleteRequest)(nil),      // 6: zephyr.v1.DeleteRequest
-	(*WriteReply)(nil),            // 7: zephyr.wire.v1.WriteReply
-	(*v1.ListRequest)(nil),        // 8: zephyr.v1.ListRequest
-	(*ListReply)(nil),             // 9: zephyr.wire.v1.ListReply
-	(*ReadRequest)(nil),           // 10: zephyr.wire.v1.ReadRequest
-	(*ReadResponse)(nil),          // 11: zephyr.wire.v1.ReadResponse
-	(*WriteRequest)(nil),          // 12: zephyr.wire.v1.WriteRequest
-	(*WriteResponse)(nil),         // 13: zephyr.wire.v1.WriteResponse
-	(*StoreBatch)(nil),            // 14: zephyr.wire.v1.StoreBatch
-	(*CheckRequest)(nil),          // 15: zephyr.wire.v1.CheckRequest
-	(*CheckResponse)(nil),         // 16: zephyr.wire.v1.CheckResponse
-	(*AnnounceRequest)(nil),       // 17: zephyr.wire.v1.AnnounceRequest
-	(*AnnounceResponse)(nil),      // 18: zephyr.wire.v1.AnnounceResponse
-	(*InitRequest)(nil),           // 19: zephyr.wire.v1.InitRequest
-	(*InitResponse)(nil),          // 20: zephyr.wire.v1.InitResponse
-	(*WatchRouting)(nil),          // 21: zephyr.wire.v1.WatchRouting
-	(*RoutingUpdate)(nil),         // 22: zephyr.wire.v1.RoutingUpdate
-	(*Control)(nil),               // 23: zephyr.wire.v1.Control
-	(*ControlResponse)(nil),       // 24: zephyr.wire.v1.ControlResponse
-	(*StoreRequest)(nil),          // 25: zephyr.wire.v1.StoreRequest
-	(*Route)(nil),                 // 26: zephyr.wire.v1.Route
-	(*RangeState)(nil),            // 27: zephyr.wire.v1.RangeState
-	(*v1.VerifyResponse)(nil),     // 28: zephyr.v1.VerifyResponse
-	(*v1.ExportPartResponse)(nil), // 29: zephyr.v1.ExportPartResponse
-	(*ProbeResponse)(nil),         // 30: zephyr.wire.v1.ProbeResponse
-	(*ImportTarget)(nil),          // 31: zephyr.wire.v1.ImportTarget
-	(*RecoveryStatus)(nil),        // 32: zephyr.wire.v1.RecoveryStatus
-	(*EvidenceRequest)(nil),       // 33: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),      // 34: zephyr.wire.v1.EvidenceResponse
-	(*StoreDescription)(nil),      // 35: zephyr.wire.v1.StoreDescription
-	(*v1.ListGarbageRequest)(nil), // 36: zephyr.v1.ListGarbageRequest
-	(*v1.AckGarbageRequest)(nil),  // 37: zephyr.v1.AckGarbageRequest
+	(*RequestRegistration)(nil),   // 2: zephyr.wire.v1.RequestRegistration
+	(*Error)(nil),                 // 3: zephyr.wire.v1.Error
+	(*v1.GetRequest)(nil),         // 4: zephyr.v1.GetRequest
+	(*GetReply)(nil),              // 5: zephyr.wire.v1.GetReply
+	(*v1.PutRequest)(nil),         // 6: zephyr.v1.PutRequest
+	(*v1.DeleteRequest)(nil),      // 7: zephyr.v1.DeleteRequest
+	(*WriteReply)(nil),            // 8: zephyr.wire.v1.WriteReply
+	(*v1.ListRequest)(nil),        // 9: zephyr.v1.ListRequest
+	(*ListReply)(nil),             // 10: zephyr.wire.v1.ListReply
+	(*ReadRequest)(nil),           // 11: zephyr.wire.v1.ReadRequest
+	(*ReadResponse)(nil),          // 12: zephyr.wire.v1.ReadResponse
+	(*WriteRequest)(nil),          // 13: zephyr.wire.v1.WriteRequest
+	(*WriteResponse)(nil),         // 14: zephyr.wire.v1.WriteResponse
+	(*StoreBatch)(nil),            // 15: zephyr.wire.v1.StoreBatch
+	(*CheckRequest)(nil),          // 16: zephyr.wire.v1.CheckRequest
+	(*CheckResponse)(nil),         // 17: zephyr.wire.v1.CheckResponse
+	(*AnnounceRequest)(nil),       // 18: zephyr.wire.v1.AnnounceRequest
+	(*AnnounceResponse)(nil),      // 19: zephyr.wire.v1.AnnounceResponse
+	(*InitRequest)(nil),           // 20: zephyr.wire.v1.InitRequest
+	(*InitResponse)(nil),          // 21: zephyr.wire.v1.InitResponse
+	(*WatchRouting)(nil),          // 22: zephyr.wire.v1.WatchRouting
+	(*RoutingUpdate)(nil),         // 23: zephyr.wire.v1.RoutingUpdate
+	(*Control)(nil),               // 24: zephyr.wire.v1.Control
+	(*ControlResponse)(nil),       // 25: zephyr.wire.v1.ControlResponse
+	(*StoreRequest)(nil),          // 26: zephyr.wire.v1.StoreRequest
+	(*Route)(nil),                 // 27: zephyr.wire.v1.Route
+	(*RangeState)(nil),            // 28: zephyr.wire.v1.RangeState
+	(*v1.VerifyResponse)(nil),     // 29: zephyr.v1.VerifyResponse
+	(*v1.ExportPartResponse)(nil), // 30: zephyr.v1.ExportPartResponse
+	(*ProbeResponse)(nil),         // 31: zephyr.wire.v1.ProbeResponse
+	(*ImportTarget)(nil),          // 32: zephyr.wire.v1.ImportTarget
+	(*RecoveryStatus)(nil),        // 33: zephyr.wire.v1.RecoveryStatus
+	(*EvidenceRequest)(nil),       // 34: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),      // 35: zephyr.wire.v1.EvidenceResponse
+	(*StoreDescription)(nil),      // 36: zephyr.wire.v1.StoreDescription
+	(*v1.ListGarbageRequest)(nil), // 37: zephyr.v1.ListGarbageRequest
+	(*v1.AckGarbageRequest)(nil),  // 38: zephyr.v1.AckGarbageRequest
 }
 var file_zephyr_wire_v1_message_proto_depIdxs = []int32{
-	2,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
-	3,  // 1: zephyr.wire.v1.Message.get:type_name -> zephyr.v1.GetRequest
-	4,  // 2: zephyr.wire.v1.Message.get_reply:type_name -> zephyr.wire.v1.GetReply
-	5,  // 3: zephyr.wire.v1.Message.put:type_name -> zephyr.v1.PutRequest
-	6,  // 4: zephyr.wire.v1.Message.delete:type_name -> zephyr.v1.DeleteRequest
-	7,  // 5: zephyr.wire.v1.Message.write_reply:type_name -> zephyr.wire.v1.WriteReply
-	8,  // 6: zephyr.wire.v1.Message.list:type_name -> zephyr.v1.ListRequest
-	9,  // 7: zephyr.wire.v1.Message.list_reply:type_name -> zephyr.wire.v1.ListReply
-	10, // 8: zephyr.wire.v1.Message.read_request:type_name -> zephyr.wire.v1.ReadRequest
-	11, // 9: zephyr.wire.v1.Message.read_response:type_name -> zephyr.wire.v1.ReadResponse
-	12, // 10: zephyr.wire.v1.Message.write_request:type_name -> zephyr.wire.v1.WriteRequest
-	13, // 11: zephyr.wire.v1.Message.write_response:type_name -> zephyr.wire.v1.WriteResponse
-	14, // 12: zephyr.wire.v1.Message.store_batch:type_name -> zephyr.wire.v1.StoreBatch
-	15, // 13: zephyr.wire.v1.Message.check_request:type_name -> zephyr.wire.v1.CheckRequest
-	16, // 14: zephyr.wire.v1.Message.check_response:type_name -> zephyr.wire.v1.CheckResponse
-	17, // 15: zephyr.wire.v1.Message.announce_request:type_name -> zephyr.wire.v1.AnnounceRequest
-	18, // 16: zephyr.wire.v1.Message.announce_response:type_name -> zephyr.wire.v1.AnnounceResponse
-	19, // 17: zephyr.wire.v1.Message.init_request:type_name -> zephyr.wire.v1.InitRequest
-	20, // 18: zephyr.wire.v1.Message.init_response:type_name -> zephyr.wire.v1.InitResponse
-	21, // 19: zephyr.wire.v1.Message.watch_routing:type_name -> zephyr.wire.v1.WatchRouting
-	22, // 20: zephyr.wire.v1.Message.routing_update:type_name -> zephyr.wire.v1.RoutingUpdate
+	3,  // 0: zephyr.wire.v1.Message.error:type_name -> zephyr.wire.v1.Error
+	4,  // 1: zephyr.wire.v1.Message.get:type_name -> zephyr.v1.GetRequest
+	5,  // 2: zephyr.wire.v1.Message.get_reply:type_name -> zephyr.wire.v1.GetReply
+	6,  // 3: zephyr.wire.v1.Message.put:type_name -> zephyr.v1.PutRequest
+	7,  // 4: zephyr.wire.v1.Message.delete:type_name -> zephyr.v1.DeleteRequest
+	8,  // 5: zephyr.wire.v1.Message.write_reply:type_name -> zephyr.wire.v1.WriteReply
+	9,  // 6: zephyr.wire.v1.Message.list:type_name -> zephyr.v1.ListRequest
+	10, // 7: zephyr.wire.v1.Message.list_reply:type_name -> zephyr.wire.v1.ListReply
+	11, // 8: zephyr.wire.v1.Message.read_request:type_name -> zephyr.wire.v1.ReadRequest
+	12, // 9: zephyr.wire.v1.Message.read_response:type_name -> zephyr.wire.v1.ReadResponse
+	13, // 10: zephyr.wire.v1.Message.write_request:type_name -> zephyr.wire.v1.WriteRequest
+	14, // 11: zephyr.wire.v1.Message.write_response:type_name -> zephyr.wire.v1.WriteResponse
+	15, // 12: zephyr.wire.v1.Message.store_batch:type_name -> zephyr.wire.v1.StoreBatch
+	16, // 13: zephyr.wire.v1.Message.check_request:type_name -> zephyr.wire.v1.CheckRequest
+	17, // 14: zephyr.wire.v1.Message.check_response:type_name -> zephyr.wire.v1.CheckResponse
+	18, // 15: zephyr.wire.v1.Message.announce_request:type_name -> zephyr.wire.v1.AnnounceRequest
+	19, // 16: zephyr.wire.v1.Message.announce_response:type_name -> zephyr.wire.v1.AnnounceResponse
+	20, // 17: zephyr.wire.v1.Message.init_request:type_name -> zephyr.wire.v1.InitRequest
+	21, // 18: zephyr.wire.v1.Message.init_response:type_name -> zephyr.wire.v1.InitResponse
+	22, // 19: zephyr.wire.v1.Message.watch_routing:type_name -> zephyr.wire.v1.WatchRouting
+	23, // 20: zephyr.wire.v1.Message.routing_update:type_name -> zephyr.wire.v1.RoutingUpdate
 	1,  // 21: zephyr.wire.v1.Message.ping:type_name -> zephyr.wire.v1.Ping
-	23, // 22: zephyr.wire.v1.Message.control:type_name -> zephyr.wire.v1.Control
-	24, // 23: zephyr.wire.v1.Message.control_response:type_name -> zephyr.wire.v1.ControlResponse
-	25, // 24: zephyr.wire.v1.Message.store_request:type_name -> zephyr.wire.v1.StoreRequest
-	26, // 25: zephyr.wire.v1.Message.route:type_name -> zephyr.wire.v1.Route
-	27, // 26: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
-	28, // 27: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
-	29, // 28: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
-	30, // 29: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
-	31, // 30: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
-	32, // 31: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
-	33, // 32: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
-	34, // 33: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
-	35, // 34: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
-	36, // 35: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
-	37, // 36: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 22: zephyr.wire.v1.Message.request_registration:type_name -> zephyr.wire.v1.RequestRegistration
+	24, // 23: zephyr.wire.v1.Message.control:type_name -> zephyr.wire.v1.Control
+	25, // 24: zephyr.wire.v1.Message.control_response:type_name -> zephyr.wire.v1.ControlResponse
+	26, // 25: zephyr.wire.v1.Message.store_request:type_name -> zephyr.wire.v1.StoreRequest
+	27, // 26: zephyr.wire.v1.Message.route:type_name -> zephyr.wire.v1.Route
+	28, // 27: zephyr.wire.v1.Message.range_state:type_name -> zephyr.wire.v1.RangeState
+	29, // 28: zephyr.wire.v1.Message.verify_response:type_name -> zephyr.v1.VerifyResponse
+	30, // 29: zephyr.wire.v1.Message.export_part_response:type_name -> zephyr.v1.ExportPartResponse
+	31, // 30: zephyr.wire.v1.Message.probe_response:type_name -> zephyr.wire.v1.ProbeResponse
+	32, // 31: zephyr.wire.v1.Message.import_target:type_name -> zephyr.wire.v1.ImportTarget
+	33, // 32: zephyr.wire.v1.Message.recovery_status:type_name -> zephyr.wire.v1.RecoveryStatus
+	34, // 33: zephyr.wire.v1.Message.evidence_request:type_name -> zephyr.wire.v1.EvidenceRequest
+	35, // 34: zephyr.wire.v1.Message.evidence_response:type_name -> zephyr.wire.v1.EvidenceResponse
+	36, // 35: zephyr.wire.v1.Message.store_description:type_name -> zephyr.wire.v1.StoreDescription
+	37, // 36: zephyr.wire.v1.Message.list_garbage:type_name -> zephyr.v1.ListGarbageRequest
+	38, // 37: zephyr.wire.v1.Message.ack_garbage:type_name -> zephyr.v1.AckGarbageRequest
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_message_proto_init() }
@@ -947,6 +1013,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 		(*Message_WatchRouting)(nil),
 		(*Message_RoutingUpdate)(nil),
 		(*Message_Ping)(nil),
+		(*Message_RequestRegistration)(nil),
 		(*Message_Control)(nil),
 		(*Message_ControlResponse)(nil),
 		(*Message_StoreRequest)(nil),
@@ -969,7 +1036,7 @@ func file_zephyr_wire_v1_message_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_message_proto_rawDesc), len(file_zephyr_wire_v1_message_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,33 @@
+package cache
+
+import (
+	"maps"
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+)
+
+// updateUnreachableStores collects CacheReport.unreachable_store_ids for the next heartbeat.
+func (m *membership) updateUnreachableStores() {
+	_, members := m.link.GetTopology()
+	idsByWorker := make([][]uint32, len(m.workers))
+	runOnWorkers(m.workers, func(w *worker, finish func()) {
+		idsByWorker[w.relay.ownIndex] = w.router.listUnreachableStores(members)
+		finish()
+	}, func() {
+		m.report.UnreachableStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByWorker...))))
+	})
+}
+
+// listUnreachableStores returns the stores among members whose last connection has failed. It dials
+// them again, so that their return is noticed without a request.
+func (r *router) listUnreachableStores(members []*wire.Node) (ids []uint32) {
+	for _, id := range slices.Sorted(maps.Keys(r.stores)) {
+		peer := r.stores[id].peer
+		isMember := func(n *wire.Node) bool { return n.Address == peer.Address() }
+		if peer.GetLastError() != nil && slices.ContainsFunc(members, isMember) && !peer.CheckResponsiveness() {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,110 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+func TestDrainedStoreRefusesALateMoveAfterItsRestart(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 4)
+	drained := stores[3]
+	require.Nil(t, f.drain(drained).GetError())
+	f.waitUntil("the drain", func() bool { return f.observeDrain(drained).GetIsFinished() })
+	f.Filter = func(packet *simloop.Packet) bool {
+		return packet.From != drained.Address || packet.Message.GetControl().GetHeartbeat() == nil
+	}
+	drained.Kill()
+	drained.Start()
+	f.RunFor(500 * time.Millisecond)
+	move := &wire.Reconfigure{Stores: []*wire.Member{stores[0].GetMember(), stores[1].GetMember(), drained.GetMember()}}
+	f.Operator.Reconfigure(f.findRoute("key"), move, func(*wire.Message) {})
+	f.RunFor(time.Second)
+	require.False(t, f.hasReplica(drained, f.findRoute("key").Range.RangeId))
+}
+
+func TestDrainWaitsForAVoterThatIsDownWithTheOldConfiguration(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	absent, drained := stores[4], stores[5]
+	f.moveRange("key", stores[3:]...)
+	absent.Kill()
+	require.Nil(t, f.drain(drained).GetError())
+	f.waitUntil("the move", func() bool { return f.countRanges(drained.GetID()) == 0 })
+	f.RunFor(10 * time.Second)
+	require.Contains(t, f.observeDrain(drained).Obstacle, absent.Name+" is down")
+
+	absent.Start()
+	f.waitUntil("the drain", func() bool { return f.observeDrain(drained).GetIsFinished() })
+}
+
+func TestSystemRangesLeaveDrainedWitnesses(t *testing.T) {
+	f := newFixture(t, simulation.Options{WitnessCount: 6})
+	drained := f.GetNodes(1, simulation.RoleWitness)[:3]
+	f.RunFor(2 * time.Second)
+	for _, witness := range drained {
+		require.Nil(t, f.drain(witness).GetError())
+		f.waitUntil("the drain", func() bool { return f.observeDrain(witness).GetIsFinished() })
+	}
+	for _, witness := range drained {
+		witness.Kill()
+	}
+	f.findController(1).Kill()
+	require.NotNil(t, f.getStatus(1), "the other stores elect a controller")
+}
+
+func TestDrainDoesNotWaitForTheTimeoutOfAMoveToItsStore(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 4})
+	target := f.GetNodes(1, simulation.RoleStore)[3]
+	require.Nil(t, f.drain(target).GetError())
+	f.split(1, 7)
+	f.waitUntil("the first drain", func() bool { return f.observeDrain(target).GetIsFinished() })
+	// The target learns of its drain before the first snapshot is offered.
+	var offers []*simloop.Packet
+	f.Filter = func(packet *simloop.Packet) bool {
+		isOffer := packet.Message.GetStoreRequest().GetOfferSnapshot() != nil
+		if isOffer {
+			offers = append(offers, packet)
+		}
+		return !isOffer
+	}
+	require.Nil(t, f.sendDrain(1, &zephyrv1.DrainRequest{Node: target.Name, Cancel: true}).GetError())
+	f.waitUntil("a move to the fourth store", func() bool { return len(offers) > 0 })
+	require.Nil(t, f.drain(target).GetError())
+	f.RunFor(time.Second)
+	f.Filter = nil
+	for _, offer := range offers {
+		offer.Deliver()
+	}
+	f.RunFor(8 * time.Second)
+	require.True(t, f.observeDrain(target).GetIsFinished())
+}
+
+func TestCellThatKnowsOnlyRemovedCellsFindsTheRoot(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 4, CacheCount: 1})
+	f.requireService("key")
+	f.RunFor(2 * time.Second)
+	// Cell 2 asks only the root's last stores and cells 1 to 3.
+	for _, node := range f.Nodes {
+		if node.Cell == 2 || node.Cell == 3 {
+			node.Kill()
+		}
+	}
+	f.RunFor(5 * time.Second)
+	require.Nil(t, f.sendDrain(1, &zephyrv1.DrainRequest{Cell: 1}).GetError())
+	f.waitUntil("the drain", func() bool { return !slices.Contains(f.listCells(), 1) })
+	f.killCell(1)
+	for _, node := range f.Nodes {
+		if node.Cell == 2 {
+			node.Start()
+		}
+	}
+	require.NoError(t, f.NewPinnedClient(f.GetNodes(2, simulation.RoleCache)[0]).GetAndWait("key"))
+}

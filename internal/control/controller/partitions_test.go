@@ -1,0 +1,145 @@
+package controller_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// writeFor starts one write of "key" per second for duration. The writes may fail.
+func (f *fixture) writeFor(duration time.Duration, clients ...*simulation.Client) {
+	for deadline := f.Now() + duration; f.Now() < deadline; f.RunFor(time.Second) {
+		for _, client := range clients {
+			client.AttemptWrite(client.NewWrite(simulation.Operation{Key: "key", Value: f.History.NewValue()}), func(*wire.Error) {})
+		}
+	}
+}
+
+func (f *fixture) listWitnesses(key string) (witnesses []*simulation.Node) {
+	for _, witness := range f.findRoute(key).Range.Witnesses {
+		witnesses = append(witnesses, f.FindNode(witness.Id))
+	}
+	return witnesses
+}
+
+func TestStoreThatNoCacheReachesLosesItsLeaderships(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	caches := f.GetNodes(1, simulation.RoleCache)
+	f.moveRange("key", stores[3:]...)
+	leader := f.FindNode(f.findRoute("key").LeaderStoreId)
+	f.partitionNodes([]*simulation.Node{leader}, caches)
+	f.writeFor(20*time.Second, f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1]))
+	require.NoError(t, f.client.PutAndWait("key"))
+	require.Equal(t, "suspect", f.getNodeState(leader))
+
+	f.Heal()
+	f.waitUntil("the return of the store", func() bool { return f.getNodeState(leader) == "live" })
+}
+
+func TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 5})
+	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
+	f.moveRange("key", stores[2:]...)
+	transfer := &wire.Reconfigure{LeaderStoreId: stores[3].GetID()}
+	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(f.findRoute("key"), transfer, done) }).GetError())
+	f.partitionNodes(caches[:1], stores[3:])
+	f.writeFor(20*time.Second, f.NewPinnedClient(caches[0]))
+	remote := f.NewPinnedClient(f.GetNodes(2, simulation.RoleCache)[0])
+	for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+		require.NoError(t, remote.PutAndWait(key))
+	}
+	require.Equal(t, "suspect", f.getNodeState(caches[0]))
+	require.Equal(t, "live", f.getNodeState(stores[3]))
+
+	f.Heal()
+	f.waitUntil("the return of the cache", func() bool { return f.getNodeState(caches[0]) == "live" })
+}
+
+func TestCacheThatReachesOnlyTheStoresOfAnotherCellIsNotReady(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	cache := f.GetNodes(1, simulation.RoleCache)[0]
+	f.RunFor(2 * time.Second)
+	f.partitionNodes([]*simulation.Node{cache}, f.GetNodes(1, simulation.RoleStore))
+	f.RunFor(45 * time.Second)
+	require.False(t, cache.IsReady())
+	f.Heal()
+	f.waitUntil("the return of the cache", cache.IsReady)
+}
+
+func TestWitnessThatOnlyTheControllerReachesIsRevokedBesideALostOne(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 6})
+	stores, witnesses := f.GetNodes(1, simulation.RoleStore), f.listWitnesses("key")
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	witnesses[0].Kill()
+	f.RunFor(20 * time.Second)
+	f.partitionNodes(witnesses[1:2], stores[3:])
+	f.writeFor(10*time.Second, f.client)
+	for range 30 {
+		startedAt := f.Now()
+		require.NoError(t, f.client.PutAndWait("key"))
+		require.Less(t, f.Now()-startedAt, time.Second)
+		f.RunFor(time.Second)
+	}
+	require.NoError(t, f.History.Check())
+}
+
+func TestMigrationToTwoLostWitnessesBlocksWritesOnlyBriefly(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	witnesses, change := f.GetNodes(2, simulation.RoleWitness), &wire.Reconfigure{Cell: 2}
+	for index, store := range f.GetNodes(2, simulation.RoleStore) {
+		change.Stores, change.Witnesses = append(change.Stores, store.GetMember()), append(change.Witnesses, witnesses[index].GetMember())
+	}
+	f.RunFor(2 * time.Second)
+	witnesses[0].Kill()
+	witnesses[1].Kill()
+	f.Operator.Reconfigure(f.findRoute("key"), change, func(*wire.Message) {})
+	for deadline := f.Now() + 20*time.Second; f.Now() < deadline; f.RunFor(100 * time.Millisecond) {
+		startedAt := f.Now()
+		require.NoError(t, f.client.PutAndWait("key"))
+		require.Less(t, f.Now()-startedAt, 2*time.Second)
+	}
+	require.EqualValues(t, 2, f.findRoute("key").Range.Cell)
+}
+
+func TestStatusNamesNoWaitForWitnessesThatNoRangeHas(t *testing.T) {
+	f := newFixture(t, simulation.Options{WitnessCount: 6})
+	used := f.listWitnesses("key")
+	unused := slices.DeleteFunc(f.GetNodes(1, simulation.RoleWitness), func(n *simulation.Node) bool { return slices.Contains(used, n) })
+	f.RunFor(2 * time.Second)
+	for _, node := range []*simulation.Node{unused[0], unused[1], f.GetNodes(1, simulation.RoleCache)[0]} {
+		node.CutPower()
+	}
+	f.RunFor(time.Minute)
+	require.Contains(t, []string{f.getNodeState(unused[0]), f.getNodeState(unused[1])}, "dead", "one revocation is blocked")
+	require.Empty(t, f.getStatus(1).BlockedRevocations)
+}
+
+func TestRestartedCacheOfAnotherCellBlocksNoRevocation(t *testing.T) {
+	f := newFixture(t, simulation.Options{CellCount: 2})
+	witnesses, foreignCache := f.listWitnesses("key"), f.GetNodes(2, simulation.RoleCache)[0]
+	f.requireService("key")
+	// Without a cache to forward to, the foreign one registers with cell 1.
+	f.partitionNodes([]*simulation.Node{foreignCache}, f.GetNodes(1, simulation.RoleCache))
+	hasRegistered := false
+	f.Filter = func(packet *simloop.Packet) bool {
+		hasRegistered = hasRegistered || packet.To == foreignCache.Address && packet.Message.GetCheckResponse() != nil
+		return true
+	}
+	reader := f.NewPinnedClient(foreignCache)
+	f.waitUntil("a check by the foreign cache", func() bool { return reader.GetAndWait("key") == nil && hasRegistered })
+	f.SetIsolated(witnesses[0], true)
+	f.SetIsolated(witnesses[1], true)
+	foreignCache.Kill()
+	foreignCache.Start()
+
+	writer := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0])
+	f.writeFor(40*time.Second, writer)
+	require.NoError(t, writer.PutAndWait("key"))
+}
