@@ -219,7 +219,7 @@ func (i *injector) revokeReachableWitnesses() error {
 	connectedIndex := slices.IndexFunc(i.httpEndpoints, func(e endpoint) bool { return e.(httpEndpoint).name == caches[0] })
 	err = errors.Join(err, cacheError, waitUntil(progressTimeout, func() error {
 		probeError := i.attemptProbe(p, i.httpEndpoints[connectedIndex])
-		if probeError == nil {
+		if probeError == nil || len(silentCaches) == 0 {
 			return probeError
 		}
 		return errors.Join(probeError, removeBlockingWitnesses(i.admins[connectedIndex]))
