@@ -34,7 +34,7 @@ all their assertions.
 
 One wait was needless, and [has been removed](bug-needless-waits-in-status.md). The promise check met it in one of eight runs: a cache of another cell had restarted and
 not registered again, so its address answered, and nothing showed that the process was new. A ping has no incarnation.
-The check follows the advice of `status` in that case too, which it did not need before.
+The check excused that case until the fix, and no longer does.
 
 ## Tests
 

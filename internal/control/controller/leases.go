@@ -99,6 +99,9 @@ func (m *membership) notifyCaches() {
 }
 
 func (m *membership) finishConfirmedRevocations() {
+	if m.record.MayHaveUnregisteredCaches {
+		return
+	}
 	for _, n := range slices.Clone(m.nodes) {
 		if n.IsRevoking && m.registry.haveAllConfirmed(n) {
 			m.finishRevocation(n, "no cache asks it")

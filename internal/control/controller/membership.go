@@ -43,10 +43,19 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 		m.recordDrainOrder(address, true)
 	}
 	m.record.DrainingCacheAddresses = nil
+	if record != nil && record.MaxLeaseMilliseconds == 0 && record.LastRegistrationId == 0 {
+		record.MayHaveUnregisteredCaches = true
+	}
 	isLeaseLonger := m.recordLeaseDuration()
 	m.registry = newRegistry(m)
 	if record == nil || isLeaseLonger {
 		m.save()
+	}
+	if m.record.MayHaveUnregisteredCaches {
+		m.runAfterLeases(func() {
+			m.record.MayHaveUnregisteredCaches = false
+			m.save()
+		})
 	}
 	for _, n := range m.nodes {
 		if n.IsRevoking {

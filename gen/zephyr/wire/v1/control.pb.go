@@ -2688,8 +2688,10 @@ type MembershipRecord struct {
 	MaxLeaseMilliseconds uint32 `protobuf:"varint,40,opt,name=max_lease_milliseconds,json=maxLeaseMilliseconds,proto3" json:"max_lease_milliseconds,omitempty"`
 	// The highest generation with which a range that descends from a recovery has entered a merge, or 0.
 	MaxMergedGeneration uint64 `protobuf:"varint,52,opt,name=max_merged_generation,json=maxMergedGeneration,proto3" json:"max_merged_generation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The leases of disk format 1, in which no cache registered, may still be running.
+	MayHaveUnregisteredCaches bool `protobuf:"varint,53,opt,name=may_have_unregistered_caches,json=mayHaveUnregisteredCaches,proto3" json:"may_have_unregistered_caches,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -2804,6 +2806,13 @@ func (x *MembershipRecord) GetMaxMergedGeneration() uint64 {
 		return x.MaxMergedGeneration
 	}
 	return 0
+}
+
+func (x *MembershipRecord) GetMayHaveUnregisteredCaches() bool {
+	if x != nil {
+		return x.MayHaveUnregisteredCaches
+	}
+	return false
 }
 
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
@@ -3489,7 +3498,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xb2\x05\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xf3\x05\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3504,7 +3513,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x0erecovery_fence\x182 \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12G\n" +
 	"\x10departed_members\x183 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\x0fdepartedMembers\x124\n" +
 	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\x122\n" +
-	"\x15max_merged_generation\x184 \x01(\x04R\x13maxMergedGeneration\"\x8a\x01\n" +
+	"\x15max_merged_generation\x184 \x01(\x04R\x13maxMergedGeneration\x12?\n" +
+	"\x1cmay_have_unregistered_caches\x185 \x01(\bR\x19mayHaveUnregisteredCaches\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
