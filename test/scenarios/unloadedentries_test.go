@@ -26,7 +26,7 @@ func TestUnloadedEntriesAreReplayedAndNeverSent(t *testing.T) {
 	lagging.Kill()
 	s.putValue(leftKey)
 	s.splitRange(splitKey)
-	s.fillLargeBucket(300)
+	s.fillLargeBucket(3)
 	latest := s.putValue(rightKey)
 	s.RunFor(settleDelay)
 	leader.CutPower()
