@@ -79,7 +79,7 @@ var shedReasons = [...]struct{ name, message string }{
 	shedByFallbackLimit: {"fallback_limit", "the range has no witness quorum, and too many ReadIndex reads are in flight"},
 	shedByStore:         {"store", "the store is overloaded"},
 	shedByMemory:        {"memory", "the connection has its share of the cache's memory in requests and unread replies"},
-	shedByFullDisk:      {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous or enqueue_previous, or acknowledge garbage"},
+	shedByFullDisk:      {"disk_full", "the disk of one of the range's stores is full: delete objects, without return_previous or enqueue_previous, or acknowledge garbage; both wait while earlier deletes are being compacted"},
 }
 
 // codeCount is the number of codes that a client can receive, success included.

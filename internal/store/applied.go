@@ -13,7 +13,7 @@ import (
 func (s *Store) finishApplyTask(task *applyTask, entries []jobEntry) {
 	r, last := task.replica, &entries[len(entries)-1]
 	s.proposer.rounds.RecordApplied(task.writeCount)
-	s.compactor.countDeletes(r, task.deleteCount)
+	s.compactor.countDeletes(r, task.deleteCount, task.deletedKeyBytes)
 	if task.isAdmin {
 		s.finishAdminEntry(r, last.command, last.outcome, task.absorbed)
 	} else {

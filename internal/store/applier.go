@@ -48,8 +48,8 @@ type applyQueue struct {
 	// entry waits for it, because a replica that forgot the commit in a crash might never learn it
 	// again: the voters of an old configuration, or the other replicas of a merged range, are gone.
 	commitWrite uint64
-	// deleteCount counts the deletes since the range's keys were last compacted.
-	deleteCount int
+	// deleteCount counts the deletes since the range's keys were last compacted, and tombstoneBytes is their size.
+	deleteCount, tombstoneBytes int
 }
 
 // applyHandlers receive the results of the applier's jobs.

@@ -41,6 +41,7 @@ type applyTask struct {
 	// appliedCount is below entryCount if the job has ended early.
 	appliedCount            int
 	writeCount, deleteCount int
+	deletedKeyBytes         int
 }
 
 type jobEntry struct {
@@ -132,7 +133,7 @@ func (j *applyJob) run(machine *apply.StateMachine, log *raftlog.Log) error {
 }
 
 func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry, decoded *wire.Command) (err error) {
-	t.appliedCount, t.writeCount, t.deleteCount = 0, 0, 0
+	t.appliedCount, t.writeCount, t.deleteCount, t.deletedKeyBytes = 0, 0, 0, 0
 	var absorbed *wire.RangeState
 	if t.absorbed != nil {
 		absorbed = t.absorbed.GetState() // stopped, so the loop no longer changes it
@@ -159,7 +160,7 @@ func (t *applyTask) run(batch *apply.Batch, log *raftlog.Log, entries []jobEntry
 		t.writeCount += len(command.GetWrites())
 		for _, write := range command.GetWrites() {
 			if write.IsDelete {
-				t.deleteCount++
+				t.deleteCount, t.deletedKeyBytes = t.deleteCount+1, t.deletedKeyBytes+len(write.Key)
 			}
 		}
 	}

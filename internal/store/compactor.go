@@ -15,6 +15,8 @@ const (
 	// minDeleteCount and they outnumber its remaining keys.
 	compactorTicks = int(time.Second / tickInterval)
 	minDeleteCount = 1000
+	// tombstoneOverheadBytes is what a delete takes in a table, apart from its key.
+	tombstoneOverheadBytes = 16
 )
 
 // compactor compacts spans that deletes have emptied, and on a full disk those with any deletes. The
@@ -29,6 +31,8 @@ type compactor struct {
 	// compactions wait for the running ones to finish.
 	compactions  []compaction
 	isCompacting bool
+	// scheduledTombstoneBytes is the sum for the waiting and the running compactions.
+	scheduledTombstoneBytes int
 }
 
 type deletingRange struct {
@@ -39,7 +43,8 @@ type deletingRange struct {
 type compaction struct {
 	span *wire.Descriptor
 	// maxKeyCount, unless it is 0, is the number of remaining keys at which the span is left alone.
-	maxKeyCount int
+	maxKeyCount    int
+	tombstoneBytes int
 }
 
 func (c *compactor) tick() {
@@ -55,11 +60,27 @@ func (c *compactor) tick() {
 	}
 }
 
-func (c *compactor) countDeletes(r *localReplica, count int) {
+func (c *compactor) countDeletes(r *localReplica, count, keyBytes int) {
 	if r.apply.deleteCount < minDeleteCount && r.apply.deleteCount+count >= minDeleteCount {
 		c.deleting = append(c.deleting, deletingRange{replica: r})
 	}
 	r.apply.deleteCount += count
+	r.apply.tombstoneBytes += keyBytes + count*tombstoneOverheadBytes
+}
+
+// countTombstoneBytes returns the size of the deletes that no compaction has passed. On a full disk one will.
+func (c *compactor) countTombstoneBytes() int {
+	byteCount := c.scheduledTombstoneBytes
+	for _, r := range c.replicas.list() {
+		byteCount += r.apply.tombstoneBytes
+	}
+	return byteCount
+}
+
+func (c *compactor) scheduleCompaction(r *localReplica, maxKeyCount int) {
+	c.compactions = append(c.compactions, compaction{r.GetDescriptor(), maxKeyCount, r.apply.tombstoneBytes})
+	c.scheduledTombstoneBytes += r.apply.tombstoneBytes
+	r.apply.deleteCount, r.apply.tombstoneBytes = 0, 0
 }
 
 func (c *compactor) collectFinishedDeletes() {
@@ -71,8 +92,11 @@ func (c *compactor) collectFinishedDeletes() {
 			c.deleting = append(c.deleting, deletingRange{r, r.apply.deleteCount})
 			continue
 		}
-		c.compactions = append(c.compactions, compaction{r.GetDescriptor(), r.apply.deleteCount})
-		r.apply.deleteCount = 0
+		if c.disk.isFull {
+			c.scheduleCompaction(r, 0)
+		} else {
+			c.scheduleCompaction(r, r.apply.deleteCount)
+		}
 	}
 }
 
@@ -84,9 +108,8 @@ func (c *compactor) collectMostDeletes() {
 		}
 	}
 	if most != nil {
-		c.compactions = append(c.compactions, compaction{span: most.GetDescriptor()})
+		c.scheduleCompaction(most, 0)
 		c.deleting = slices.DeleteFunc(c.deleting, func(entry deletingRange) bool { return entry.replica == most })
-		most.apply.deleteCount = 0
 	}
 }
 
@@ -104,6 +127,7 @@ func (c *compactor) compact() {
 			c.logger.Warn("compacting deleted keys failed", "error", err)
 		}
 		for _, job := range compactions {
+			c.scheduledTombstoneBytes -= job.tombstoneBytes
 			if r := c.replicas.get(job.span.RangeId); r != nil && r.leader != nil {
 				c.load.markResized(r.leader)
 			}

@@ -34,6 +34,6 @@ func TestCompactionFreesAcknowledgedGarbage(t *testing.T) {
 		return byteCount
 	}
 	require.Positive(t, estimateSize())
-	require.NoError(t, compaction{d, minDeleteCount}.run(engine, machine))
+	require.NoError(t, compaction{span: d, maxKeyCount: minDeleteCount}.run(engine, machine))
 	require.Zero(t, estimateSize())
 }

@@ -27,12 +27,16 @@ const (
 	maxFlushExpansion = 2
 	// recordExpansion converts dedup.GetRecordSize to the most bytes on disk.
 	recordExpansion = 5
+	// Below the reserve for copies, deletes that have yet to free their space take at most 1/tombstoneSpaceDivisor
+	// of what is left. The compaction that frees it needs the rest.
+	tombstoneSpaceDivisor = 8
 )
 
 // diskMonitor measures the free disk space, and decides which writes and snapshots it allows.
 type diskMonitor struct {
 	*resources
-	peers *liveness.Tracker
+	peers               *liveness.Tracker
+	countTombstoneBytes func() int
 
 	// capacityBytes is 0 if the file system does not report its usage.
 	capacityBytes, availableBytes uint64
@@ -44,8 +48,8 @@ type diskMonitor struct {
 	hasAnyShortage bool
 }
 
-func newDiskMonitor(shared *resources, peers *liveness.Tracker) *diskMonitor {
-	m := &diskMonitor{resources: shared, peers: peers}
+func newDiskMonitor(shared *resources, peers *liveness.Tracker, countTombstoneBytes func() int) *diskMonitor {
+	m := &diskMonitor{resources: shared, peers: peers, countTombstoneBytes: countTombstoneBytes}
 	m.refresh()
 	return m
 }
@@ -99,7 +103,7 @@ func (m *diskMonitor) computeShortage() *wire.DiskShortage {
 	switch recordBytes, _ := m.machine.GetRequestSizes(); {
 	case freeBytes >= reserveBytes/copyReserveDivisor:
 		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_PUTS
-	case uint64(recordExpansion*recordBytes) <= m.availableBytes:
+	case uint64(recordExpansion*recordBytes)+uint64(tombstoneSpaceDivisor*m.countTombstoneBytes()) <= m.availableBytes:
 		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
 	default:
 		shortage.Pressure = wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES
@@ -140,7 +144,7 @@ func hasSpaceFor(write *wire.Write, pressure wire.DiskPressure) bool {
 	case admission.CopiesPrevious(write):
 		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_COPIES
 	default:
-		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES || write.AcknowledgesGarbage
+		return pressure < wire.DiskPressure_DISK_PRESSURE_REFUSES_DELETES
 	}
 }
 

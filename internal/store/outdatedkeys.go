@@ -37,7 +37,7 @@ func (s *Store) discardOutdatedKeys(offered *wire.RangeState) {
 		for index, r := range outdated {
 			s.forgetReplica(r, 0)
 			s.continueReplica(r, states[index])
-			s.compactor.compactions = append(s.compactor.compactions, compaction{span: r.GetDescriptor()})
+			s.compactor.scheduleCompaction(r, 0)
 		}
 	})
 }

@@ -107,7 +107,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 
 	// The request path.
 	rounds := &batching.Rounds{}
-	s.disk = newDiskMonitor(s.resources, s.peers)
+	s.disk = newDiskMonitor(s.resources, s.peers, func() int { return s.compactor.countTombstoneBytes() })
 	s.load = newLoadMonitor(s.resources, s.reporter)
 	s.proposer = newProposer(s.resources, s.disk, s.load, rounds, s.isHealthy)
 	s.log = newLogWriter(s.resources, s.peers, rounds, data.Log, data.BootPosition)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -62,6 +63,31 @@ func TestDeletesThatCopyTheirObjectsLeaveHalfOfTheDiskReserve(t *testing.T) {
 	s.setFreeSpace(s.getLeader(leftKey), reserveBytes*2/5)
 	s.requireDiskFullError(newLargeDelete(0, true))
 	s.requireSuccess(s.startCall(s.writerCache, newLargeDelete(0, false), callTimeout))
+}
+
+func TestDeletesWaitForCompactionsBeforeTheyUseUpTheDiskReserve(t *testing.T) {
+	const freeBytes, keyBytes = reserveBytes / 24, 1000
+	s := newScenario(t, simulation.Options{})
+	leader := s.getLeader(leftKey)
+	s.setFreeSpace(leader, freeBytes)
+	newDelete := func(index int) *wire.Message {
+		request := newLargeDelete(index, false)
+		request.GetDelete().Key += strings.Repeat("k", keyBytes-len(request.GetDelete().Key))
+		return request
+	}
+	deletedBytes := 0
+	for isRefused := false; !isRefused; {
+		require.Less(t, deletedBytes, freeBytes/2, "no delete was refused")
+		for _, call := range s.startCalls(s.writerCache, 100, func(index int) *wire.Message { return newDelete(deletedBytes/keyBytes + index) }) {
+			s.waitUntil("the delete has a reply", func() bool { return call.reply != nil })
+			if isRefused = isRefused || strings.Contains(call.reply.GetError().GetMessage(), "is full"); !isRefused {
+				deletedBytes += keyBytes
+			}
+		}
+		s.RunFor(50 * time.Millisecond)
+	}
+	s.RunFor(2 * settleDelay)
+	s.requireSuccess(s.startCall(s.writerCache, newDelete(0), callTimeout))
 }
 
 type unflushedEngine struct{ storage.Engine }

@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -91,9 +92,12 @@ func TestBothKindsOfMergesTakeTurns(t *testing.T) {
 	}
 	var isBase []bool
 	for range 4 {
-		isBase = append(isBase, s.chooseJob(flooded, environment{}).runs.oldest == baseID)
+		isBase = append(isBase, s.chooseJob(flooded, environment{availableBytes: math.MaxInt64}).runs.oldest == baseID)
 	}
 	require.Equal(t, []bool{true, false, true, false}, isBase)
+	for range 2 {
+		require.Equal(t, baseID, s.chooseJob(flooded, environment{availableBytes: 2 * s.fileBytes}).runs.oldest, "on a full disk")
+	}
 }
 
 func TestCommitDelayStartsAtTwiceTheUsualRunsAndGrows(t *testing.T) {

@@ -9,6 +9,10 @@ import (
 // minRunsPerMerge keeps merges of a few runs, which gain little, from interrupting a larger one.
 const minRunsPerMerge = 4
 
+// minFreeFileCount is the free space, in files, below which runs are not merged with each other. Their inputs
+// are freed only after several steps, and a merge into the base, which frees space, needs two files at most.
+const minFreeFileCount = 3
+
 // scheduler orders the steps of background merges. It has no effects.
 type scheduler struct {
 	limits  limits
@@ -27,7 +31,9 @@ type scheduler struct {
 // chooseJob returns the job to take a step of, or nil. The caller moves the start of its span.
 func (s *scheduler) chooseJob(t tree, env environment) *mergeJob {
 	s.updateBaseMerge(t, env)
-	s.updateRunMerges(t)
+	if s.updateRunMerges(t); env.availableBytes < minFreeFileCount*s.fileBytes {
+		s.runMerges = nil
+	}
 	hasBaseMerge := len(s.plan.regions) > 0
 	// The two kinds take turns. In a flood, merges within the delta alone would let its filters outgrow
 	// the memory, and merges into the base alone remove a run only when they have passed all keys.
