@@ -1,6 +1,6 @@
 // Command callers measures the CPU of each operation through each public interface, in a closed
 // loop: each caller sends its next request when the previous one is answered, and checks the answer.
-// docs/performance.md has the results.
+// With --overload it measures how floods are shed. docs/performance.md has the results.
 package main
 
 import (
@@ -28,7 +28,7 @@ type options struct {
 	callerCount, clientCount int
 	listCallerCount          int
 	duration                 time.Duration
-	isGetOnly                bool
+	isGetOnly, isOverload    bool
 }
 
 func main() {
@@ -42,6 +42,7 @@ func main() {
 	pflag.StringVar(&o.serverCPUs, "server-cpus", "", "pin all nodes to the CPUs in `LIST`, and the callers to the rest")
 	pflag.DurationVar(&o.duration, "duration", 3*time.Second, "measured interval of each operation")
 	pflag.BoolVar(&o.isGetOnly, "get-only", false, "measure no other operation than Get")
+	pflag.BoolVar(&o.isOverload, "overload", false, "instead offer four times the capacity for Put and for List, beside a quiet tenant")
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runBenchmark(ctx, o, os.Stdout)
@@ -99,14 +100,20 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) (err error) 
 	if err := warmup.measureOperations(ctx, io.Discard); err != nil {
 		return fmt.Errorf("warm up the heaps: %w", err)
 	}
-	fmt.Fprintln(output, "interface  bytes  operation  per second  server µs  caller µs  retried %")
+	header, measure := "interface  bytes  operation  per second  server µs  caller µs  retried %", (*series).measureOperations
+	if o.isOverload {
+		header, measure = "interface  bytes  operation  capacity  served %  quiet failures  errors end (s)", (*series).measureOverload
+	}
+	fmt.Fprintln(output, header)
 	for _, size := range o.metadataSizes {
 		for _, name := range o.interfaces {
 			s := &series{options: o, cluster: cluster, interfaceName: name, metadataBytes: size}
-			if err := s.measureOperations(ctx, output); err != nil {
-				return fmt.Errorf("%s with %d bytes of metadata: %w", name, size, err)
+			if seriesErr := measure(s, ctx, output); seriesErr != nil {
+				if err = errors.Join(err, fmt.Errorf("%s with %d bytes of metadata: %w", name, size, seriesErr)); !errors.Is(seriesErr, errOverloadRule) {
+					return err
+				}
 			}
 		}
 	}
-	return nil
+	return err
 }

@@ -28,11 +28,8 @@ type series struct {
 
 func (s *series) measureOperations(ctx context.Context, output io.Writer) error {
 	defer s.closeClients()
-	if err := s.createCallers(ctx); err != nil {
+	if err := s.preloadKeys(ctx); err != nil {
 		return err
-	}
-	if _, err := runPhase(ctx, s.callers, (*caller).putKey, func(c *caller) bool { return c.keyCount < preloadedKeyCount }); err != nil {
-		return fmt.Errorf("preload: %w", err)
 	}
 	if _, err := runPhase(ctx, s.callers, (*caller).getKey, limitDuration(s.duration/3)); err != nil {
 		return fmt.Errorf("warm up: %w", err)
@@ -62,6 +59,16 @@ func (s *series) measureOperations(ctx context.Context, output io.Writer) error 
 		fmt.Fprintf(output, "%-9s  %5d  %-9s  %10.0f  %9.1f  %9.1f  %9.1f\n", s.interfaceName, s.metadataBytes, phase.name,
 			okCount/time.Since(startedAt).Seconds(), 1e6*serverCPU.Seconds()/okCount, 1e6*callerCPU.Seconds()/okCount,
 			100*retryCount/(okCount+retryCount))
+	}
+	return nil
+}
+
+func (s *series) preloadKeys(ctx context.Context) error {
+	if err := s.createCallers(ctx); err != nil {
+		return err
+	}
+	if _, err := runPhase(ctx, s.callers, (*caller).putKey, func(c *caller) bool { return c.keyCount < preloadedKeyCount }); err != nil {
+		return fmt.Errorf("preload: %w", err)
 	}
 	return nil
 }
