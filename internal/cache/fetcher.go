@@ -34,7 +34,7 @@ const (
 type storeClient struct {
 	remote
 	limit   *admission.AdaptiveLimit
-	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
+	limiter readLimiter // of fetches in flight; its capacity follows limit
 	writes  writeLimiter
 }
 
@@ -42,7 +42,7 @@ func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
 	limit.SetPauseTolerance(storePauseTolerance)
 	return &storeClient{
-		remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get()),
+		remote: newRemote(id, peer), limit: limit, limiter: newReadLimiter(limit.Get(), &fetchPolicy),
 		writes: newWriteLimiter(peer),
 	}
 }
@@ -119,7 +119,7 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 			r.retryLater("no replica of the range is responsive")
 			return
 		}
-		if !store.limiter.TryAcquire(r.account, r.cost) {
+		if !store.limiter.tryAcquire(r.account, r.cost, f.worker.loop.Now()) {
 			r.shed(shedByStoreLimit)
 			return
 		}
@@ -149,7 +149,7 @@ func (f *fetcher) startFallback(r *read) {
 func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int) *storeClient {
 	now := f.worker.loop.Now()
 	return target.pickReplica(firstIndex, func(store *storeClient) bool {
-		return store.health.CheckHealth(now) && store.limiter.TryAcquire(account, cost)
+		return store.health.CheckHealth(now) && store.limiter.tryAcquire(account, cost, now)
 	})
 }
 
@@ -185,7 +185,7 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 	}
 	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) bool {
 		return store != pending.store && age >= store.getHedgeDelay() && store.health.CheckHealth(now) &&
-			store.limiter.TryAcquire(pending.account, pending.cost)
+			store.limiter.tryAcquire(pending.account, pending.cost, now)
 	}); store != nil {
 		pending.hedgedAt = now
 		f.hedgeCredit -= price
@@ -208,7 +208,7 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 	if pending.isFallback {
 		f.fallbackLimiter.Release(pending.account, pending.cost)
 	} else {
-		store.limiter.Release(pending.account, pending.cost)
+		store.limiter.release(pending.account, pending.cost)
 	}
 	pending.callCount--
 	if len(pending.waiters) > 0 && (failure == nil || pending.callCount == 0) {

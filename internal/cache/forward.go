@@ -89,15 +89,17 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 		case failure.GetCode() == wire.Code_CODE_RESOURCE_EXHAUSTED && o.hasUncertainAttempt:
 			o.fail(wire.Code_CODE_UNAVAILABLE, failure.Message)
 		default:
+			if failure != nil {
+				failure.IsCacheSaturated = false // The client's other requests to this cache are not the cause.
+			}
 			done(reply)
 		}
 	}
 	if timeout := o.deadline - o.worker.loop.Now(); hop.cache != nil {
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1
-		if !o.isWrite() {
-			hop.cache.forwardRequest(message, timeout, 0, handleReply)
-		} else if !hop.cache.tryForwardWrite(o.account, message, timeout, handleReply) {
+		if o.isWrite() && !hop.cache.tryForwardWrite(o.account, message, timeout, handleReply) ||
+			!o.isWrite() && !hop.cache.tryForwardRead(o.account, o.cost, message, timeout, handleReply) {
 			o.shed(shedByStoreLimit)
 		}
 	} else {

@@ -167,12 +167,16 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 	if batch.isImmediate() {
 		store.health.RecordReply(batch.sentAt, now)
 	}
+	queuedAt := min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency())
+	if failure == nil && (batch.isImmediate() || batch.request.Scan != nil && !batch.request.UseReadIndex) {
+		store.limiter.recordReplies(len(batch.fetches), queuedAt, now)
+	}
 	switch code := failure.GetCode(); {
 	case code == wire.Code_CODE_RESOURCE_EXHAUSTED || len(response.GetShedIndexes()) > 0,
 		code == wire.Code_CODE_DEADLINE_EXCEEDED && batch.isImmediate():
 		store.limit.RecordOverload(batch.sentAt, now)
 	case failure == nil && (batch.isImmediate() || now-batch.sentAt < store.getHedgeDelay()):
-		store.limit.RecordSuccess(min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency()), now, batch.cost)
+		store.limit.RecordSuccess(queuedAt, now, batch.cost)
 	case failure == nil && batch.request.Scan != nil && now-batch.sentAt < barrierTimeout:
 		store.limit.RecordProgress(batch.cost) // Otherwise only gets could raise the limit again.
 	case failure == nil && batch.request.Scan != nil:

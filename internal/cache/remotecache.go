@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -14,13 +15,14 @@ type remoteCache struct {
 	loop       event.Loop
 	peer       *rpc.Peer
 	writes     writeLimiter
+	reads      readLimiter
 	congestion rpc.CongestionEstimator
 	// writeAt is the time of the latest write. Until it has passed, further requests join that write.
 	writeAt time.Duration
 }
 
 func newRemoteCache(loop event.Loop, peer *rpc.Peer) *remoteCache {
-	return &remoteCache{loop: loop, peer: peer, writes: newWriteLimiter(peer)}
+	return &remoteCache{loop: loop, peer: peer, writes: newWriteLimiter(peer), reads: newReadLimiter(math.MaxInt32, &forwardedReadPolicy)}
 }
 
 // tryForwardWrite is like forwardRequest, unless account has its share of the writes in flight.
@@ -29,7 +31,7 @@ func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, tim
 	if !c.writes.tryAcquire(account, byteCount, admittedAt) {
 		return false
 	}
-	c.forwardRequest(request, timeout, writeGracePeriod, func(reply *wire.Message) {
+	c.forwardRequest(request, timeout, func(reply *wire.Message) {
 		c.writes.limit.RecordCompletion(writePolicy, admittedAt, c.loop.Now(), byteCount)
 		c.writes.release(account, byteCount)
 		done(reply)
@@ -37,14 +39,31 @@ func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, tim
 	return true
 }
 
-// forwardRequest is like rpc.Peer.CallWithGracePeriod.
-func (c *remoteCache) forwardRequest(request *wire.Message, timeout, gracePeriod time.Duration, done func(reply *wire.Message)) {
+// tryForwardRead is like tryForwardWrite for a read of the given cost.
+func (c *remoteCache) tryForwardRead(account uint32, cost int, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) bool {
+	if !c.reads.tryAcquire(account, cost, c.loop.Now()) {
+		return false
+	}
+	var sentAt time.Duration
+	c.forwardRequest(request, timeout, func(reply *wire.Message) {
+		if reply.GetError() == nil {
+			c.reads.recordReplies(1, sentAt, c.loop.Now())
+		}
+		c.reads.release(account, cost)
+		done(reply)
+	})
+	sentAt = c.writeAt
+	return true
+}
+
+// forwardRequest is like rpc.Peer.Call, but waits for the reply until writeGracePeriod after timeout.
+func (c *remoteCache) forwardRequest(request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) {
 	now := c.loop.Now()
 	if now > c.writeAt {
 		c.writeAt = max(now, c.writeAt+c.congestion.GetSendInterval())
 	}
 	sentAt, isGet := c.writeAt, request.GetGet() != nil
-	c.peer.CallWithGracePeriod(request, sentAt-now, timeout, gracePeriod, func(reply *wire.Message) {
+	c.peer.CallWithGracePeriod(request, sentAt-now, timeout, writeGracePeriod, func(reply *wire.Message) {
 		if isGet {
 			c.congestion.RecordReply(reply, c.peer.GetPathRoundTrip(), sentAt, c.loop.Now())
 		}

@@ -12,7 +12,7 @@ const (
 	maxUnansweredWriteBytes = 64 << 20
 	// maxUnsentWriteBytes bounds the output that waits for one connection.
 	maxUnsentWriteBytes = 8 << 20
-	// writeGracePeriod is how long after its deadline an unanswered write still counts as in flight.
+	// writeGracePeriod is how long after its deadline an unanswered write or forwarded read still counts as in flight.
 	writeGracePeriod = 5 * time.Second
 )
 

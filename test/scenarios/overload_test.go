@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/cache"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -140,6 +141,36 @@ func TestFloodOfForwardedWritesIsShedWithoutCollapse(t *testing.T) {
 	s.writerCache = s.GetNodes(2, simulation.RoleCache)[0]
 	s.limitLinks([]*node{s.writerCache}, s.GetNodes(1, simulation.RoleCache), 1<<20)
 	s.requireGracefulOverload(16, func(index int) *wire.Message { return newLargePut(index % 50) })
+}
+
+func TestFloodOfLargeRepliesIsShedWithoutCollapse(t *testing.T) {
+	const objectCount, callerCount = 1500, 12
+	for name, newRequest := range map[string]func(index int) *wire.Message{
+		"get": func(index int) *wire.Message {
+			return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: largeBucket, Key: getLargeKey(index % objectCount)}}}
+		},
+		"list": func(index int) *wire.Message {
+			return &wire.Message{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: largeBucket, StartAfter: getLargeKey(index % 50), MaxKeys: 2}}}
+		},
+	} {
+		for _, bottleneck := range []string{"link from the stores", "link between cells"} {
+			t.Run(bottleneck+"/"+name, func(t *testing.T) {
+				s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{MemoryBytes: 256 << 20, DisableLoadSplits: true}, Cache: cache.Config{MaxEntries: -1}})
+				s.fillLargeBucket(objectCount)
+				leader, first, second := s.getReplicas(leftKey)
+				sources := []*node{leader}
+				if bottleneck == "link between cells" {
+					sources, s.writerCache = s.GetNodes(1, simulation.RoleCache), s.GetNodes(2, simulation.RoleCache)[0]
+				} else if name == "list" {
+					sources = append(sources, first, second)
+				} else { // Gets reach the followers only in the flood, so they must add little to the capacity.
+					s.limitLinks([]*node{first, second}, []*node{s.writerCache}, 256<<10)
+				}
+				s.limitLinks(sources, []*node{s.writerCache}, 2<<20)
+				s.requireGracefulOverload(callerCount, newRequest)
+			})
+		}
+	}
 }
 
 func TestFloodOfListingsIsShedWithoutCollapse(t *testing.T) {

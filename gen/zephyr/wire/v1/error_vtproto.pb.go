@@ -28,6 +28,7 @@ func (m *Error) CloneVT() *Error {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.RetryAfterMilliseconds = m.RetryAfterMilliseconds
+	r.IsCacheSaturated = m.IsCacheSaturated
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -92,6 +93,9 @@ func (this *Error) EqualVT(that *Error) bool {
 			return false
 		}
 	}
+	if this.IsCacheSaturated != that.IsCacheSaturated {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -131,6 +135,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCacheSaturated {
+		i--
+		if m.IsCacheSaturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.RedirectAddresses) > 0 {
 		for iNdEx := len(m.RedirectAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -200,6 +214,9 @@ func (m *Error) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsCacheSaturated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -370,6 +387,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RedirectAddresses = append(m.RedirectAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCacheSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCacheSaturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -565,6 +602,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RedirectAddresses = append(m.RedirectAddresses, stringValue)
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCacheSaturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCacheSaturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

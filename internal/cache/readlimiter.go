@@ -1,0 +1,45 @@
+package cache
+
+import (
+	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// These bound the queue of replies on the way back from a peer. Their sizes are unknown in advance, so the unit
+// is one read. A store's target is half of readTimeout. Forwarded reads are also in flight while they are held
+// because of congestion, and then complete in bursts.
+var (
+	fetchPolicy         = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: readTimeout / 2, MinLimit: 16}
+	forwardedReadPolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 2 * rpc.MaxSendInterval, MinLimit: 64}
+)
+
+// readLimiter bounds one loop's reads at a store or at a cache of another cell, fairly per account.
+type readLimiter struct {
+	*admission.FairLimiter
+	policy *admission.DelayPolicy
+	delay  admission.DelayLimit
+}
+
+func newReadLimiter(capacity int, policy *admission.DelayPolicy) readLimiter {
+	return readLimiter{FairLimiter: admission.NewFairLimiter(capacity), policy: policy}
+}
+
+func (l *readLimiter) tryAcquire(account uint32, cost int, now time.Duration) bool {
+	if !l.TryAcquireWithin(account, cost, cost*l.delay.GetFreeCost(*l.policy, now)) {
+		return false
+	}
+	l.delay.Acquire(1)
+	return true
+}
+
+// recordReplies records that readCount reads, which have queued since queuedAt at the latest, have succeeded.
+func (l *readLimiter) recordReplies(readCount int, queuedAt, now time.Duration) {
+	l.delay.RecordCompletion(*l.policy, min(queuedAt, now), now, readCount)
+}
+
+func (l *readLimiter) release(account uint32, cost int) {
+	l.Release(account, cost)
+	l.delay.Release(1)
+}
