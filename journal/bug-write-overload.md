@@ -20,7 +20,7 @@ The same flood now has 5,773 writes per second applied and 5,562 acknowledged, a
 - One value as both threshold and target reacted so late that the first second of a flood timed out.
 - The script for the slow link kept failing. Its proxy shared a Python process with 500 callers, which, once refused promptly, slowed it to 70 KB/s. With the callers in another process the old code fails as before and the new code passes.
 
-**Still open.** A cache that lacks the CPU even for its packets serves about a third of its capacity in the simulation, because a refusal costs it as much as an answer. Only clients that hold back first attempts could change that. `fleet.TestKnownBugCachesWithoutCPUForPacketsLoseGoodputInOverload` shows it.
+[Caches without enough CPU](bug-saturated-caches.md) and [queues of replies](bug-reply-queues.md) were further bugs.
 
 **Cost.** Each write passes one more limiter in the cache. Requests to a store have 64 KiB instead of 512 KiB. While a disk takes over 150 ms for every write, an account gets about 1,000 small writes in flight for each store, and the rest are shed where they used to queue. The limits then need a few seconds to grow back.
 

@@ -174,7 +174,9 @@ func (w *worker) rejectInvalid(r request, err error) {
 // refuse counts a shed request and returns its reply.
 func (w *worker) refuse(reason shedReason) *wire.Message {
 	w.stats.shed[reason].Add(1)
-	return w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
+	reply := w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
+	reply.GetError().IsCacheSaturated = w.requestLimit.IsAtMinimum()
+	return reply
 }
 
 func (w *worker) sendReply(r request, reply *wire.Message, delay time.Duration) {

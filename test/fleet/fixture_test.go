@@ -38,6 +38,8 @@ type fleetConfig struct {
 	cellCount, clientCount, rangeCount int
 	machine                            simloop.Machine
 	maxDirectCells                     int
+	// maxInFlightCost is that of cache.Config.
+	maxInFlightCost int
 }
 
 // fleet is open-loop clients, and cells of three caches, one per zone.
@@ -120,7 +122,7 @@ func (f *fleet) startCache(record *wire.Cell, zone int) *cache.Cache {
 	}
 	started, err := cache.New(loops, cache.Config{
 		Node:          &wire.Node{Role: wire.NodeRole_NODE_ROLE_CACHE, Cell: record.Id, Address: process.Address()},
-		JoinAddresses: record.ControllerAddresses, ClusterID: clusterID, MaxEntries: -1,
+		JoinAddresses: record.ControllerAddresses, ClusterID: clusterID, MaxEntries: -1, MaxInFlightCost: f.maxInFlightCost,
 	})
 	require.NoError(f.t, err)
 	for index, loop := range process.GetLoops() {

@@ -93,13 +93,38 @@ func TestCachesWithoutCPUForPacketsRecoverFromColdStartAndOverload(t *testing.T)
 	f.assertRecovery("the overload")
 }
 
-// Clients send every first attempt, so a cache that spends its CPU on packets has none left for answers.
-func TestKnownBugCachesWithoutCPUForPacketsLoseGoodputInOverload(t *testing.T) {
-	f := newOneCoreCell(t, 15_000)
+// newScaledDownCell is newOneCoreCell with an eighth of its clients, speed and limits, which simulates faster.
+func newScaledDownCell(t *testing.T) (f *fleet, capacity int) {
+	const divisor = 8
+	t.Parallel()
+	machine := oneCoreMachine
+	for _, cost := range []*time.Duration{&machine.PacketTime, &machine.KibibyteTime, &machine.HandshakeTime, &machine.IterationTime, &machine.MessageTime} {
+		*cost *= divisor
+	}
+	f = newFleet(t, fleetConfig{cellCount: 1, clientCount: 492 / divisor, rangeCount: 12, machine: machine, maxInFlightCost: 32 << 10 / divisor})
+	f.rate = 15_000 / divisor
 	f.startClients(oneCoreMachine)
 	f.runPeriod("the cold start", 3*time.Second)
-	f.floodRate = 4*oneCoreCapacity - f.rate
-	assert.Less(t, f.runPeriod("four times the capacity", time.Second).successCount, oneCoreCapacity*7/10)
+	return f, oneCoreCapacity / divisor
+}
+
+func TestCachesWithoutCPUServeTheirCapacityInALastingOverload(t *testing.T) {
+	const onsetSeconds, checkedSeconds = 4, 5
+	f, capacity := newScaledDownCell(t)
+	f.floodRate = 4*capacity - f.rate
+	f.runPeriod("the onset", onsetSeconds*time.Second)
+	for range checkedSeconds {
+		assert.Greater(t, f.runPeriod("four times the capacity", time.Second).successCount, capacity*7/10)
+	}
+	f.floodRate = 0
+	f.assertRecovery("the overload")
+}
+
+// Clients send every first attempt until a refusal reaches them, and the first ones wait behind those attempts.
+func TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload(t *testing.T) {
+	f, capacity := newScaledDownCell(t)
+	f.floodRate = 4*capacity - f.rate
+	assert.Less(t, f.runPeriod("four times the capacity", 2*time.Second).successCount, 2*capacity*7/10)
 }
 
 func TestColdStartOverIdleLinksAndZoneLossWithASlowSurvivor(t *testing.T) {

@@ -42,6 +42,9 @@ func (l *AdaptiveLimit) SetPauseTolerance(duration time.Duration) { l.pauseToler
 // Get returns the current limit.
 func (l *AdaptiveLimit) Get() int { return int(l.limit) }
 
+// IsAtMinimum reports whether overload has lowered the limit as far as it goes.
+func (l *AdaptiveLimit) IsAtMinimum() bool { return l.limit <= l.minLimit }
+
 // RecordSuccess records that work of the given cost, sent at sentAt, was served at now.
 func (l *AdaptiveLimit) RecordSuccess(sentAt, now time.Duration, cost int) {
 	latency := now - sentAt

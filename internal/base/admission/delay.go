@@ -88,7 +88,7 @@ func (l *DelayLimit) RecordRefusal(policy DelayPolicy, cost int) {
 }
 
 // getFilledLimit returns the limit at which a FairLimiter admits just the work in flight from a lone account.
-func (l *DelayLimit) getFilledLimit() int { return l.inFlightCost + l.inFlightCost/headroomFactor }
+func (l *DelayLimit) getFilledLimit() int { return GetFilledCapacity(l.inFlightCost) }
 
 func (l *DelayLimit) lowerGoal(goal float64) {
 	limit := l.getFilledLimit()

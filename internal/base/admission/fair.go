@@ -21,6 +21,9 @@ type FairLimiter struct {
 	heldCosts intmap.Map[int] // by account
 }
 
+// GetFilledCapacity returns the capacity at which a FairLimiter admits just cost from a lone account.
+func GetFilledCapacity(cost int) int { return cost + cost/headroomFactor }
+
 // NewFairLimiter returns a limiter with nothing in flight.
 func NewFairLimiter(capacity int) *FairLimiter {
 	return &FairLimiter{capacity: capacity}
@@ -62,6 +65,9 @@ func (l *FairLimiter) Release(account uint32, cost int) {
 	l.heldCosts.Set(uint64(account), heldCost-cost)
 	l.totalCost -= cost
 }
+
+// IsIdle reports whether account has no work in flight.
+func (l *FairLimiter) IsIdle(account uint32) bool { return l.heldCosts.Get(uint64(account)) == 0 }
 
 // SetCapacity changes the capacity. Work that is already in flight is not affected.
 func (l *FairLimiter) SetCapacity(capacity int) { l.capacity = capacity }

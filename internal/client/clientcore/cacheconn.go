@@ -32,6 +32,7 @@ type cacheConn struct {
 	inFlightCount int
 
 	batch batch
+	limit attemptLimit
 
 	// congestion gets no samples unless mayHold is set.
 	congestion rpc.CongestionEstimator
@@ -60,10 +61,12 @@ type attemptState struct {
 
 func newCacheConn(loop event.Loop, address string, mayHold bool, onReply func(*attemptState, *wire.Message)) *cacheConn {
 	peer := rpc.NewPeer(loop, address)
-	return &cacheConn{
+	c := &cacheConn{
 		loop: loop, peer: peer, onReply: onReply, mayHold: mayHold, health: rpc.NewHealthTracker(peer, &hedgePolicy),
 		writeLatency: rpc.NewLatencyEstimator(&hedgePolicy), listLatency: rpc.NewLatencyEstimator(&hedgePolicy),
 	}
+	peer.OnSaturation = func() { c.limit.recordSaturation(c.countPendingAttempts(), loop.Now()) }
+	return c
 }
 
 // getLatency returns the latency of the operations of o's type.

@@ -163,7 +163,7 @@ func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation 
 func (c *Client) sendFirstAttempt(cache *cacheConn, o *Operation) {
 	if cache.checkPendingProbe() {
 		c.waitForCache(o, cache.newSilenceError().GetError(), minCacheWait)
-	} else {
+	} else if c.tryAdmitAttempt(cache, o) {
 		c.batcher.submit(cache, o, c.outstandingCount)
 	}
 }
@@ -191,6 +191,7 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	o, cache, failure := ended.operation, ended.cache, reply.GetError()
+	o.releaseAdmission()
 	c.leaveWindow(o)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)

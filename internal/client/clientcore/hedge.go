@@ -66,5 +66,6 @@ func (c *Client) recordSuccess(winner *attemptState) {
 		}
 	}
 	c.getRetryBudget(o.cell).addTokens(tokens, now)
+	winner.cache.limit.recordSuccess(now)
 	winner.cache.recordLatency(o, winner.sentAt)
 }

@@ -9,6 +9,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 )
 
@@ -28,6 +29,9 @@ type Operation struct {
 	window      *window
 	windowBytes int
 	latestStart time.Duration
+
+	// admittedBy, unless it is nil, counts the current attempt. See attemptLimit.
+	admittedBy *admission.FairLimiter
 
 	// firstSentAt is nil except for a Put or Delete.
 	firstSentAt  *timestamppb.Timestamp

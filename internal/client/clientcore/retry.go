@@ -129,7 +129,7 @@ func (c *Client) resendOperation(o *Operation, lastFailure *wire.Error, cacheWai
 		c.abortOperation(o, lastFailure)
 	} else if cache := c.router.pickCache(&o.cacheOrder); cache.checkPendingProbe() {
 		c.waitForCache(o, lastFailure, cacheWait)
-	} else {
+	} else if c.tryAdmitAttempt(cache, o) {
 		cache.sendAttempt(o)
 	}
 }

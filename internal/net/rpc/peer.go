@@ -40,6 +40,8 @@ var (
 type Peer struct {
 	// OnMessage, if set, receives the messages that are not replies.
 	OnMessage func(message *wire.Message)
+	// OnSaturation, if set, is called for each reply with IsCacheSaturated, even after its call has timed out.
+	OnSaturation func()
 	// OnDisconnect, if set, is called after a connection or an attempt to connect has failed.
 	OnDisconnect func(err error)
 
@@ -269,6 +271,9 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 		p.streamCheckAt, p.pingSilence = 0, 0
 	} else if p.streamCheckAt != 0 && p.loop.Now() >= p.streamCheckAt {
 		p.sendPing()
+	}
+	if p.OnSaturation != nil && message.GetError().GetIsCacheSaturated() {
+		p.OnSaturation()
 	}
 	if message.CallId != 0 {
 		p.finishCall(message.CallId, message)

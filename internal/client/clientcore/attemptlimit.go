@@ -1,0 +1,113 @@
+package clientcore
+
+import (
+	"time"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+)
+
+const (
+	minAttemptLimit, maxAttemptLimit = 4, 1 << 30
+	// An account without an attempt in flight has idleAccountFactor times the limit, which heavy ones cannot fill.
+	idleAccountFactor = 4
+	// limitPerSuccess is also the number of refusals for each success in a lasting overload.
+	limitPerSuccess = 0.25
+	// throughputWindow is well below maxAttemptTimeout, so a cache answers what the limit admits in time.
+	throughputWindow = 250 * time.Millisecond
+	// attemptLimitLifetime follows the last refusal. A limit that has not been used since would refuse the next burst.
+	attemptLimitLifetime = 3 * time.Second
+)
+
+// attemptLimit bounds the attempts in flight to a cache that has reported that it is saturated. A refusal costs
+// such a cache much of what an answer does, so only its clients can keep it from doing nothing else.
+//
+// Like a congestion window, it rises with each success. Each such refusal lowers it by one, and at least to what
+// has succeeded in throughputWindow.
+type attemptLimit struct {
+	// limit applies until expiresAt.
+	limit     float64
+	expiresAt time.Duration
+	accounts  *admission.FairLimiter
+	// successCount is that of the window that ends at windowEnd, and previousCount that of the one before.
+	successCount, previousCount int
+	windowEnd                   time.Duration
+}
+
+func (l *attemptLimit) advanceWindow(now time.Duration) {
+	if now < l.windowEnd {
+		return
+	}
+	if l.previousCount, l.successCount = l.successCount, 0; now >= l.windowEnd+throughputWindow {
+		l.previousCount = 0
+	}
+	l.windowEnd = now + throughputWindow
+}
+
+func (l *attemptLimit) recordSaturation(pendingCount int, now time.Duration) {
+	if l.advanceWindow(now); l.accounts == nil {
+		l.accounts = admission.NewFairLimiter(maxAttemptLimit)
+	}
+	usedLimit := admission.GetFilledCapacity(min(pendingCount, max(l.successCount, l.previousCount)))
+	if now >= l.expiresAt {
+		l.limit = maxAttemptLimit
+	}
+	l.limit, l.expiresAt = max(minAttemptLimit, min(l.limit-1, float64(usedLimit))), now+attemptLimitLifetime
+}
+
+func (l *attemptLimit) recordSuccess(now time.Duration) {
+	l.advanceWindow(now)
+	l.successCount++
+	l.limit += limitPerSuccess
+}
+
+func (c *cacheConn) countPendingAttempts() int {
+	return c.inFlightCount + len(c.held) + len(c.batch.operations)
+}
+
+// tryAdmitAttempt reports whether the next attempt of o may go to cache. Otherwise o continues as if the cache had shed it.
+func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
+	l := &cache.limit
+	if c.loop.Now() >= l.expiresAt {
+		return true
+	}
+	account, limit := o.hashAccount(), int(l.limit)
+	if l.accounts.IsIdle(account) {
+		limit *= idleAccountFactor
+	}
+	if l.accounts.TryAcquireWithin(account, 1, limit-cache.countPendingAttempts()) {
+		o.admittedBy = l.accounts
+		return true
+	}
+	failure := newError(wire.Code_CODE_RESOURCE_EXHAUSTED, "cache %s is saturated, and the account has its share of the client's requests to it", cache.peer.Address())
+	c.loop.Post(func() { c.retryAfterBackoff(o, failure) })
+	return false
+}
+
+func (o *Operation) releaseAdmission() {
+	if o.admittedBy != nil {
+		o.admittedBy.Release(o.hashAccount(), 1)
+		o.admittedBy = nil
+	}
+}
+
+func (o *Operation) hashAccount() uint32 {
+	var request interface {
+		GetAccount() string
+		GetBucket() string
+	}
+	switch body := o.message.Body.(type) {
+	case *wire.Message_Get:
+		request = body.Get
+	case *wire.Message_Put:
+		request = body.Put
+	case *wire.Message_Delete:
+		request = body.Delete
+	case *wire.Message_List:
+		request = body.List
+	default:
+		return 0
+	}
+	return keys.HashAccount(0, request.GetAccount(), request.GetBucket())
+}

@@ -1,0 +1,51 @@
+package clientcore
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
+)
+
+// startBurst returns how many of count gets of one account reach cache d at once, beside one of a quiet account.
+func (f *fixture) startBurst(count int) (sentCount int, isQuietGetSent bool) {
+	f.takeCounts()
+	for index := range count {
+		f.startGet("noisy", index)
+	}
+	f.startGet("quiet", 0)
+	f.world.RunFor(oneWayLatency * 3 / 2)
+	for _, request := range f.received {
+		isQuietGetSent = isQuietGetSent || request.message.GetGet().GetBucket() == "quiet"
+	}
+	return len(f.received), isQuietGetSent
+}
+
+func TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts(t *testing.T) {
+	const burstSize = 100
+	for _, isSaturated := range []bool{false, true} {
+		f := newFixture(t, Config{MaxBatchDelay: -1})
+		f.respond = func(string) *wire.Message {
+			reply := rpc.NewError(wire.Code_CODE_RESOURCE_EXHAUSTED, "scripted")
+			reply.GetError().IsCacheSaturated = isSaturated
+			return reply
+		}
+		f.startGet("noisy", 0)
+		f.waitForResults(1)
+		f.respond = nil
+
+		sentCount, isQuietGetSent := f.startBurst(burstSize)
+		require.True(t, isQuietGetSent)
+		require.Equal(t, isSaturated, sentCount <= minAttemptLimit+1, "%d attempts", sentCount)
+		f.waitForResults(burstSize + 2)
+		for _, failure := range f.failures {
+			require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, failure.Code)
+		}
+
+		f.world.RunFor(attemptLimitLifetime)
+		sentCount, _ = f.startBurst(burstSize)
+		require.Equal(t, burstSize+1, sentCount)
+	}
+}
