@@ -16,9 +16,9 @@ const (
 	// barrierTimeout is how long a replica may take to reach a barrier. It never does if the entry
 	// was announced by a leader that could not commit it, and no other leader follows.
 	barrierTimeout = 250 * time.Millisecond
-	// scanGracePeriod lets a scan that has started within its timeout finish, instead of being repeated beside
-	// itself. The store ends one that has not, and says whether it was lagging or overloaded.
-	scanGracePeriod = 500 * time.Millisecond
+	// readGracePeriod lets a read that has started within its timeout finish and its reply arrive, instead of being
+	// repeated beside itself. The store ends one that has not, and says whether it was lagging or overloaded.
+	readGracePeriod = 500 * time.Millisecond
 	// A fetch may take pathLatencyFactor times as long as a check before any of its latency counts as
 	// the store's queue. It waits for a CPU on the store's loop, on a worker and on the loop again, so
 	// where all nodes are short of CPU it is that much slower without any backlog.
@@ -114,8 +114,8 @@ func (f *fetcher) flushBatches() {
 			timeout = barrierTimeout
 		}
 		var gracePeriod time.Duration
-		if batch.request.Scan != nil {
-			gracePeriod = scanGracePeriod
+		if batch.request.Scan != nil || batch.isImmediate() {
+			gracePeriod = readGracePeriod
 		}
 		batch.store.peer.CallWithGracePeriod(&batch.message, 0, timeout, gracePeriod, batch.onReply)
 	}

@@ -77,6 +77,11 @@ func (s *scenario) measureCapacity(t *tenant, callerCount int) float64 {
 // requireGracefulOverload offers four times the capacity for newRequest. At least 70% of the capacity must
 // be served, a quiet tenant must not be shed, and the errors must end within 1 s of the flood.
 func (s *scenario) requireGracefulOverload(callerCount int, newRequest func(index int) *wire.Message) {
+	s.requireGracefulOverloadOfLinks(1, callerCount, newRequest)
+}
+
+// requireGracefulOverloadOfLinks is for a capacity that is linkCount times what the callers reach.
+func (s *scenario) requireGracefulOverloadOfLinks(linkCount, callerCount int, newRequest func(index int) *wire.Message) {
 	const floodDuration = 3 * time.Second
 	heavy := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), newRequest: newRequest}
 	quiet := &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: 15, newRequest: func(index int) *wire.Message {
@@ -86,7 +91,7 @@ func (s *scenario) requireGracefulOverload(callerCount int, newRequest func(inde
 			{Body: &wire.Message_List{List: &zephyrv1.ListRequest{Bucket: "quiet", MaxKeys: 10}}},
 		}[index%3]
 	}}
-	capacity := s.measureCapacity(heavy, callerCount)
+	capacity := float64(linkCount) * s.measureCapacity(heavy, callerCount)
 
 	heavy.rate = 4 * capacity
 	s.runTenants(floodDuration, heavy, quiet)
@@ -157,17 +162,14 @@ func TestFloodOfLargeRepliesIsShedWithoutCollapse(t *testing.T) {
 			t.Run(bottleneck+"/"+name, func(t *testing.T) {
 				s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{MemoryBytes: 256 << 20, DisableLoadSplits: true}, Cache: cache.Config{MaxEntries: -1}})
 				s.fillLargeBucket(objectCount)
-				leader, first, second := s.getReplicas(leftKey)
-				sources := []*node{leader}
+				sources, linkCount := s.GetNodes(1, simulation.RoleStore), 1
 				if bottleneck == "link between cells" {
 					sources, s.writerCache = s.GetNodes(1, simulation.RoleCache), s.GetNodes(2, simulation.RoleCache)[0]
-				} else if name == "list" {
-					sources = append(sources, first, second)
-				} else { // Gets reach the followers only in the flood, so they must add little to the capacity.
-					s.limitLinks([]*node{first, second}, []*node{s.writerCache}, 256<<10)
+				} else if name == "get" { // Few callers reach only the leader, and a flood all replicas.
+					linkCount = len(sources)
 				}
 				s.limitLinks(sources, []*node{s.writerCache}, 2<<20)
-				s.requireGracefulOverload(callerCount, newRequest)
+				s.requireGracefulOverloadOfLinks(linkCount, callerCount, newRequest)
 			})
 		}
 	}
