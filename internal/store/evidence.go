@@ -59,7 +59,9 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 		switch {
 		case r != nil && r.GetID() != 0:
 			response.Replicas = append(response.Replicas, r.GetEvidence())
-			s.recovery.AddContact(rangeID, request.From)
+			if request.From != nil {
+				s.recovery.AddContact(rangeID, request.From)
+			}
 		case r != nil:
 		case !s.replicas.hasUnclaimedLog(rangeID):
 			response.Replicas = append(response.Replicas, &wire.ReplicaEvidence{RangeId: rangeID, Tombstone: s.replicas.tombstones[rangeID]})

@@ -50,6 +50,8 @@ type Node struct {
 	// store is the current or the last run of a store, and nil for another role.
 	store       *store.Store
 	isDestroyed bool
+	// hasRestarted means that the current or the last run has started with an ID.
+	hasRestarted bool
 	// damagedID is the ID that the node had when one of its files was last damaged.
 	damagedID uint32
 	// isDiskAltered means that a fault has changed durable data since the store last started without an ID.
@@ -87,6 +89,7 @@ func (n *Node) Start() {
 	if n.Role != RoleCache {
 		n.identity, err = member.OpenIdentity(n.disk.getFS(), dataDirectory, n.Node, n.Process.Rand())
 	}
+	n.hasRestarted = n.GetID() != 0
 	switch {
 	case err != nil:
 	case n.Role == RoleStore:

@@ -68,23 +68,6 @@ func (i *injector) rollBackStore() {
 	})
 }
 
-// removeAwaitedStores does what "zephyr status" asks of an operator: it declares a store lost if
-// that is gone for good and a range would otherwise wait for it for ever.
-func (c *Cluster) removeAwaitedStores() {
-	query := &wire.StoreRequest{Operation: &wire.StoreRequest_GetRecoveryStatus{GetRecoveryStatus: &wire.GetRecoveryStatus{}}}
-	for _, store := range c.GetNodes(0, RoleStore) {
-		c.Operator.CallStore(store.Address, query, func(reply *wire.Message) {
-			for _, wait := range reply.GetRecoveryStatus().GetWaits() {
-				if wait.Veto != "" && !slices.Contains(getAddresses(c.Nodes), wait.Store.Address) {
-					c.logger.Info("remove", "target", wait.Store.Address, "veto", wait.Veto)
-					c.declareLoss(&wire.DeclareLost{StoreId: wait.Store.Id, WitnessAddress: wait.Store.Address})
-				}
-			}
-		})
-	}
-	c.After(5*time.Second, c.removeAwaitedStores)
-}
-
 // DeclareLost tells every running store that the one with storeID never returns.
 func (c *Cluster) DeclareLost(storeID uint32) { c.declareLoss(&wire.DeclareLost{StoreId: storeID}) }
 
