@@ -15,3 +15,10 @@ cause showed.
 `TestAbsorbedRangeServesNoReadWhereMergeIsUnapplied` 5. All six failed in the set-up: a follower had not truncated its log, or a
 transfer was requested before the successor had acknowledged an entry. The waits hide no fault of the product. The two changed scripts of
 `test/simulation` were not examined.
+
+**A get without a write in flight that took 491 ms beside a paused leader.** A scenario reproduces it without any load, at 478 ms. The leader
+acknowledges a write and is paused before its next message has told the followers of the commit. The write is no longer in flight for
+its client, but only a leader can serve that key, so the read waits for the election. A key that was written earlier is served by a
+follower at once. The wait is needed, because a follower cannot know that the entry is committed. Telling the followers first would add a
+round trip to each write. `TestPausedLeaderDelaysOnlyReadsOfItsLastWrites` shows both reads. The run at 355,000 requests per second was not repeated,
+so this is a sufficient cause and not a proven one, and it does not explain the 29 shed requests.

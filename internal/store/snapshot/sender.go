@@ -74,6 +74,14 @@ type Sender struct {
 	queued, running []*outgoingTransfer
 	// delivered has the transfers that have succeeded within catchUpPeriod.
 	delivered []*outgoingTransfer
+	// failed has the transfers that wait for retryDelay. They hold no slot, because a store refuses the
+	// children of a split until it has the parent, which may be queued behind them.
+	failed map[transferKey]bool
+}
+
+type transferKey struct {
+	source    Source
+	replicaID uint32
 }
 
 type sendPhase uint8
@@ -107,7 +115,7 @@ type outgoingTransfer struct {
 
 // NewSender returns a sender without transfers.
 func NewSender(loop event.Loop, config SenderConfig) *Sender {
-	return &Sender{loop: loop, config: config, throttle: newThrottle(loop, config.CPUCount)}
+	return &Sender{loop: loop, config: config, throttle: newThrottle(loop, config.CPUCount), failed: map[transferKey]bool{}}
 }
 
 // Send copies the state of source to its range's member with replicaID, unless that is in progress.
@@ -120,7 +128,7 @@ func (s *Sender) Send(source Source, replicaID uint32) {
 		return isSame(other) && other.phase != sendReused && other.lastIndex >= source.GetLog().GetBase().Index()
 	})
 	switch {
-	case slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
+	case s.failed[transferKey{source, replicaID}] || slices.ContainsFunc(s.queued, isSame) || slices.ContainsFunc(s.running, isSame):
 	case reusableIndex >= 0:
 		s.delivered[reusableIndex].phase = sendReused
 		source.ReportSnapshot(replicaID, true)
@@ -272,21 +280,24 @@ func (s *Sender) finishTransfer(transfer *outgoingTransfer, err error) {
 	}
 	transfer.phase = sendFinished
 	transfer.release()
+	s.running = slices.DeleteFunc(s.running, func(other *outgoingTransfer) bool { return other == transfer })
 	if err != nil {
 		s.config.Logger.Debug("a snapshot failed", "range", transfer.source.GetDescriptor().RangeId, "to", transfer.target.Store.Address, "error", err)
-		s.loop.After(retryDelay, func() { s.reportResult(transfer, false) })
+		s.failed[transfer.getKey()] = true
+		s.loop.After(retryDelay, func() {
+			delete(s.failed, transfer.getKey())
+			transfer.source.ReportSnapshot(transfer.target.Id, false)
+		})
+		s.startTransfers()
 		return
 	}
 	s.delivered = append(s.delivered, transfer)
 	s.loop.After(catchUpPeriod, func() { s.delivered = slices.Delete(s.delivered, 0, 1) })
-	s.reportResult(transfer, true)
-}
-
-func (s *Sender) reportResult(transfer *outgoingTransfer, isInstalled bool) {
-	s.running = slices.DeleteFunc(s.running, func(other *outgoingTransfer) bool { return other == transfer })
-	transfer.source.ReportSnapshot(transfer.target.Id, isInstalled)
+	transfer.source.ReportSnapshot(transfer.target.Id, true)
 	s.startTransfers()
 }
+
+func (t *outgoingTransfer) getKey() transferKey { return transferKey{t.source, t.target.Id} }
 
 func (t *outgoingTransfer) release() {
 	t.peer.Close()

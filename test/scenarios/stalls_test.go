@@ -1,0 +1,53 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// The store refuses the snapshots of the children until it has that of their parent.
+func TestRefusedSnapshotsDelayNoOthers(t *testing.T) {
+	const childCount = 200
+	s := newScenario(t, simulation.Options{Store: store.Config{MaxLogMemoryBytes: 1}})
+	_, lagging, _ := s.getReplicas(leftKey)
+	parentID := s.getRangeID(leftKey)
+	lagging.Kill()
+	split := &wire.Split{}
+	for index := range childCount {
+		split.Keys = append(split.Keys, encodeKey(fmt.Sprintf("m%03d", index)))
+	}
+	s.finishChange(s.startLeaderRequest(leftKey, &wire.StoreRequest{Operation: &wire.StoreRequest_Split{Split: split}}))
+	s.RunFor(2 * time.Second)
+	appends, offers := s.holdAppends(leftKey, lagging), s.observeSnapshotOffers(lagging)
+	lagging.Start()
+	s.waitUntil("a child is offered", offers.hasMatched)
+	s.RunFor(500 * time.Millisecond)
+	appends.stop()
+	startedAt := s.Now()
+	s.pollUntil("the parent is replaced", func() bool { return s.inspectReplica(lagging, parentID).GetRange().GetNextRangeId() != 0 })
+	require.Less(t, s.Now()-startedAt, time.Second)
+}
+
+// A follower learns of a commit with the leader's next message. Until then only the leader can serve that key.
+func TestPausedLeaderDelaysOnlyReadsOfItsLastWrites(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	settled := s.putValue(rightKey)
+	s.getValue(leftKey)
+	s.RunFor(settleDelay)
+	latest, leader := s.putValue(leftKey), s.getLeader(leftKey)
+	leader.Process.Pause()
+	startedAt := s.Now()
+	require.Equal(t, settled, s.getValue(rightKey))
+	require.Less(t, s.Now()-startedAt, 100*time.Millisecond)
+	require.Same(t, leader, s.getLeader(leftKey))
+	require.Equal(t, latest, s.getValue(leftKey))
+	require.Greater(t, s.Now()-startedAt, 100*time.Millisecond, "the read needs the next leader")
+	leader.Process.Resume()
+}
