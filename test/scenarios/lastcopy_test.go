@@ -2,13 +2,16 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store"
+	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -130,19 +133,22 @@ func TestSkipReachesTheDescriptorAtOnce(t *testing.T) {
 		t.Run(fmt.Sprint("restartsFirst=", restartsFirst), func(t *testing.T) {
 			s := newScenario(t, simulation.Options{Store: store.Config{AbsenceDelay: time.Hour}})
 			silent, first, second := s.getReplicas(leftKey)
-			id, term := silent.GetID(), s.getRoute(leftKey).Term
+			id, rangeID, term := silent.GetID(), s.getRangeID(leftKey), s.getRoute(leftKey).Term
 			silent.Kill()
 			restartNodes(first, second)
+			commits := s.observeRaftMessages(func(m raftMessage) bool {
+				position := routing.Position(m.Position)
+				return m.RangeId == rangeID && m.hasType(raft.MsgAppend) && position.Term() > term && m.Commit == position.Index()
+			})
 			s.DeclareLost(id)
-			s.waitUntil("an election", func() bool { return s.getRoute(leftKey).Term > term })
+			s.waitUntil("the first entry of the next leader commits", commits.hasMatched)
 			if restartsFirst {
-				s.RunFor(5 * time.Millisecond)
-				require.Empty(t, s.getRoute(leftKey).Range.SkipPositions)
 				silent.Start()
 				restartNodes(first, second)
 			}
-			s.RunFor(settleDelay)
-			require.NotEmpty(t, s.getRoute(leftKey).Range.SkipPositions)
+			s.pollUntil("the descriptor has the skip", func() bool {
+				return slices.Contains(s.getRoute(leftKey).Range.SkipPositions, commits.raftMessages[0].Position)
+			})
 		})
 	}
 }

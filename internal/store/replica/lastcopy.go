@@ -61,16 +61,14 @@ func (r *Replica) stopAsDiverged(leaderTerm uint64) {
 // IsDiverged reports whether the replica has stopped with committed entries that its range has lost.
 func (r *Replica) IsDiverged() bool { return r.isDiverged }
 
-// recordSkip notes the first of the appended entries that follows the gap in terms of a skip.
+// recordSkip notes each of the appended entries that follows the gap in terms of a skip.
 func (r *Replica) recordSkip(entries []raft.Entry) {
 	firstIndex := entries[0].Position.Index()
-	if firstIndex <= r.skipPosition.Index() {
-		r.skipPosition = 0
-	}
+	r.skipPositions = slices.DeleteFunc(r.skipPositions, func(skip uint64) bool { return routing.Position(skip).Index() >= firstIndex })
 	for _, entry := range entries {
 		// A term starts with an entry without data.
 		if len(entry.Data) == 0 && entry.Position.Term() >= r.log.GetPosition(entry.Position.Index()-1).Term()+recovery.SkippedTermCount {
-			r.skipPosition = entry.Position
+			r.skipPositions = mergeSkipPositions(r.skipPositions, []uint64{uint64(entry.Position)})
 		}
 	}
 }
@@ -78,20 +76,24 @@ func (r *Replica) recordSkip(entries []raft.Entry) {
 // updateLastCopyEvidence brings the fields of next up to date that HandleCommittedDescriptor reads.
 func (r *Replica) updateLastCopyEvidence(next *wire.Descriptor) {
 	next.PendingChildIds = slices.DeleteFunc(next.PendingChildIds, r.env.HasHadLeader)
-	if r.skipPosition != 0 && !slices.Contains(next.SkipPositions, uint64(r.skipPosition)) {
-		next.SkipPositions = append(next.SkipPositions, uint64(r.skipPosition))
-		slices.Sort(next.SkipPositions)
-		next.SkipPositions = next.SkipPositions[max(0, len(next.SkipPositions)-maxSkipPositions):]
-	}
+	next.SkipPositions = mergeSkipPositions(next.SkipPositions, r.skipPositions)
+}
+
+// mergeSkipPositions returns the newest of both lists, in ascending order.
+func mergeSkipPositions(a, b []uint64) []uint64 {
+	merged := slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	return merged[max(0, len(merged)-maxSkipPositions):]
 }
 
 // publishSkip changes the descriptor for a skip, which nothing else records once the log is truncated.
 func (l *Leader) publishSkip() {
 	r := l.replica
-	if r.skipPosition == 0 || !l.CanPropose() || r.GetSummary().FrozenFor != nil {
+	if len(r.skipPositions) == 0 || !l.CanPropose() || r.GetSummary().FrozenFor != nil {
 		return
 	}
-	if !slices.ContainsFunc(r.GetDescriptor().SkipPositions, func(known uint64) bool { return known >= uint64(r.skipPosition) }) {
+	if published := r.GetDescriptor().SkipPositions; slices.Equal(published, mergeSkipPositions(published, r.skipPositions)) {
+		r.skipPositions = nil
+	} else {
 		l.IncrementGeneration(rpc.IncomingCall{})
 	}
 }

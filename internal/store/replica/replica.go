@@ -61,8 +61,8 @@ type Replica struct {
 	// fence covers what the replica may have forgotten, if the store's disk is an old one.
 	fence     recovery.Fence
 	createdAt time.Duration
-	// skipPosition is that of the last entry that has followed the skip of a voter, or 0.
-	skipPosition routing.Position
+	// skipPositions are those of the entries that have followed the skip of a voter. The descriptor may lack them.
+	skipPositions []uint64
 	// unlistedSenders maps the senders that are not in the applied descriptor yet to their stores.
 	unlistedSenders map[uint32]uint32
 }
