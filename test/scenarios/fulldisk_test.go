@@ -49,7 +49,9 @@ func (s *scenario) restartWithInjector(n *node, injector errorfs.Injector) (stop
 
 func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	const fullDuration = 10 * time.Second
-	s := newScenario(t, simulation.Options{})
+	var options simulation.Options
+	options.Store.AbsenceDelay = time.Hour // A range waits for a leader that dies while it records an absence.
+	s := newScenario(t, options)
 	_, full, _ := s.getReplicas(leftKey)
 	var failureCount atomic.Int64
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -25,6 +25,7 @@ func TestWitnessesVetoTheSkipOfTheLastCopy(t *testing.T) {
 			var options simulation.Options
 			options.Witness.TagIdleTimeout = test.tagIdleTimeout
 			s := newScenario(t, options)
+			s.dropDurablePositions() // They might expose the old disk before the skip is due.
 			leader, current, lagging := s.getReplicas(leftKey)
 			if s.putValue(leftKey); test.isRead {
 				s.getValue(leftKey)

@@ -27,6 +27,8 @@ func TestSplitOfAnAbsorbedRangeNeedsNoEvidence(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	s.splitRange(splitKey)
 	restartNodes(s.GetNodes(1, simulation.RoleStore)...)
+	s.putValue(leftKey) // Votes can split more than once.
+	s.putValue(rightKey)
 	s.RunFor(settleDelay)
 	s.commitMerge(s.freezeRightRange())
 	s.RunFor(settleDelay)
