@@ -10,7 +10,7 @@ its own view alone. Heartbeats now list the sender's live peers, and a store cou
 The cost is four bytes per peer and heartbeat. `TestBrokenLinkOfAFailingLeaderDisablesNoVoter` shows it, and
 `TestRandomFaultsOfOneStore` requires that one failing store needs no operator.
 
-## Two stores in turn: open
+## Two stores in turn: a wait that stays
 
 C is down for 5 s. Then B goes down and C returns. A and C wait for B, or for `zephyr remove`, which `status` names.
 `TestKnownBugReturnedAbsentVoterFormsNoMajority` shows it.
@@ -23,10 +23,22 @@ If B's witness is down with it, one of two waits is needed. Suppose that machine
 Machines A and B are in the same state in both cases. Serving in the second loses a write in the first. So either a
 returned voter waits, or every restart beside a long-dead machine does. The second is far more common.
 
-If only B's store is down, a fix seems possible. A would record that C counts again, and wait until all three witnesses
-have synced a durable position of A beyond that record. In exchange, every restart beside an absent voter would need two
-witnesses that still have their disks. It was designed and not built: it adds a wait to the common case, and a mistake in it
-loses writes.
+If only B's store is down, the three witnesses could carry the news that C counts again. But a restart must then hear that from
+a witness, and the same two cases return:
+
+1. A and C commit a write. A's disk loses it, C goes down, and all witnesses restart, two of them with older disks. B returns.
+2. C never returned. The cell loses power, and A and B restart.
+
+A, B and the witnesses that answer are in the same state in both. The guarantees allow the first, because they assume nothing of a
+witness's disk. So there are three choices:
+
+| Choice | Price |
+| --- | --- |
+| The returned voter waits. | This entry's outage, after two failures in turn. |
+| Witnesses keep the news in memory. | Every power loss beside a dead store waits for an operator. Today it serves within 2 s. |
+| Witnesses keep the news on disk. | A write is lost if two of their disks and A's drop their last writes, as one model of disk may in one power loss. |
+
+The first stays. Neither of the others was built: one moves the outage to another case, and one trades it for a way to lose a write.
 
 Replacing absences by [the witnesses' proof](bug-skip-without-proof.md) was rejected on paper. A reboot of machine A beside
 a dead machine C leaves one witness with its memory, which proves nothing.

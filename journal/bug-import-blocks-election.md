@@ -1,6 +1,6 @@
 # A replica without imported files blocked an election
 
-**Found by** an independent model-run test of the core, by reading. A scenario then showed it.
+**Found by** an independent model-run test of the core, by reading. A scenario then showed it, and so did a second test on real processes.
 
 **How it showed.** Follower B lacked the files of an import, and C lagged. The leader and B committed the import and then a change of
 members, and the leader died. B may not campaign with a committed change that it has not applied, C had the shorter log, and C had

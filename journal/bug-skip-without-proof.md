@@ -50,6 +50,9 @@ an acknowledged write in the first, with one faulty disk. Witnesses on disks of 
 would help a user range. They would not help a system range, whose entry may be on one witness only, and a cell
 that restarts serves nothing without its system range.
 
+A second review came to the same result. For the system range, the one witness that has an entry and one store would only have to drop
+their last writes, which the guarantees allow today. A mark for quiet ranges helps only a cell in which no range was being written.
+
 ## What remains assumed
 
 A replica that skips a voter leaves out 1,024 terms. That is too few only if one rollback spans more elections of
