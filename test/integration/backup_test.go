@@ -64,8 +64,8 @@ func parseSummary(t *testing.T, result commandResult) (summary backupclient.Summ
 	return summary
 }
 
-// The test is not parallel, because waitTimeout covers each whole command, and these move 64 MB.
 func TestBackupRestoresIntoAClusterOfAnotherShape(t *testing.T) {
+	t.Parallel()
 	source, directory := startCluster(t, localcluster.Options{Caches: 1, TLS: true}), filepath.Join(t.TempDir(), "new")
 	url := "file://" + directory
 	source.importObjects(8000, 4000)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"regexp"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
@@ -14,14 +15,19 @@ import (
 const (
 	// commandTimeout only turns a hang into a failure.
 	commandTimeout = 10 * time.Minute
-	// A command fails at once if its cache is down, so the retries must outlast a fault.
+	// The runs that fail at their first call must outlast a fault.
 	maxCommandFailures = 6
 	commandRetryDelay  = 3 * time.Second
 )
 
 var maxKillDelays = []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second}
 
+// firstCallFailure matches the error of a command whose first call has failed. That call has no retries, so
+// that a wrong endpoint is reported at once.
+var firstCallFailure = regexp.MustCompile(`^zephyr: .*list the (cells|ranges): `)
+
 // runCommand repeats a zephyr command until it succeeds, and kills half of the runs after a random delay.
+// A run may fail only at its first call, and only in the cluster that has faults.
 func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Rand, arguments ...string) error {
 	var failures []error
 	for len(failures) < maxCommandFailures {
@@ -38,6 +44,8 @@ func (e *environment) runCommand(cluster *localcluster.Cluster, random *rand.Ran
 			return nil
 		case isKilled:
 			e.report.addCount(groupCommands, arguments[0]+" killed", 1)
+		case cluster != e.cluster || !firstCallFailure.Match(output):
+			return fmt.Errorf("%v: %w\n%s", command.Args, err, output)
 		default:
 			failures = append(failures, fmt.Errorf("%v: %w\n%s", command.Args, err, output))
 			e.report.addCount(groupCommands, arguments[0]+" failed", 1)

@@ -64,3 +64,21 @@ func TestClusterDoesNotSupersedeTheSalvageOfAnUnknownOne(t *testing.T) {
 	_, err = BackUp(t.Context(), Cluster{Admin: emptyAdmin{}, Timeout: time.Minute, SkipsOutages: true}, files, options)
 	require.ErrorContains(t, err, "unknown cluster")
 }
+
+// overtakenSource fails an export after another backup has finished, as if that had deleted its directory.
+type overtakenSource struct {
+	listedSource
+	files *backuptest.Repository
+}
+
+func (s overtakenSource) ExportPart(ctx context.Context, _ *zephyrv1.ExportPartRequest, _ *zephyrv1.RangeStatus) (*zephyrv1.ExportPartResponse, error) {
+	_, err := BackUp(ctx, s.listedSource, s.files, Options{Mode: backup.Partial, Progress: io.Discard})
+	return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+}
+
+func TestOvertakenBackupReportsTheConflictAndNoFailedCondition(t *testing.T) {
+	files := &backuptest.Repository{}
+	_, err := BackUp(t.Context(), overtakenSource{files: files}, files, Options{Progress: io.Discard})
+	require.ErrorIs(t, err, backup.ErrConflict)
+	require.NotEqual(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+}

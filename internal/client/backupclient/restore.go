@@ -50,6 +50,7 @@ type restorer struct {
 	files    repository.Repository
 	manifest *zephyrv1.BackupManifest
 	summary  *Summary
+	cells    []uint32
 	run      *wire.ImportRun
 }
 
@@ -61,9 +62,10 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		return nil, err
 	}
 	var state clusterState
+	var cells []uint32
 	if !options.IsVerificationOnly {
 		// The loader would retry a wrong endpoint or cluster ID until its timeout.
-		if _, err := options.Loader.ListCells(ctx, options.Admin); err != nil {
+		if cells, err = options.Loader.ListCells(ctx, options.Admin); err != nil {
 			return nil, err
 		}
 		if state, err = readClusterState(ctx, options.Loader); err != nil {
@@ -89,7 +91,7 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 			return summarize(manifest), nil
 		}
 	}
-	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest)}
+	r := &restorer{RestoreOptions: options, files: files, manifest: manifest, summary: summarize(manifest), cells: cells}
 	if missing := r.summary.listLosses(); len(missing) > 0 && !options.AllowsGaps {
 		return nil, fmt.Errorf("backup %d is incomplete: it lacks all or some of %d spans, the first from %s; --allow-partial restores the rest", manifest.Number, len(missing), missing[0])
 	}
@@ -179,16 +181,12 @@ func (r *restorer) verifyFiles(ctx context.Context) error {
 }
 
 func (r *restorer) loadParts(ctx context.Context) error {
-	cells, err := r.Loader.ListCells(ctx, r.Admin)
-	if err != nil {
-		return err
-	}
-	streamCount := streamsPerCell * len(cells)
+	streamCount := streamsPerCell * len(r.cells)
 	streams := divideParts(r.manifest.Parts, min(max(r.summary.TotalBytes/uint64(streamCount), minStreamBytes), maxStreamBytes))
 	// From right to left, each new range leaves the first range's cell while it is empty, and only once.
 	for index := len(streams) - 1; index > 0; index-- {
 		key, _ := backup.DecodeBound(streams[index][0].StartBound)
-		if err := adminclient.Split(ctx, r.Admin, key, cells[index%len(cells)]); err != nil {
+		if err := adminclient.Split(ctx, r.Loader.WithSplitRetries(r.Admin), key, r.cells[index%len(r.cells)]); err != nil {
 			return err
 		}
 	}

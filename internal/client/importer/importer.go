@@ -123,7 +123,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 					return err
 				}
 			}
-			if err := scatterParts(ctx, config.Admin, parts, cells); err != nil {
+			if err := scatterParts(ctx, config.Loader.WithSplitRetries(config.Admin), parts, cells); err != nil {
 				return err
 			}
 			return loadParts(ctx, config, earlier, sorted, parts, count)
@@ -133,17 +133,6 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		return result, err
 	}
 	return result, earlier.markRanges(ctx, config.Loader, importhistory.Loaded, span)
-}
-
-// ListCells returns the cells that take new ranges. It makes one attempt.
-func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServiceClient) ([]uint32, error) {
-	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
-	defer cancel()
-	cells, err := adminclient.ListCells(ctx, admin)
-	if err != nil {
-		return nil, fmt.Errorf("list the cells: %w", err)
-	}
-	return cells, nil
 }
 
 // scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where

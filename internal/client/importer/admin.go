@@ -1,0 +1,47 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
+)
+
+// ListCells returns the cells that take new ranges, of which there is at least one. It makes one attempt.
+func (l *Loader) ListCells(ctx context.Context, admin zephyrv1connect.AdminServiceClient) ([]uint32, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.Timeout)
+	defer cancel()
+	cells, err := adminclient.ListCells(ctx, admin)
+	if err == nil && len(cells) == 0 {
+		err = errors.New("the endpoint knows no cell that takes new ranges")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list the cells: %w", err)
+	}
+	return cells, nil
+}
+
+// WithSplitRetries returns admin with a Split that outlasts an outage of up to l.Timeout.
+func (l *Loader) WithSplitRetries(admin zephyrv1connect.AdminServiceClient) zephyrv1connect.AdminServiceClient {
+	return retryingAdmin{admin, l.Timeout}
+}
+
+type retryingAdmin struct {
+	zephyrv1connect.AdminServiceClient
+	timeout time.Duration
+}
+
+func (a retryingAdmin) Split(ctx context.Context, request *connect.Request[zephyrv1.SplitRequest]) (response *connect.Response[zephyrv1.SplitResponse], err error) {
+	// An attempt may move a range, so only the endpoint limits its duration.
+	err = adminclient.CallWithRetries(ctx, a.timeout, func(context.Context) error {
+		response, err = a.AdminServiceClient.Split(ctx, request)
+		return err
+	})
+	return response, err
+}
