@@ -3,6 +3,7 @@ package integration
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -207,6 +208,20 @@ func TestRepeatedRestores(t *testing.T) {
 		}
 		target.deleteKeys("z")
 		target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty")
+	})
+
+	t.Run("an earlier run ends before the fence", func(t *testing.T) {
+		target := startCluster(t, localcluster.Options{Caches: 1})
+		target.splitRange(backupBucket, "m")
+		require.ErrorContains(t, target.runInterceptedRestore(directory, interruptAtLastObject), errInterrupted.Error())
+		finishRestore := sync.OnceFunc(func() { target.runClientCommand("restore", "--from", url).requireSuccess(t) })
+		err := target.runInterceptedRestore(directory, func(load *wire.Import) error {
+			finishRestore()
+			load.Run.Sequence = math.MaxInt64 // It has started after the run that has just ended.
+			return nil
+		})
+		require.NoError(t, err)
+		target.requireKeys("a", "b", "z")
 	})
 
 	t.Run("clients have deleted all loaded objects", func(t *testing.T) {

@@ -115,9 +115,10 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, FencesEarlierRuns: true}); err != nil {
 		return err
 	}
-	// Another run may have loaded objects between the first check and the fence.
+	// Another run may have loaded objects, or ended, between the first check and the fence.
+	wasInterrupted := state.findInterruptedRestore() != nil
 	state, err := readClusterState(ctx, r.Loader)
-	if err != nil {
+	if err != nil || wasInterrupted && bytes.Equal(state.findCompletedRestore().GetInputId(), r.run.InputId) {
 		return err
 	}
 	marker := state.chooseMarker(r.manifest, r.Loader.Now())
