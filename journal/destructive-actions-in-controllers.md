@@ -24,7 +24,7 @@ Several lost ranges had one cause: a missing report counted as proof that nothin
 | Delete quarantined data | Full replication in a membership that has the store's new ID. | The store waits, and another's replay ends the full replication. | A controller that knows the new ID has retired the old one. | Every voter must agree. |
 | Remove a replica (`cleaner`) | It is obsolete, which the store checks again. | The store decides when: see its own rules. | The evidence is in the request. | An old descriptor proves nothing. |
 | Commit or abort a merge, finish a move | The range's leader checks the generation and the confirmations. | A store confirms only what it has applied. | The evidence is in the request. | The generation differs. |
-| `drain` or `status` says "drained" for a running store | Its current report has no replica and no transfer, it refuses learners, coverage is confirmed, no descriptor names its address, no running replica names its ID, and no voter that is down has an outdated configuration. | It is suspect, so the drain waits. | It has to confirm again, and ignores an older membership. | They can only delay it. |
+| `drain` or `status` says "drained" for a running store | Its current report has no replica and no transfer, it refuses learners, coverage is confirmed, no descriptor names its address, and no running replica names its ID. | It is suspect, so the drain waits. | It has to confirm again, and ignores an older membership. | They can only delay it. |
 | The same for a store that is down | It had confirmed to this controller, or it is dead and coverage is confirmed without it. | As for a retirement. | It waits for the dead timeout. | As for a retirement. |
 | `drain --cell` says that the nodes may stop | Every store works, refuses migrations and has only the system range, the directory gives the cell no key, and the root has recorded the removal. | The store is suspect. | The report to the root follows the commit. | They can only delay it. |
 | `remove` | The operator's word, and no sign of life. It deletes nothing, and a returning store is treated like any retired one. | The store answers, so it is refused. | Independent of reports. | Independent of reports. |
@@ -32,4 +32,4 @@ Several lost ranges had one cause: a missing report counted as proof that nothin
 
 Revoking a witness and expiring a cache's registration delete no data. `leases.go` and `fencing.go` have their rules.
 
-This review found two gaps of `drain`, which [are closed](bug-drain-ends-early-or-late.md).
+This review found two gaps of `drain`. [One is closed, and the other does no harm](bug-drain-ends-early-or-late.md).

@@ -53,6 +53,7 @@ func newCellController(env *environment, state *persistentState) *cellController
 	c.operator = &operator{cell: c, finishingMerges: map[uint64]bool{}}
 	c.cleaner = &cleaner{cell: c, isQueued: map[uint64]bool{}}
 	c.members = newMembership(c, state.membership)
+	c.members.awaitUnregisteredCaches()
 	c.caches = newCacheSet(c)
 	c.uplink = newUplink(c)
 	c.verifier = newVerifier(c)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -57,6 +58,12 @@ func findDrainTarget(c *cellController, drain *zephyrv1.DrainRequest) drainTarge
 	}
 	if index := slices.IndexFunc(c.caches.caches, func(cache *cacheNode) bool { return isNamed(cache.node) }); index >= 0 {
 		return cacheTarget{c, c.caches.caches[index]}
+	}
+	// A witness that is down loses its ID soon, and may return under another.
+	for _, record := range slices.Backward(slices.Concat(c.members.record.DepartedMembers, c.members.record.Members)) {
+		if record.Node.Role == wire.NodeRole_NODE_ROLE_WITNESS && isNamed(record.Node) {
+			return memberTarget{c, cmp.Or(c.members.find(record.Id), newNode(record, c.uptime))}
+		}
 	}
 	return nil
 }
@@ -148,6 +155,9 @@ func (t memberTarget) setDraining(isDraining bool) {
 	if t.node.IsDraining != isDraining {
 		t.node.IsDraining, t.node.isDrained, t.node.refusesLearners = isDraining, false, false
 	}
+	if isDraining {
+		t.cell.members.forgetCrash(t.node.Node)
+	}
 	t.cell.members.updateState(t.node)
 }
 
@@ -191,9 +201,6 @@ func (t memberTarget) findObstacle() string {
 	}
 	if c.isAddressNeeded(n.Node.Address) {
 		return fmt.Sprintf("a range without a majority, or with an earlier ID of %s, may need its disk; or the root controller does not answer", n.getName())
-	}
-	if voter := c.ranges.findOutdatedAbsentVoter(); voter != nil {
-		return fmt.Sprintf("%s is down, and may still count the vote of %s; start it, or wait for its replacement", voter.getName(), n.getName())
 	}
 	return ""
 }

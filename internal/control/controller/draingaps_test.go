@@ -30,19 +30,20 @@ func TestDrainedStoreRefusesALateMoveAfterItsRestart(t *testing.T) {
 	require.False(t, f.hasReplica(drained, f.findRoute("key").Range.RangeId))
 }
 
-func TestDrainWaitsForAVoterThatIsDownWithTheOldConfiguration(t *testing.T) {
+func TestVoterThatHasMissedADrainDoesNotNeedTheDrainedStore(t *testing.T) {
 	f := newFixture(t, simulation.Options{StoreCount: 6})
 	stores := f.GetNodes(1, simulation.RoleStore)
-	absent, drained := stores[4], stores[5]
+	other, absent, drained := stores[3], stores[4], stores[5]
 	f.moveRange("key", stores[3:]...)
+	f.requireService("key")
 	absent.Kill()
 	require.Nil(t, f.drain(drained).GetError())
-	f.waitUntil("the move", func() bool { return f.countRanges(drained.GetID()) == 0 })
-	f.RunFor(10 * time.Second)
-	require.Contains(t, f.observeDrain(drained).Obstacle, absent.Name+" is down")
-
-	absent.Start()
 	f.waitUntil("the drain", func() bool { return f.observeDrain(drained).GetIsFinished() })
+	f.requireService("key")
+	drained.Destroy()
+	other.Kill()
+	absent.Start()
+	f.requireService("key")
 }
 
 func TestSystemRangesLeaveDrainedWitnesses(t *testing.T) {
@@ -107,4 +108,16 @@ func TestCellThatKnowsOnlyRemovedCellsFindsTheRoot(t *testing.T) {
 		}
 	}
 	require.NoError(t, f.NewPinnedClient(f.GetNodes(2, simulation.RoleCache)[0]).GetAndWait("key"))
+}
+
+func TestRevokedWitnessIsDrainedAndStaysSoWhenItReturns(t *testing.T) {
+	f := newFixture(t, simulation.Options{WitnessCount: 4})
+	witness := f.GetNodes(1, simulation.RoleWitness)[0]
+	witness.Kill()
+	f.waitUntil("the revocation", func() bool { return f.getNodeState(witness) == "" })
+	require.Nil(t, f.drain(witness).GetError())
+	f.waitUntil("the drain", func() bool { return f.observeDrain(witness).GetIsFinished() })
+	require.Equal(t, "drained", f.getStatus(1).DepartedNodes[0].State)
+	witness.Start()
+	f.waitUntil("its return", func() bool { return f.getNodeState(witness) == "drained" })
 }

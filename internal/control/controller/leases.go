@@ -54,6 +54,16 @@ func (m *membership) recordLeaseDuration() bool {
 	return own > earlier
 }
 
+// awaitUnregisteredCaches permits revocations by confirmation once the leases of disk format 1 have run out.
+func (m *membership) awaitUnregisteredCaches() {
+	if m.record.MayHaveUnregisteredCaches {
+		m.runAfterLeases(func() {
+			m.record.MayHaveUnregisteredCaches = false
+			m.save()
+		})
+	}
+}
+
 func (m *membership) renewLease(r request, n *node) {
 	n.recordHeartbeat(r.conn, m.cell.uptime)
 	m.updateState(n)

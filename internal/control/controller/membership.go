@@ -51,12 +51,6 @@ func newMembership(c *cellController, record *wire.MembershipRecord) *membership
 	if record == nil || isLeaseLonger {
 		m.save()
 	}
-	if m.record.MayHaveUnregisteredCaches {
-		m.runAfterLeases(func() {
-			m.record.MayHaveUnregisteredCaches = false
-			m.save()
-		})
-	}
 	for _, n := range m.nodes {
 		if n.IsRevoking {
 			m.awaitRevocation(n)

@@ -94,23 +94,6 @@ func (m *membership) isStoreInAppliedConfiguration(storeID uint32) bool {
 	})
 }
 
-// findOutdatedAbsentVoter returns a store that is down and has not reported the current voters of one of
-// its ranges, or nil. When it returns, it may wait for any store that the range has had before.
-func (t *rangeTable) findOutdatedAbsentVoter() *node {
-	for _, summary := range t.summaries {
-		if !summary.IsConfigurationPending {
-			continue
-		}
-		d := t.records[summary.ID].route.Range
-		for _, id := range summary.Stores {
-			if store := t.cell.members.find(id); store != nil && !store.isWorking() && !haveSameVoters(store.replicas[d.RangeId].descriptor, d) {
-				return store
-			}
-		}
-	}
-	return nil
-}
-
 // areAllReplicated examines every range, because the last assessment may predate a failure.
 func (t *rangeTable) areAllReplicated() bool {
 	return !slices.ContainsFunc(t.summaries, func(summary *placement.Range) bool {

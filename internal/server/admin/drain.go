@@ -36,8 +36,13 @@ func (s *service) Drain(
 func (s *service) drainNode(ctx context.Context, drain *zephyrv1.DrainRequest) (*zephyrv1.DrainResponse, error) {
 	statuses := s.getCellStatuses(ctx)
 	target, err := findNode(statuses, drain.Node, (*zephyrv1.NodeStatus).GetIsUp)
-	if connect.CodeOf(err) == connect.CodeNotFound && !drain.Cancel && findDepartedNode(statuses, drain.Node).GetState() == "drained" {
-		return &zephyrv1.DrainResponse{IsDraining: true, IsFinished: true}, nil
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		switch departed := findDepartedNode(statuses, drain.Node); {
+		case departed.GetRole() == "witness":
+			target, err = departed, nil
+		case departed.GetState() == "drained" && !drain.Cancel:
+			return &zephyrv1.DrainResponse{IsDraining: true, IsFinished: true}, nil
+		}
 	}
 	if err != nil {
 		return nil, err

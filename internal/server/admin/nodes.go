@@ -18,7 +18,7 @@ func (s *service) Remove(
 ) (*connect.Response[zephyrv1.RemoveResponse], error) {
 	statuses := s.getCellStatuses(ctx)
 	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
-	if connect.CodeOf(err) == connect.CodeNotFound && findDepartedNode(statuses, request.Msg.Node) != nil {
+	if connect.CodeOf(err) == connect.CodeNotFound && findDepartedNode(statuses, request.Msg.Node).NodeStatus != nil {
 		return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
 	}
 	if err == nil {
@@ -43,16 +43,16 @@ func (s *service) Remove(
 	return connect.NewResponse(response), nil
 }
 
-// findDepartedNode returns the departed node with the given name or address, or nil.
-func findDepartedNode(statuses []*zephyrv1.CellStatus, name string) *zephyrv1.NodeStatus {
+// findDepartedNode returns the departed node with the given name or address, or the zero value.
+func findDepartedNode(statuses []*zephyrv1.CellStatus, name string) cellNode {
 	for _, status := range statuses {
 		for _, n := range status.DepartedNodes {
 			if n.Name == name || n.Address == name {
-				return n
+				return cellNode{n, status}
 			}
 		}
 	}
-	return nil
+	return cellNode{}
 }
 
 func (s *service) checkRemovable(ctx context.Context, target cellNode) error {
