@@ -26,6 +26,7 @@ var (
 func TestMain(m *testing.M) {
 	// A seed has a live heap of a few megabytes and allocates many times that.
 	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(4 << 30) // Without it, the heap of a run grows with its number of seeds.
 	m.Run()
 }
 
