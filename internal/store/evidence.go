@@ -125,7 +125,11 @@ func (s *Store) handleDeclareLost(c call, request *wire.DeclareLost) {
 	case s.peers.IsLive(storeID):
 		c.Fail(wire.Code_CODE_FAILED_PRECONDITION, "store %d is not lost: %s exchanges heartbeats with it", storeID, s.self.Address)
 	default:
-		s.saveDeclaredLoss(storeID, true, reply)
+		s.saveDeclaredLoss(storeID, true, func(err error) {
+			if reply(err); s.peers.IsLive(storeID) { // It has returned meanwhile.
+				s.withdrawDeclaredLoss(storeID)
+			}
+		})
 	}
 }
 

@@ -126,3 +126,31 @@ func TestRandomFaultsWithAHiddenRollback(t *testing.T) {
 		return err
 	})
 }
+
+// A cache and two witnesses are cut off together with stopped clocks, often for longer than their leases.
+func TestRandomFaultsWithStoppedClocks(t *testing.T) {
+	var options Options
+	options.Controller.LeaseDuration = time.Second
+	runOutageSeeds(t, options, func(c *Cluster, _ *workload, _ *changer) error {
+		random := c.Rand()
+		c.RunFor(c.Draw(simloop.Interval{Max: 2 * time.Second}))
+		group := append(sample(random, c.GetNodes(1, RoleWitness), routing.WitnessQuorum), pick(random, c.GetNodes(1, RoleCache)...))
+		for _, inside := range group {
+			for _, other := range c.Nodes {
+				c.SetPartition(inside.Address, other.Address, !slices.Contains(group, other))
+				c.SetPartition(other.Address, inside.Address, !slices.Contains(group, other))
+			}
+			inside.Suspend()
+		}
+		c.RunFor(c.Draw(simloop.Interval{Max: 10 * time.Second}))
+		for _, node := range group {
+			node.Process.Wake()
+		}
+		c.RunFor(2 * time.Second)
+		c.Heal()
+		for _, node := range group {
+			node.Process.SynchronizeWallClock()
+		}
+		return nil
+	})
+}
