@@ -31,6 +31,9 @@ Creating the children as replicas without data was rejected on paper. Every read
 
 **Cost.** If the child leaves the store before its snapshot arrives, nothing releases the log. It holds at most the entries between two checkpoints.
 
+An independent model-run test lost writes with this fix and [the one for replays that exceed the memory](bug-replay-exceeds-memory.md) together. A
+checkpoint saved the locations of such a log's unloaded entries as their data, and released their segment. The store now loads them first.
+
 **Tests.** `TestDamageBeforeAReplayedSplitCostsNoStoreAndNoWrite` and `TestLogOfASkippedSplitOutlastsCheckpointsAndRestarts`.
 
 The same test suspected that damage in the right half of a replayed merge repeats its job without end. A merge reads no keys, so it meets no damage.

@@ -9,7 +9,7 @@ import (
 
 // entryLoader tracks the committed entries that did not fit into memory at boot. The applier reads each when
 // it applies it. Those of a replica that cannot apply are loaded here, because it may have to send them,
-// and a checkpoint has to save them.
+// and a checkpoint has to save them. So are those of a log that has no replica.
 type entryLoader struct {
 	*resources
 	log *raftlog.Log
@@ -30,14 +30,30 @@ func (l *entryLoader) tick() {
 			continue
 		}
 		if l.hasEnded = false; r.IsStopped() || r.NeedsSnapshot() {
-			l.loadEntries(r, slices.Clone(entries))
+			l.loadEntries(entries, func(loaded []raft.Entry) {
+				for _, entry := range loaded {
+					r.GetLog().SetLoadedData(entry)
+				}
+			})
+			return
+		}
+	}
+	if l.replicas.mayClaimRecoveredLog() {
+		return
+	}
+	l.replicas.dropDeadLogs()
+	for _, id := range l.replicas.listUnclaimedLogs() {
+		if log := l.replicas.recoveredLogs[id]; slices.ContainsFunc(log.Entries, raft.Entry.IsUnloaded) {
+			l.hasEnded = false
+			l.loadEntries(log.Entries, func(loaded []raft.Entry) { log.Entries = loaded })
 			return
 		}
 	}
 }
 
-func (l *entryLoader) loadEntries(r *localReplica, entries []raft.Entry) {
-	l.isLoading = true
+// loadEntries passes a loaded copy of entries to done.
+func (l *entryLoader) loadEntries(entries []raft.Entry, done func(loaded []raft.Entry)) {
+	l.isLoading, entries = true, slices.Clone(entries)
 	l.workers.MustRun("load committed entries", func() error {
 		for index := range entries {
 			if err := l.log.LoadEntry(&entries[index]); err != nil {
@@ -47,8 +63,6 @@ func (l *entryLoader) loadEntries(r *localReplica, entries []raft.Entry) {
 		return nil
 	}, func() {
 		l.isLoading = false
-		for _, entry := range entries {
-			r.GetLog().SetLoadedData(entry)
-		}
+		done(entries)
 	})
 }

@@ -136,7 +136,12 @@ func TestDamageBeforeAReplayedSplitCostsNoStoreAndNoWrite(t *testing.T) {
 }
 
 func TestLogOfASkippedSplitOutlastsCheckpointsAndRestarts(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
+	t.Run("in memory", func(t *testing.T) { newScenario(t, simulation.Options{}).requireLogOfSkippedSplitIsKept() })
+	t.Run("unloaded", func(t *testing.T) { newScenarioWithoutLogMemory(t).requireLogOfSkippedSplitIsKept() })
+}
+
+func (s *scenario) requireLogOfSkippedSplitIsKept() {
+	t := s.t
 	_, damaged, latest := s.damageBeforeUnflushedSplit()
 	parentID, childID := s.getRangeID(leftKey), s.getRangeID(rightKey)
 	offers := s.holdMessages(func(p *simloop.Packet) bool {

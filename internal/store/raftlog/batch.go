@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
@@ -74,6 +75,9 @@ func (b *Batch) Append(id GroupID, entries []raft.Entry) {
 	}
 	b.addGroupRecord(recordAppend, id, entries[0].Position.Index(), uint64(len(entries)))
 	for _, entry := range entries {
+		if entry.IsUnloaded() {
+			panic(fmt.Sprintf("range %d would save the location of entry %s as its data", id.RangeID, entry.Position))
+		}
 		b.groupRecords = appendFields(b.groupRecords, entry.Position.Term(), plainEntryFormat, uint64(len(entry.Data)))
 		b.groupRecords = append(b.groupRecords, entry.Data...)
 	}
