@@ -112,6 +112,7 @@ the choice. An entry describes the code of its time. [The manual](../README.md#d
 
 Each bug has one entry: who found it, how it showed, its cause, the fix and the test. [The README](../README.md#known-issues) lists the open ones.
 
+- [Leads about the controllers that showed no bug](control-leads-without-a-bug.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Destructive actions in the controllers and commands](destructive-actions-in-controllers.md)
 - [What a store deletes, and on what evidence](destructive-actions-in-stores.md)
@@ -119,23 +120,30 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A majority did not serve because one of its voters was absent](bug-absent-voter.md)
 - [AckGarbage shed itself, and hid partial effects](bug-ack-garbage-sheds-itself.md)
 - [Another node at its address retired an intact store](bug-address-retires-intact-store.md)
+- [A merge, split or migration cleared the alarm for inconsistent replicas](bug-alarm-is-cleared-by-merge.md)
 - [An incremental backup built on damaged files](bug-backup-on-damaged-base.md)
 - [An unreadable sector in the log or the manifest was a crash loop](bug-bad-sector-at-boot.md)
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
+- [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
+- [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
 - [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
+- [Plain deletes used up the disk reserve](bug-deletes-outrun-compactions.md)
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
 - [Stores used up their own disk reserve](bug-disk-reserve.md)
+- [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
 - [Errors during a backup](bug-errors-during-backup.md)
+- [An upgrade out of order revoked witnesses within their leases](bug-first-release-leases.md)
 - [Tests that failed by chance](bug-flaky-tests.md)
+- [A test of unread replies asserted speed under the race detector](bug-flaky-unread-objects.md)
 - [A forwarded List could shed itself](bug-forwarded-list-sheds-itself.md)
 - [A founder with a disk from before `init` never rejoined](bug-founder-never-rejoins.md)
 - [A clock that was ahead causes a later write outage](bug-future-dates-refuse-writes.md)
@@ -160,32 +168,48 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
 - [HTTP calls took a cache far past its memory](bug-http-memory.md)
+- [A replica without imported files blocked an election](bug-import-blocks-election.md)
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
+- [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
 - [An import undid the deletes that its history did not cover](bug-import-undoes-unrecorded-deletes.md)
+- [A repeated `init` failed once all founders had been replaced](bug-init-fails-after-replacement.md)
 - [Listings created boundaries that made backups unrestorable](bug-invalid-range-boundaries.md)
 - [The last copy of a lost write was deleted without an alert](bug-last-copy-deleted-silently.md)
-- [A write commits after its retry window and after a read](bug-late-commit.md)
-- [Migrations between cells settle slowly](bug-migrations-settle-slowly.md)
+- [A write committed after its retry window and after a read](bug-late-commit.md)
+- [A store stayed declared as lost after its return](bug-loss-declared-during-return.md)
+- [Noise and pauses in the load caused migrations between cells](bug-migrations-settle-slowly.md)
 - [Ranges waited for evidence that they did not need](bug-needless-evidence.md)
+- [A needless wait, and two wrong lines of `status`](bug-needless-waits-in-status.md)
 - [An outdated descriptor hid an unreachable range](bug-outdated-descriptor-hides-range.md)
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
+- [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
+- [`recover` ran beside a majority that no fence could reach](bug-recover-beside-running-majority.md)
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
+- [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
+- [Refused snapshots delayed all others](bug-refused-snapshots.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
-- [A store that restarts with less memory can exceed it](bug-replay-exceeds-memory.md)
+- [A store that restarted with less memory exceeded it](bug-replay-exceeds-memory.md)
+- [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
+- [Large replies queued without a bound on their delay](bug-reply-queues.md)
+- [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
 - [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
+- [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
+- [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
+- [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
+- [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
