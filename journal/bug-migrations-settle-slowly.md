@@ -18,7 +18,7 @@ A timeline of the migrations of each seed showed five.
 
 ## Fix
 
-Only a surge above the cell's own minimum exempts it. The root pairs cells by their maxima, and the source plans with its minimum and the maxima of its targets and of the total. Each cell reports the load that has migrated, by which the root shifts its history. After 12 s without a migration, targets count as 5% larger.
+Only a surge above the cell's own recent mean exempts it. The root pairs cells by their maxima, and the source plans with its minimum and the maxima of its targets and of the total. Each cell reports the load that has migrated, by which the root shifts its history. After 12 s without a migration, targets count as 5% larger.
 
 ## What was tried
 
@@ -32,6 +32,7 @@ Only a surge above the cell's own minimum exempts it. The root pairs cells by th
 | The same with 25 s instead of 12 s | 1 of 8: a pause beside a migration erased a history | |
 | Reported migrations | 4 of 60 | 0 to 4 |
 | Also 5 | 0 of 60 | 0 to 4 in 11 seeds, and 11 in one, after an outlier that counted as a surge |
+| A surge measured against the mean instead of the minimum | 0 of 32 | 0 to 2 in 120 s on 24 seeds, where it had been up to 6 |
 
 ## Cost
 

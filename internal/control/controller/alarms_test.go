@@ -55,6 +55,7 @@ func TestAlarmCoversEveryPartOfASplitRange(t *testing.T) {
 	f.verifyRange("001")
 	f.restartController(1)
 	require.ElementsMatch(t, []uint64{f.findRoute(leftKey).Range.RangeId, f.findRoute(rightKey).Range.RangeId}, f.getStatus(1).InconsistentRangeIds)
+	require.NoError(t, f.WaitUntilConsistent())
 	f.verifyRange(leftKey)
 	f.verifyRange(rightKey)
 	f.restartController(1)

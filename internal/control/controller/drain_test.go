@@ -145,8 +145,16 @@ func (f *fixture) splitAtLeaderAcrossCells(count int) {
 	})
 }
 
-func TestLastCellIsNotDrainedAndADrainCanBeCancelled(t *testing.T) {
+func newFixtureWithTwoKnownCells(t *testing.T) *fixture {
 	f := newFixture(t, simulation.Options{CellCount: 2})
+	f.waitUntil("cell 2 knows of cell 1", func() bool {
+		return len(f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}).GetListCells().Cells) == 2
+	})
+	return f
+}
+
+func TestLastCellIsNotDrainedAndADrainCanBeCancelled(t *testing.T) {
+	f := newFixtureWithTwoKnownCells(t)
 	store := f.GetNodes(2, simulation.RoleStore)[2]
 	store.Kill()
 	require.Nil(t, f.sendDrain(2, &zephyrv1.DrainRequest{Cell: 2}).GetError())
@@ -161,10 +169,7 @@ func TestLastCellIsNotDrainedAndADrainCanBeCancelled(t *testing.T) {
 
 // The target cell grants a placement, and the source carries the move out only after the removal.
 func TestRemovedCellRefusesAMoveThatItGrantedEarlier(t *testing.T) {
-	f := newFixture(t, simulation.Options{CellCount: 2})
-	f.waitUntil("cell 2 knows of cell 1", func() bool {
-		return len(f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_ListCells{ListCells: &wire.ListCells{}}}).GetListCells().Cells) == 2
-	})
+	f := newFixtureWithTwoKnownCells(t)
 	route := f.listUserRanges()[0]
 	offer := &wire.OfferRange{Load: &wire.RangeLoad{RangeId: route.Range.RangeId}, IsManual: true}
 	grant := f.requireCall(&wire.Control{Cell: 2, Body: &wire.Control_OfferRange{OfferRange: offer}}).GetOfferRange()

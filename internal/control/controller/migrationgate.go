@@ -46,7 +46,7 @@ func (g *migrationGate) recordUsages(usages []*wire.CellUsage, total *wire.CellU
 		}
 		cell.addSample(usage, now)
 		// Against the current total, the last cell to report the end of a load would be far above the mean.
-		if placement.HasCellSurged(usage, cell.minimum, g.total.maximum, policy) {
+		if placement.HasCellSurged(usage, cell.mean, g.total.maximum, policy) {
 			cell.exemptUntil = now + migrationDelay
 		}
 		g.cells[usage.Cell] = cell

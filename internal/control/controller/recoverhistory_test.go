@@ -84,6 +84,7 @@ func TestFrozenRangeIsRecoveredAfterItsLeftNeighbour(t *testing.T) {
 	transfer := &wire.Reconfigure{LeaderStoreId: lost[0].GetID()}
 	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(left, transfer, done) }).GetError())
 	require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Freeze(left.Range, right, done) }).GetError())
+	f.RunFor(500 * time.Millisecond)
 	// Only the lost stores learn of the merge.
 	f.Filter = func(packet *simloop.Packet) bool {
 		isFromLost := packet.From == lost[0].Address || packet.From == lost[1].Address
@@ -183,16 +184,15 @@ func TestRangeThatAnOlderReleaseHasRecoveredMerges(t *testing.T) {
 		}
 		if recovery := request.GetRecover(); len(recovery.GetStores()) > 0 {
 			recovery.Stores = []*wire.Member{survivor.GetMember(), stores[3].GetMember(), stores[4].GetMember()}
-			for _, founder := range stores[:3] {
-				f.SetPartition(survivor.Address, founder.Address, true)
+			for _, seed := range []*simulation.Node{stores[0], stores[1], stores[2], survivor} {
+				f.SetPartition(survivor.Address, seed.Address, true)
 			}
 		}
 		return true
 	}
 	require.Nil(t, f.recoverRange(f.findRoute(rightKey).Range.RangeId))
-	f.requireService(rightKey)
+	f.RunFor(500 * time.Millisecond)
 	survivor.Destroy()
-	f.Heal()
 	require.Zero(t, f.findRoute(rightKey).Range.OriginalRangeId)
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
 	f.requireService(rightKey)

@@ -14,6 +14,8 @@ type usageHistory struct {
 	samples []usageSample // oldest first
 	// minimum and maximum are the newest sample with the extremes of each rate, size and range count.
 	minimum, maximum *wire.CellUsage
+	// mean is the same with the averages.
+	mean *wire.CellUsage
 }
 
 type usageSample struct {
@@ -30,14 +32,19 @@ func (h *usageHistory) addSample(usage *wire.CellUsage, now time.Duration) {
 		h.samples = h.samples[1:]
 	}
 	low, high := proto.CloneOf(usage), proto.CloneOf(usage)
+	var reads, writes, sizeBytes, rangeCount float64
 	for _, sample := range h.samples {
 		u := sample.usage
+		reads, writes = reads+u.ReadsPerSecond, writes+u.WritesPerSecond
+		sizeBytes, rangeCount = sizeBytes+float64(u.SizeBytes), rangeCount+float64(u.RangeCount)
 		low.ReadsPerSecond, high.ReadsPerSecond = min(low.ReadsPerSecond, u.ReadsPerSecond), max(high.ReadsPerSecond, u.ReadsPerSecond)
 		low.WritesPerSecond, high.WritesPerSecond = min(low.WritesPerSecond, u.WritesPerSecond), max(high.WritesPerSecond, u.WritesPerSecond)
 		low.SizeBytes, high.SizeBytes = min(low.SizeBytes, u.SizeBytes), max(high.SizeBytes, u.SizeBytes)
 		low.RangeCount, high.RangeCount = min(low.RangeCount, u.RangeCount), max(high.RangeCount, u.RangeCount)
 	}
-	h.minimum, h.maximum = low, high
+	mean, count := proto.CloneOf(usage), float64(len(h.samples))
+	mean.ReadsPerSecond, mean.WritesPerSecond, mean.SizeBytes, mean.RangeCount = reads/count, writes/count, uint64(sizeBytes/count), uint32(rangeCount/count)
+	h.minimum, h.maximum, h.mean = low, high, mean
 }
 
 // shiftSamples makes the samples so far include the ranges that have migrated since. Otherwise each

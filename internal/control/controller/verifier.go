@@ -100,7 +100,7 @@ func (v *verifier) verifyRange(rangeID uint64, timeout time.Duration, done func(
 			c.alarms.raise(d)
 		}
 		c.metrics.verifications.WithLabelValues(result).Inc()
-		done(reply)
+		c.storage.runAfterCommits(func() { done(reply) })
 	})
 }
 

@@ -145,11 +145,11 @@ func PairCells(cells []*wire.CellUsage, policy Policy) (total *wire.CellUsage, t
 	return total, targets
 }
 
-// HasCellSurged reports whether current exceeds both the mean and the cell's recent minimum by
+// HasCellSurged reports whether current exceeds both the mean of all cells and the cell's own recent one by
 // overloadExcess, in a dimension that can cause a migration. total is the sum over all cells.
-func HasCellSurged(current, minimum, total *wire.CellUsage, policy Policy) bool {
-	f, currentUsage, minimumUsage := newFleet(total, policy.applyDefaults()), decodeUsage(current), decodeUsage(minimum)
-	high, low := f.newBin(&currentUsage), f.newBin(&minimumUsage)
+func HasCellSurged(current, recent, total *wire.CellUsage, policy Policy) bool {
+	f, currentUsage, recentUsage := newFleet(total, policy.applyDefaults()), decodeUsage(current), decodeUsage(recent)
+	high, low := f.newBin(&currentUsage), f.newBin(&recentUsage)
 	for d := range dimensionCount {
 		if f.getExcess(&high, d)-max(0, f.getExcess(&low, d)) > max(overloadExcess, f.tolerance[d]) {
 			return true
