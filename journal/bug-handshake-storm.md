@@ -1,4 +1,4 @@
-# A cold start of thousands of clients collapses
+# A cold start of thousands of clients collapsed
 
 **Found by** runs on many machines, and shown on one by an independent model-run test of overload.
 
@@ -8,8 +8,18 @@
 
 **Fix.** A connection counts as a handshake until it is admitted. New connections queue on a mutex of their own, so a loop waits for one at most. A TLS handshake whose dialer has hung up in the kernel's queue is not answered. That was the first guess, and changed nothing by itself.
 
-**Still open.** Of seven runs after the fix, on a shared host, two recovered in time, one recovered after about 28 s and four did not. In those, the one process that holds all 4,000 clients fell far behind its schedule. An earlier profile of it had 58% in timers, about half of that for operations that each poll for a responsive cache (`waitForCache`). One timer for each client, and a backoff between dials that time out, are the next things to try. The fleet simulation recovers from its cold starts, so no deterministic test shows this.
+That passed one run of five. A profile of the clients showed the rest: 89 s of CPU for handshakes, of which 6 s were needed.
 
-**Cost.** Two system calls at most for each new connection.
+| Cause | Fix |
+| --- | --- |
+| A peer or the routing watcher dialed again after 1 or 2 s of silence, even if its handshake was only queued. Queues are first in, first out, so each end worked on the handshakes that were about to be abandoned. | Silence counts towards a new dial only after the handshake. A dial that no machine has accepted is still repeated after 2 s. |
+| One timeout covered the wait for a dial slot and the handshake, with the same effect. | Each has its own. |
+| The watcher left a cache that was 1 s late with a pong, and every second failure asked all endpoints again, over new TLS connections. The count of failures started anew with each success. | For a minute after such a timeout, new watches wait 5 s. |
 
-**Tests.** `budget.TestCloseDoesNotQueueBehindWaitingConnections`, `budget.TestAcceptSkipsAbandonedTLSHandshakes`, `transport.TestConnectionCountsAsHandshakeUntilItIsAdmitted`.
+The first two alone did not end the collapse. With all three, errors end about 7 s after the start.
+
+**Wrong guess.** The timers of operations that wait for a responsive cache were a consequence, and are unchanged.
+
+**Cost.** Two system calls at most for each new connection. A partition that begins during a handshake is noticed after 5 s instead of 2 s. A client whose second watched cache falls silent within a minute leaves it after 10 to 15 s; only its routing hints wait for that.
+
+**Tests.** `budget.TestCloseDoesNotQueueBehindWaitingConnections`, `budget.TestAcceptSkipsAbandonedTLSHandshakes`, `transport.TestConnectionCountsAsHandshakeUntilItIsAdmitted`, `transport.TestDialIsHandshakingUntilThePeerAnswers`, `rpc.TestSilenceCausesANewDialOnlyAfterTheHandshake`, `clientcore.TestWatcherLeavesBusyCachesOnlyOnce`.

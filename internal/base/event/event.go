@@ -86,6 +86,9 @@ type Conn interface {
 	// GetPathRoundTrip returns the network's round trip when the connection was established, without any wait
 	// for the peer's process. It is 0 until then. Only the dialer calls it.
 	GetPathRoundTrip() time.Duration
+	// IsHandshaking reports whether the dial waits only for this machine or for a peer's machine that has accepted
+	// it. A new dial would wait as long, and repeat the work. The transport's own timeout ends this state.
+	IsHandshaking() bool
 	// BufferedBytes returns the number of bytes that the peer has not accepted yet.
 	BufferedBytes() int
 	// TryReserve reports whether the node's memory budget lets a request of this inbound connection use

@@ -15,6 +15,10 @@ import (
 // then before it moves to another cache.
 const watchCheckInterval = time.Second
 
+// A timeout may mean that the caches are busy, and each new watch costs them a handshake. So the watches
+// that start within slowWatchPeriod after one have the longest interval.
+const maxWatchCheckInterval, slowWatchPeriod = 5 * time.Second, time.Minute
+
 // warningInterval is the least time between two failed discoveries in the log.
 const warningInterval = 10 * time.Second
 
@@ -47,6 +51,7 @@ type routingWatcher struct {
 	isPinging   bool
 	// failureCount counts the connections that have failed since a watch last succeeded.
 	failureCount int
+	slowUntil    time.Duration
 	lastError    error
 	isClosed     bool
 }
@@ -68,7 +73,11 @@ func (w *routingWatcher) connect() {
 	conn.Send(&wire.Message{Body: &wire.Message_WatchRouting{WatchRouting: &wire.WatchRouting{IncludesSpans: !w.isAtSeed}}})
 	w.conn, w.isComplete, w.hasReceived, w.isPinging = conn, false, false, false
 	// The interval grows with failures, in case handshakes are slow because the caches are busy.
-	event.Every(w.loop, watchCheckInterval*time.Duration(min(1+w.failureCount, 5)), func() bool {
+	interval := min(watchCheckInterval*time.Duration(1+w.failureCount), maxWatchCheckInterval)
+	if w.loop.Now() < w.slowUntil {
+		interval = maxWatchCheckInterval
+	}
+	event.Every(w.loop, interval, func() bool {
 		if w.conn == conn {
 			w.checkProgress()
 		}
@@ -107,12 +116,17 @@ func (w *routingWatcher) refreshSeeds() {
 
 func (w *routingWatcher) checkProgress() {
 	switch {
+	case w.conn.IsHandshaking():
+		w.hasReceived = true // The first update has a whole interval after the handshake.
 	case w.hasReceived:
 		w.hasReceived, w.isPinging = false, false
 	case w.isComplete && !w.isPinging:
 		w.isPinging = true
 		w.conn.Send(&wire.Message{CallId: 1, Body: &wire.Message_Ping{Ping: &wire.Ping{}}})
 	default:
+		if w.conn.GetPathRoundTrip() > 0 {
+			w.slowUntil = w.loop.Now() + slowWatchPeriod
+		}
 		w.conn.Close()
 		w.HandleClose(w.conn, errWatchTimeout)
 	}

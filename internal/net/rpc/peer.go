@@ -62,6 +62,8 @@ type Peer struct {
 	// clock time, so that a pause of this process does not count against the peer.
 	silence   time.Duration
 	isPinging bool
+	// handshakeSilence is the part of silence that has passed before the end of the handshake. It causes no new dial.
+	handshakeSilence time.Duration
 	// Datagrams can arrive while the stream is dead. Each one after streamCheckAt, unless that is 0, causes
 	// a ping, and pingSilence is how long the stream has delivered nothing since.
 	streamCheckAt, pingSilence time.Duration
@@ -202,7 +204,7 @@ func (p *Peer) getReconnectDelay() time.Duration {
 
 func (p *Peer) sweepCalls() {
 	if p.calls.count == 0 {
-		p.silence = 0
+		p.silence, p.handshakeSilence = 0, 0
 		return
 	}
 	p.sweeper.ScheduleAfter(sweepInterval)
@@ -210,7 +212,10 @@ func (p *Peer) sweepCalls() {
 	if p.isPinging {
 		p.pingSilence += sweepInterval
 	}
-	if max(p.silence, p.pingSilence) >= p.getReconnectDelay() {
+	if p.conn.IsHandshaking() {
+		p.handshakeSilence = p.silence
+	}
+	if max(p.silence, p.pingSilence) >= p.getReconnectDelay()+p.handshakeSilence {
 		p.silentConnectionCount++
 		p.conn.Close()
 		p.disconnect(errSilent)
@@ -242,7 +247,7 @@ func (p *Peer) disconnect(err error) {
 // detachConnection forgets the connection and returns a function that fails its calls.
 func (p *Peer) detachConnection(err error) (failCalls func()) {
 	calls := p.calls.removeAll()
-	p.conn, p.silence = nil, 0
+	p.conn, p.silence, p.handshakeSilence = nil, 0, 0
 	p.extraDelay, p.streamCheckAt = 0, 0
 	p.lastError, p.redialAt = err, p.loop.Now()+redialDelay
 	failure := p.newConnectionError().GetError()
@@ -266,7 +271,7 @@ func (h peerHandler) HandleMessage(_ event.Conn, message *wire.Message) {
 	if message.Body != nil { // The reply to a ping has no body.
 		p.raiseExtraDelay(p.silence * replySilencePercent / 100)
 	}
-	p.lastError, p.silence, p.silentConnectionCount = nil, 0, 0
+	p.lastError, p.silence, p.handshakeSilence, p.silentConnectionCount = nil, 0, 0, 0
 	if !message.MayBeLost {
 		p.streamCheckAt, p.pingSilence = 0, 0
 	} else if p.streamCheckAt != 0 && p.loop.Now() >= p.streamCheckAt {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -79,11 +80,17 @@ type conn struct {
 	// pathRoundTrip is 0 for an inbound connection.
 	pathRoundTrip time.Duration
 	cancelDial    context.CancelFunc // nil for an inbound connection
+	// isAwaitingAccept is set, by the dialing goroutine, while the TCP connection is being established.
+	isAwaitingAccept atomic.Bool
 }
 
 func (c *conn) Role() event.Role { return c.role }
 
 func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
+
+func (c *conn) IsHandshaking() bool {
+	return c.socket == noSocket && !c.isClosed && !c.isAwaitingAccept.Load()
+}
 
 func (c *conn) BufferedBytes() int { return len(c.frames) + c.backlog.Len() }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
 )
@@ -13,7 +14,7 @@ const maxConcurrentDials = 256
 
 // Dial implements event.Loop.
 func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.Conn {
-	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	ctx, cancel := context.WithCancel(l.ctx)
 	c := &conn{set: l.conns, handler: handler, socket: noSocket, peerAddress: address, cancelDial: cancel}
 	c.role = event.RoleAny
 	if l.config.Credentials != nil {
@@ -22,7 +23,7 @@ func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.
 	expected := event.Identity{ClusterID: l.GetIdentity().ClusterID, NodeID: nodeID}
 	l.goroutines.Go(func() {
 		defer cancel()
-		result, err := l.connect(ctx, address, expected)
+		result, err := l.connect(ctx, address, expected, &c.isAwaitingAccept)
 		if err != nil {
 			l.Post(func() { c.fail(err) })
 		} else if !l.inbox.push(func() { c.attach(result); l.watchName(c, address, result) }) {
@@ -32,21 +33,28 @@ func (l *Loop) Dial(address string, nodeID uint32, handler event.Handler) event.
 	return c
 }
 
-func (l *Loop) connect(ctx context.Context, address string, expected event.Identity) (*handshakeResult, error) {
+func (l *Loop) connect(ctx context.Context, address string, expected event.Identity, isAwaitingAccept *atomic.Bool) (*handshakeResult, error) {
+	slotCtx, cancelSlotWait := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancelSlotWait()
 	select {
 	case l.dialSlots <- struct{}{}:
 		defer func() { <-l.dialSlots }()
-	case <-ctx.Done():
-		return nil, fmt.Errorf("%d other connection attempts are in progress: %w", maxConcurrentDials, ctx.Err())
+	case <-slotCtx.Done():
+		return nil, fmt.Errorf("%d other connection attempts are in progress: %w", maxConcurrentDials, slotCtx.Err())
 	}
+	// With one timeout for both, each slot would go to the dial that is about to be abandoned.
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
+	isAwaitingAccept.Store(true)
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	isAwaitingAccept.Store(false)
 	tlsConfig := l.config.Credentials.ClientConfig()
 	if tlsConfig != nil {
 		tlsConfig.ServerName, tlsConfig.NextProtos = host, []string{datagramProtocol}

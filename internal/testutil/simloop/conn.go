@@ -112,6 +112,9 @@ func (c *conn) TryDatagrams() bool { return c.loop.process.world.datagrams != ni
 
 func (c *conn) GetPathRoundTrip() time.Duration { return c.pathRoundTrip }
 
+// IsHandshaking implements event.Conn. A simulated dial has no timeout of its own.
+func (c *conn) IsHandshaking() bool { return false }
+
 func (c *conn) BufferedBytes() int { return max(0, c.inFlightBytes-socketBufferBytes) }
 
 // TryReserve implements event.Conn. A simulated process has no memory budget.
