@@ -90,7 +90,7 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 			o.fail(wire.Code_CODE_UNAVAILABLE, failure.Message)
 		default:
 			if failure != nil {
-				failure.IsCacheSaturated = false // The client's other requests to this cache are not the cause.
+				failure.IsCacheSaturated, failure.IsLocalToCache = false, false // They describe the other cache.
 			}
 			done(reply)
 		}

@@ -32,7 +32,9 @@ func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, tim
 		return false
 	}
 	c.forwardRequest(request, timeout, func(reply *wire.Message) {
-		c.writes.limit.RecordCompletion(writePolicy, admittedAt, c.loop.Now(), byteCount)
+		if code := reply.GetError().GetCode(); code != wire.Code_CODE_UNAVAILABLE && code != wire.Code_CODE_DEADLINE_EXCEEDED {
+			c.writes.limit.RecordCompletion(writePolicy, admittedAt, c.loop.Now(), byteCount)
+		}
 		c.writes.release(account, byteCount)
 		done(reply)
 	})

@@ -55,7 +55,8 @@ func (m *replyMessages) buildWriteReply(result *wire.WriteResult) *wire.Message 
 
 func (m *replyMessages) buildError(code wire.Code, text string) *wire.Message {
 	failure := m.failure.GetError()
-	failure.Code, failure.Message, failure.RetryAfterMilliseconds, failure.IsCacheSaturated = code, text, 0, false
+	failure.Code, failure.Message, failure.RetryAfterMilliseconds = code, text, 0
+	failure.IsCacheSaturated, failure.IsLocalToCache = false, false
 	if code == wire.Code_CODE_RESOURCE_EXHAUSTED {
 		failure.RetryAfterMilliseconds = retryAfterMilliseconds
 	}

@@ -175,7 +175,7 @@ func (w *worker) rejectInvalid(r request, err error) {
 func (w *worker) refuse(reason shedReason) *wire.Message {
 	w.stats.shed[reason].Add(1)
 	reply := w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
-	reply.GetError().IsCacheSaturated = w.requestLimit.IsAtMinimum()
+	reply.GetError().IsCacheSaturated, reply.GetError().IsLocalToCache = w.requestLimit.IsAtMinimum(), reason == shedByStoreLimit
 	return reply
 }
 

@@ -161,7 +161,7 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 
 // releaseWrites also adapts the store's limit. A write that the store sheds has cost it more than one that the cache sheds.
 func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.Error, now time.Duration) {
-	servedCost, shedCost := 1, 0 // A batch that has failed still says how long the queue is.
+	servedCost, shedCost := 1, 0 // A batch that is shed whole still says how long the queue is.
 	for index, waiter := range b.waiters {
 		switch {
 		case failure != nil:
@@ -171,7 +171,9 @@ func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.E
 			shedCost += int(waiter.cost)
 		}
 	}
-	b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
+	if failure == nil { // Otherwise it may have waited for its range, which says nothing about the store's other ones.
+		b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
+	}
 	if shedCost > 0 {
 		b.store.writes.limit.RecordRefusal(writePolicy, shedCost)
 	}

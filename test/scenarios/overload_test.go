@@ -141,6 +141,34 @@ func TestFloodOfWritesIsShedWithoutCollapse(t *testing.T) {
 	}
 }
 
+func TestFloodOfWritesIsShedOnALinkThatCarriesFewOfThem(t *testing.T) {
+	s := newOverloadScenario(t)
+	s.limitLinks(s.GetNodes(1, simulation.RoleCache), s.GetNodes(1, simulation.RoleStore), 250_000)
+	s.requireGracefulOverload(2, func(index int) *wire.Message { return newLargePut(index % 50) })
+}
+
+func TestWritesToABlockedRangeShedNoneToAHealthyOne(t *testing.T) {
+	s := newOverloadScenario(t)
+	s.splitRange(splitKey)
+	s.RunFor(settleDelay)
+	leader, first, second := s.getReplicas(rightKey)
+	require.Equal(t, leader, s.getLeader(leftKey))
+	newTenant := func(bucket string, rate float64) *tenant {
+		return &tenant{peer: rpc.NewPeer(s.process, s.writerCache.Address), rate: rate, newRequest: func(index int) *wire.Message {
+			put := newLargePut(index % 50)
+			put.GetPut().Bucket, put.GetPut().Account = bucket, "account"
+			return put
+		}}
+	}
+	healthy, blocked := newTenant("a", 4), newTenant("z", 100)
+	s.runTenants(time.Second, healthy, blocked)
+	s.holdAppends(rightKey, first)
+	s.holdAppends(rightKey, second)
+	s.runTenants(3*time.Second, healthy, blocked)
+	require.Positive(t, blocked.failureCount)
+	require.Zero(t, healthy.failureCount, "%v", healthy.lastFailure)
+}
+
 func TestFloodOfForwardedWritesIsShedWithoutCollapse(t *testing.T) {
 	s := newScenario(t, simulation.Options{CellCount: 2, Store: store.Config{DisableLoadSplits: true}})
 	s.writerCache = s.GetNodes(2, simulation.RoleCache)[0]

@@ -12,6 +12,9 @@ const (
 	// A hedge that succeeds promptly returns more tokens than it took. So hedges double per check
 	// while they help, and stay within the budget when all caches are slow.
 	tokensPerUsefulHedge = 2
+	// A cache sheds writes for its own queue only while all take longer than unqueuedWriteLatency. If another is as
+	// slow, the store is the cause.
+	unqueuedWriteLatency = 60 * time.Millisecond
 )
 
 // hedgePolicy waits at least for the limit on the p99.9 of gets, because a second cache usually misses.
@@ -58,7 +61,7 @@ func (c *Client) recordSuccess(winner *attemptState) {
 	o, now, tokens := winner.operation, c.loop.Now(), retryTokensPerSuccess
 	// A late success proves nothing: an election, for example, delays a write at every cache.
 	if o.skippedCache != nil && now-winner.sentAt < winner.cache.getHedgeDelay(o) {
-		if o.skippedCache != winner.cache {
+		if o.skippedCache != winner.cache && (!o.wasShedLocally || now-winner.sentAt < unqueuedWriteLatency) {
 			o.skippedCache.health.Penalize(o.skippedSentAt, now)
 		}
 		if winner.isHedge {

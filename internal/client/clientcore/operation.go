@@ -41,6 +41,8 @@ type Operation struct {
 	// hasLongAttempts is set once an attempt has timed out without retry budget.
 	hasLongAttempts bool
 	isCanceled      bool
+	// wasShedLocally is set after a refusal with IsLocalToCache.
+	wasShedLocally bool
 
 	// getAllocation contains the operation if that is a Get.
 	getAllocation *getAllocation

@@ -81,6 +81,9 @@ func (c *Client) retryOperation(failed *attemptState, failure *wire.Error) {
 	if failure.Code != wire.Code_CODE_RESOURCE_EXHAUSTED {
 		o.isOutcomeUnknown = o.isWrite()
 		o.skipCache(failed.cache, failed.sentAt)
+	} else if failure.IsLocalToCache && o.isWrite() {
+		o.skipCache(failed.cache, failed.sentAt)
+		o.wasShedLocally = true
 	}
 	switch {
 	case failure.Code == wire.Code_CODE_DEADLINE_EXCEEDED && now-failed.sentAt >= maxBackoff:
