@@ -8,6 +8,8 @@
 
 **Fix.** A request that two caches have admitted is counted, but refused only for lack of memory. Seeds with two cells have the low limit again.
 
+The simulation later showed the same with the share of stalled requests: a page that took over 100 ms held it, and its remainder was shed for the lack of it. Such a request now needs none.
+
 **Cost.** Such requests can exceed `--max-in-flight`. The limits of the forwarding caches bound them.
 
-**Test.** `cache.TestPageThatIsForwardedBackDoesNotShedItself`.
+**Tests.** `cache.TestPageThatIsForwardedBackDoesNotShedItself`, `cache.TestSlowPageThatIsForwardedBackDoesNotShedItself`.

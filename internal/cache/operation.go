@@ -103,7 +103,8 @@ func (o *operation) acquireStallShare() bool {
 	if o.target != nil {
 		rangeKey = o.target.getFairnessKey()
 	}
-	return o.stalledIn != nil || o.tryStallIn(o.worker.stallLimiter, rangeKey) || o.tryStallIn(o.worker.accountStallLimiter, o.account)
+	// A request that has been forwarded twice may be the remainder of a page that holds this cache's share.
+	return o.stalledIn != nil || o.hopCount >= 2 || o.tryStallIn(o.worker.stallLimiter, rangeKey) || o.tryStallIn(o.worker.accountStallLimiter, o.account)
 }
 
 func (o *operation) tryStallIn(limiter *admission.FairLimiter, key uint32) bool {

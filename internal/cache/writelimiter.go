@@ -17,9 +17,12 @@ const (
 )
 
 // writePolicy bounds the queue before a peer's own admission: in the connection, the network and the
-// peer's socket. Its target is above those of a store, which sees the accounts of all caches. Its minimum
-// leaves space beside one write of the largest size.
-var writePolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 64 << 10}
+// peer's socket. Its target is above those of a store, which sees the accounts of all caches.
+var writePolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 384 << 10}
+
+// slowLinkPolicy replaces writePolicy for writes that were slow outside the store. The link may need seconds for
+// the usual minimum. This one leaves space beside one write of the largest size.
+var slowLinkPolicy = admission.DelayPolicy{Threshold: writePolicy.Threshold, Target: writePolicy.Target, MinLimit: 64 << 10}
 
 // writeLimiter bounds the bytes of one loop's writes at a store or at a cache of another cell, fairly per account.
 // A write counts until the peer has answered it, even if its operation has ended.

@@ -172,7 +172,11 @@ func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.E
 		}
 	}
 	if failure == nil { // Otherwise it may have waited for its range, which says nothing about the store's other ones.
-		b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
+		policy := writePolicy
+		if now-b.sentAt-time.Duration(response.ElapsedMilliseconds)*time.Millisecond > policy.Threshold {
+			policy = slowLinkPolicy
+		}
+		b.store.writes.limit.RecordCompletion(policy, b.sentAt, now, servedCost)
 	}
 	if shedCost > 0 {
 		b.store.writes.limit.RecordRefusal(writePolicy, shedCost)
