@@ -8,6 +8,8 @@
 
 **Fix.** The replay now decides each condition itself, and knows which keys it cannot know. A write with an unknown outcome is skipped and makes its key unknown, until an unconditional write. Splits and merges go on. A skipped put may have taken a version, so the range's counter becomes an interval, and its later objects get new versions. An `if_version` in the interval of a key's current version has succeeded, unless an earlier version of that key may be the same number. That also makes the interval exact again. A write enqueues no previous value that may be outdated, because its bytes may belong to a live object.
 
+**A bug in the first fix.** It left the listing of a skipped delete or garbage record to the export, which would meet the same damage. An independent model-run test flipped a bit in a Bloom filter, which only lookups read, and got a deleted object back with nothing listed. A failed lookup is now repeated as a scan, and every skipped write marks its range (`TestSalvageListsEveryWriteThatAFlippedBitCosts`).
+
 **Assumption.** A client names only versions that the key has had. One that guesses a neighbouring number can have its refused write applied, in a span that is listed. Without the assumption, nothing on the disk tells whether the unknown put took a version.
 
 **What stays unknown.** A lost entry may have written any key and taken any number of versions. After it, only `if_absent` behind a delete of the same key can be decided. Other conditional writes and imported records are skipped, and the span is listed. A damaged table file costs the flushed objects of its whole span.

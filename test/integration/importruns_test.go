@@ -3,7 +3,6 @@ package integration
 import (
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -212,15 +211,28 @@ func TestRepeatedRestores(t *testing.T) {
 
 	t.Run("an earlier run ends before the fence", func(t *testing.T) {
 		target := startCluster(t, localcluster.Options{Caches: 1})
-		target.splitRange(backupBucket, "m")
-		require.ErrorContains(t, target.runInterceptedRestore(directory, interruptAtLastObject), errInterrupted.Error())
-		finishRestore := sync.OnceFunc(func() { target.runClientCommand("restore", "--from", url).requireSuccess(t) })
+		hasChecked, hasEnded, result := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		reportCheck := sync.OnceFunc(func() { close(hasChecked) })
+		startRepetition := sync.OnceFunc(func() {
+			go func() {
+				defer reportCheck()
+				result <- target.runInterceptedRestore(directory, func(*wire.Import) error {
+					reportCheck()
+					<-hasEnded
+					return nil
+				})
+			}()
+		})
 		err := target.runInterceptedRestore(directory, func(load *wire.Import) error {
-			finishRestore()
-			load.Run.Sequence = math.MaxInt64 // It has started after the run that has just ended.
+			if load.Restore.GetIsComplete() {
+				startRepetition()
+				<-hasChecked
+			}
 			return nil
 		})
+		close(hasEnded)
 		require.NoError(t, err)
+		require.NoError(t, <-result)
 		target.requireKeys("a", "b", "z")
 	})
 
@@ -242,5 +254,12 @@ func TestRepeatedRestores(t *testing.T) {
 		target.runClientCommand("restore", "--from", url, "--number", "2").requireFailure(t, 1, "interrupted restore of backup 1")
 		require.Contains(t, target.runClientCommand("restore", "--from", url).requireSuccess(t), "restored backup 1")
 		target.requireKeys("b", "z")
+	})
+
+	t.Run("a newer backup follows a complete run", func(t *testing.T) {
+		target := startCluster(t, localcluster.Options{Caches: 1})
+		target.runClientCommand("restore", "--from", url).requireSuccess(t)
+		source.runClientCommand("backup", "--to", url).requireSuccess(t)
+		target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "the cluster is not empty: it has a completed restore")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -298,4 +299,40 @@ func TestLaggingDiskDoesNotHideTheLossOfALastEntry(t *testing.T) {
 	s.damageLogFrame(damaged, encodeKey(leftKey+"-lost"))
 	manifest := s.salvageStores(damaged, lagging)
 	require.True(t, backup.ListIncompleteSpans(manifest.Parts)[0].Contains(backup.EncodeBound(encodeKey(leftKey))))
+}
+
+// The damage is in a page, an index or a filter. Lookups and scans read different ones of these.
+func TestSalvageListsEveryWriteThatAFlippedBitCosts(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, survivor, _ := s.getReplicas(leftKey)
+	const deletedKey, replacedKey = "import-deleted", "import-replaced"
+	s.writeUnrecorded(replacedKey, false)
+	version := s.writeUnrecorded(deletedKey, false)
+	s.waitForCheckpoints()
+	s.applyWrites(deletedKey, []*wire.Write{{Key: encodeKey(deletedKey), IsDelete: true, IfVersion: version}, {Key: encodeKey(replacedKey), EnqueuePrevious: true}})
+	s.RunFor(settleDelay)
+	survivor.Kill()
+	intact, completeCount := survivor.SaveDisk(), 0
+	for _, filePath := range survivor.ListFiles() {
+		if path.Ext(filePath) != ".table" || !bytes.HasPrefix(encodeKey(""), []byte(readKeyPrefix(t, intact, filePath))) {
+			continue
+		}
+		file, err := intact.Open(filePath)
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		for offset := 1; offset < len(content); offset += 64 {
+			if !slices.ContainsFunc(content[offset-1:min(offset+63, len(content))], func(b byte) bool { return b != 0 }) {
+				continue
+			}
+			survivor.DamageFile(filePath, simulation.FlipBit(float64(offset)/float64(len(content))))
+			manifest := s.salvageStores(survivor)
+			if len(backup.ListIncompleteSpans(manifest.Parts)) == 0 {
+				require.Equal(t, [2]uint64{1, 1}, [2]uint64{manifest.Parts[0].ObjectCount, manifest.Parts[0].GarbageCount}, "offset %d", offset)
+				completeCount++
+			}
+			survivor.DamageFile(filePath, simulation.RollBackFile(intact))
+		}
+	}
+	require.Positive(t, completeCount)
 }

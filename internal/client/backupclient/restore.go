@@ -77,11 +77,11 @@ func Restore(ctx context.Context, files repository.Repository, options RestoreOp
 		earlier, description = state.findCompletedRestore(), "a completed"
 	}
 	if earlier != nil && !state.isEmpty() {
-		if options.Number == 0 {
+		if options.Number == 0 && !earlier.IsComplete {
 			manifest, err = backup.FindManifest(ctx, files, earlier.BackupNumber)
 		}
 		if err == nil && !bytes.Equal(earlier.InputId, computeInputID(manifest)) {
-			err = errors.New("this is another backup")
+			err = fmt.Errorf("this is another backup, with the number %d", manifest.Number)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the cluster is not empty: it has %s restore of backup %d, but %w", description, earlier.BackupNumber, err)

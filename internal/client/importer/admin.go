@@ -43,5 +43,9 @@ func (a retryingAdmin) Split(ctx context.Context, request *connect.Request[zephy
 		response, err = a.AdminServiceClient.Split(ctx, request)
 		return err
 	})
+	if err != nil && !adminclient.IsRetryable(err) {
+		// The command has changed the cluster, so it must not exit with the code of a refused request.
+		return nil, errors.New(err.Error())
+	}
 	return response, err
 }

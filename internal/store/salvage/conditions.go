@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -48,14 +49,24 @@ func (k *loggedKey) addVersion(added version) {
 	}), added)
 }
 
-// readValue returns the stored value of key, unless a damaged file may have it.
+// readValue returns the stored value of key, unless a damaged page may have it.
 func (r *replayer) readValue(key []byte) (value []byte, isDamaged bool, _ error) {
 	lookups := []storage.Lookup{{Key: key}}
 	_, err := r.engine.Get(lookups, nil)
-	if _, isDamaged = errors.AsType[*storage.SpanError](err); isDamaged {
-		return nil, true, nil
+	if _, isDamaged = errors.AsType[*storage.SpanError](err); !isDamaged {
+		return lookups[0].Value, false, err
 	}
-	return lookups[0].Value, false, err
+	// A scan reads no filter, which may be all that is damaged.
+	span := storage.Span{Start: key, End: slices.Concat(key, []byte{0})}
+	damaged, err := visitIntactRecords(r.engine, span, func(_, stored []byte) bool {
+		value = bytes.Clone(stored)
+		return true
+	})
+	if err != nil || len(damaged) > 0 {
+		return nil, len(damaged) > 0, err
+	}
+	// Later lookups then end in a memtable or a newer file.
+	return value, false, r.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value, IsDelete: value == nil}}})
 }
 
 // readKey returns the state of key, also if no entry has written it.
@@ -117,6 +128,8 @@ func (r *replayer) decideWrites(c *rangeCopy, writes []*wire.Write) (applied []*
 		logged := r.getLoggedKey(write.Key)
 		if outcome == verdictApplied {
 			applied = append(applied, removeConditions(write, !logged.isUnknown))
+		} else {
+			r.reportUnknownOutcome(c)
 		}
 		if logged.isUnknown, logged.isPresent = outcome == verdictUnknown, !write.IsDelete; !write.IsDelete {
 			logged.addVersion(c.lastVersion.addCount(1))
@@ -140,8 +153,13 @@ func (r *replayer) advanceVersion(c *rangeCopy, issued version, outcome verdict)
 	}
 	lowest, highest := c.lastVersion.getBounds()
 	_, highestIssued := issued.getBounds()
-	if c.lastVersion = newVersionInterval(lowest, max(highest, highestIssued)); !c.hasSkippedVersions {
-		r.reportLoss(c, errors.New("the outcome of a write depends on a key that the disk lacks, so the later objects get new versions"))
-		c.skipVersions()
+	c.lastVersion = newVersionInterval(lowest, max(highest, highestIssued))
+	c.skipVersions()
+}
+
+// reportUnknownOutcome marks c, of which the replay skips a write or a garbage record.
+func (r *replayer) reportUnknownOutcome(c *rangeCopy) {
+	if c.lastExact == nil {
+		r.reportLoss(c, errors.New("the outcome of a write depends on a key that the disk lacks"))
 	}
 }

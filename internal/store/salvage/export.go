@@ -120,7 +120,7 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 	case previous == nil || previous.LacksState:
 		return true, nil
 	case e.source.state.Range.RangeId == 0:
-		_, err = e.visitIntactRecords(e.span, newVisitor(e.ownWrites, previous.LastVersion))
+		_, err = visitIntactRecords(e.engine, e.span, newVisitor(e.ownWrites, previous.LastVersion))
 		if hasLaterObject {
 			e.previousWrites = nil
 		}

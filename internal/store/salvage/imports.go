@@ -40,6 +40,8 @@ func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position,
 		if !logged.isUnknown {
 			outcome = verdictApplied
 			batch.Set(key, value)
+		} else {
+			r.reportUnknownOutcome(c)
 		}
 		r.keys[string(key)], logged.isPresent, highest[outcome] = logged, true, max(highest[outcome], keys.GetVersion(value))
 		logged.addVersion(base.addCount(keys.GetVersion(value)))

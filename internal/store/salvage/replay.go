@@ -198,11 +198,19 @@ func (r *replayer) applyChange(ctx context.Context, c *rangeCopy, position routi
 
 // commitWrites applies writes, which have no conditions, and records them with the position logged.
 func (r *replayer) commitWrites(c *rangeCopy, position routing.Position, writes []*wire.Write, unixNanoseconds int64, logged *zephyrv1.RangePosition) error {
+	for _, write := range writes {
+		if !write.EnqueuePrevious {
+			continue
+		}
+		if _, isDamaged, err := r.readValue(write.Key); err != nil {
+			return err
+		} else if isDamaged {
+			write.EnqueuePrevious = false
+			r.reportUnknownOutcome(c)
+		}
+	}
 	command := &wire.Command{WitnessEpoch: c.state.Range.WitnessEpoch, UnixNanoseconds: unixNanoseconds, Writes: writes}
 	outcome, err := r.commitCommand(c, position, command, nil)
-	for trySkipDamagedReads(command, err) {
-		outcome, err = r.commitCommand(c, position, command, nil)
-	}
 	for index, result := range outcome.Results {
 		if write := writes[index]; !write.AcknowledgesGarbage {
 			last := &zephyrv1.LoggedWrite{Key: write.Key, Position: logged}
@@ -212,18 +220,6 @@ func (r *replayer) commitWrites(c *rangeCopy, position routing.Position, writes 
 		}
 	}
 	return err
-}
-
-// trySkipDamagedReads makes the writes in the damaged span of err, if it has one, ignore their previous
-// values, which are lost anyway. It reports whether any has changed.
-func trySkipDamagedReads(command *wire.Command, err error) (hasChanged bool) {
-	damage, isDamage := errors.AsType[*storage.SpanError](err)
-	for _, write := range command.GetWrites() {
-		if isDamage && damage.Span.Contains(write.Key) && write.EnqueuePrevious {
-			write.EnqueuePrevious, hasChanged = false, true
-		}
-	}
-	return hasChanged
 }
 
 // commitEntry applies command, which is neither a split nor a merge, and is nil for an entry without effect.

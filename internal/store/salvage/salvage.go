@@ -136,7 +136,7 @@ func checkLog(log *raftlog.Intact, point apply.RecoveryPoint) error {
 // newCopyOfAllKeys stands in for range records that are lost. It has no position.
 func (d *Disk) newCopyOfAllKeys() (*rangeCopy, error) {
 	state := &wire.RangeState{Range: &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}}
-	_, err := d.visitIntactRecords(storage.Span{Start: state.Range.StartKey, End: []byte(keys.GarbageEnd)}, func(_, value []byte) bool {
+	_, err := visitIntactRecords(d.engine, storage.Span{Start: state.Range.StartKey, End: []byte(keys.GarbageEnd)}, func(_, value []byte) bool {
 		state.LastVersion = max(state.LastVersion, keys.GetVersion(value))
 		return true
 	})
@@ -144,8 +144,8 @@ func (d *Disk) newCopyOfAllKeys() (*rangeCopy, error) {
 }
 
 // visitIntactRecords visits the records of span that can be read, and returns the spans of the others.
-func (d *Disk) visitIntactRecords(span storage.Span, visit func(key, value []byte) bool) (damaged []storage.Span, _ error) {
-	view, err := d.engine.NewView(span)
+func visitIntactRecords(engine storage.Engine, span storage.Span, visit func(key, value []byte) bool) (damaged []storage.Span, _ error) {
+	view, err := engine.NewView(span)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (d *Disk) visitIntactRecords(span storage.Span, visit func(key, value []byt
 
 // deleteDamagedGarbage gives up the garbage records of damaged files, so that their objects can be exported.
 func (d *Disk) deleteDamagedGarbage() error {
-	damaged, err := d.visitIntactRecords(storage.Span{Start: []byte(keys.GarbageStart), End: []byte(keys.GarbageEnd)}, func(_, _ []byte) bool { return true })
+	damaged, err := visitIntactRecords(d.engine, storage.Span{Start: []byte(keys.GarbageStart), End: []byte(keys.GarbageEnd)}, func(_, _ []byte) bool { return true })
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
