@@ -116,6 +116,7 @@ func (s *scenario) damageBeforeUnflushedSplit() (lagging *node, damaged []*node,
 	leader, follower, lagging := s.getReplicas(rightKey)
 	lagging.Kill()
 	latest, damaged = s.putValue(rightKey), []*node{leader, follower}
+	s.RunFor(settleDelay) // The commit index reaches the disks.
 	for index, store := range damaged {
 		store.Kill()
 		s.damageKey(store, encodeKey(damagedKeys[index]), simulation.FlipBit(0.001))
