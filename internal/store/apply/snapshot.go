@@ -15,6 +15,10 @@ import (
 	"github.com/zephyrline/zephyr/internal/store/dedup"
 )
 
+// maxChunkReadBytes bounds the deduplication records that one chunk reads. Most may belong to other ranges,
+// and the receiver ends a transfer that sends nothing.
+const maxChunkReadBytes = 4 << 20
+
 var errLacksKeys = errors.New("the replica has discarded its outdated keys, and waits for a snapshot")
 
 // Snapshot is a consistent view of one replica. It belongs to one goroutine at a time.
@@ -110,11 +114,13 @@ func (s *Snapshot) readRequestRecords(targetBytes int) (records []byte, err erro
 	start := s.nextBlobKey
 	_, end := getLocalSpan(kindRequestBlob)
 	s.nextBlobKey = nil
+	readBytes := 0
 	scanErr := s.reader.visitSpan(start, end, func(key, blob []byte) bool {
-		if len(records) >= targetBytes && !bytes.Equal(key, start) {
+		if (len(records) >= targetBytes || readBytes >= maxChunkReadBytes) && !bytes.Equal(key, start) {
 			s.nextBlobKey = bytes.Clone(key)
 			return false
 		}
+		readBytes += len(blob)
 		records, err = dedup.AppendOverlapping(records, blob, s.state.Range.StartKey, s.state.Range.EndKey)
 		return err == nil
 	})
