@@ -20,6 +20,8 @@ const (
 	// no request fails later than maxRecoveryTime after it.
 	minGoodputShare = 0.7
 	maxRecoveryTime = 5 * time.Second
+	// A flood that serves over maxGoodputShare of the capacity is repeated with its goodput as that.
+	maxGoodputShare, maxFloodCount = 1.15, 3
 	// floodTimeout is the default of the Go client.
 	floodTimeout    = 5 * time.Second
 	quietRate       = 30
@@ -149,24 +151,46 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 		if capacityErr != nil {
 			return fmt.Errorf("%s: %w", flood.name, capacityErr)
 		}
-		floodDuration, totalDuration := floodDurationFactor*s.duration, (floodDurationFactor+recoveryDurationFactor)*s.duration
-		heavyOutcomes, quietOutcomes := &outcomes{countedUntil: time.Now().Add(floodDuration)}, &outcomes{}
-		heavyOutcomes.offerLoad(s.callers, s.clientCount, flood.send, totalDuration, func(elapsed time.Duration) float64 {
-			return capacity * (overloadFactor*min(elapsed, floodDuration).Seconds() + max(0, elapsed-floodDuration).Seconds()/2)
-		})
-		quietOutcomes.offerLoad(quiet.callers, 1, (*caller).sendQuietRequest, totalDuration, func(elapsed time.Duration) float64 { return quietRate * elapsed.Seconds() })
-		heavyOutcomes.pending.Wait()
-		quietOutcomes.pending.Wait()
-		if err := cmp.Or(heavyOutcomes.wrongAnswer, quietOutcomes.wrongAnswer, ctx.Err()); err != nil {
-			return fmt.Errorf("%s: %w", flood.name, err)
+		var result floodResult
+		// A flood fills larger batches than the closed loop, so its goodput can show a higher capacity.
+		for range maxFloodCount {
+			var floodErr error
+			if result, floodErr = s.runFlood(ctx, quiet, flood.send, max(capacity, result.goodput)); floodErr != nil {
+				return fmt.Errorf("%s: %w", flood.name, floodErr)
+			}
+			if result.goodput <= maxGoodputShare*result.capacity {
+				break
+			}
 		}
-		goodputShare := float64(heavyOutcomes.successCount) / floodDuration.Seconds() / capacity
-		recoveryTime := max(0, heavyOutcomes.lastFailureAt.Sub(heavyOutcomes.countedUntil))
 		fmt.Fprintf(output, "%-9s  %5d  %-9s  %8.0f  %8.0f  %14d  %14.1f\n",
-			s.interfaceName, s.metadataBytes, flood.name, capacity, 100*goodputShare, quietOutcomes.failureCount, recoveryTime.Seconds())
-		if goodputShare < minGoodputShare || quietOutcomes.failureCount > 0 || recoveryTime > maxRecoveryTime {
-			err = errors.Join(err, fmt.Errorf("%w: %s, with the last failure %q", errOverloadRule, flood.name, cmp.Or(quietOutcomes.lastFailure, heavyOutcomes.lastFailure)))
+			s.interfaceName, s.metadataBytes, flood.name, result.capacity, 100*result.goodput/result.capacity, result.quietFailureCount, result.recoveryTime.Seconds())
+		if result.goodput < minGoodputShare*result.capacity || result.quietFailureCount > 0 || result.recoveryTime > maxRecoveryTime {
+			err = errors.Join(err, fmt.Errorf("%w: %s, with the last failure %q", errOverloadRule, flood.name, result.lastFailure))
 		}
 	}
 	return err
+}
+
+// floodResult has rates per second.
+type floodResult struct {
+	capacity, goodput float64
+	quietFailureCount int
+	recoveryTime      time.Duration
+	lastFailure       string
+}
+
+// runFlood offers overloadFactor times capacity, and then half of it.
+func (s *series) runFlood(ctx context.Context, quiet *series, send operation, capacity float64) (floodResult, error) {
+	floodDuration, totalDuration := floodDurationFactor*s.duration, (floodDurationFactor+recoveryDurationFactor)*s.duration
+	heavyOutcomes, quietOutcomes := &outcomes{countedUntil: time.Now().Add(floodDuration)}, &outcomes{}
+	heavyOutcomes.offerLoad(s.callers, s.clientCount, send, totalDuration, func(elapsed time.Duration) float64 {
+		return capacity * (overloadFactor*min(elapsed, floodDuration).Seconds() + max(0, elapsed-floodDuration).Seconds()/2)
+	})
+	quietOutcomes.offerLoad(quiet.callers, 1, (*caller).sendQuietRequest, totalDuration, func(elapsed time.Duration) float64 { return quietRate * elapsed.Seconds() })
+	heavyOutcomes.pending.Wait()
+	quietOutcomes.pending.Wait()
+	return floodResult{
+		capacity: capacity, goodput: float64(heavyOutcomes.successCount) / floodDuration.Seconds(), quietFailureCount: quietOutcomes.failureCount,
+		recoveryTime: max(0, heavyOutcomes.lastFailureAt.Sub(heavyOutcomes.countedUntil)), lastFailure: cmp.Or(quietOutcomes.lastFailure, heavyOutcomes.lastFailure),
+	}, cmp.Or(heavyOutcomes.wrongAnswer, quietOutcomes.wrongAnswer, ctx.Err())
 }
