@@ -6,6 +6,15 @@
 
 **Cause.** The history of expired requests lists only that many by their hashes. Of the rest it keeps the dates, and must refuse any write that could be one of them.
 
-**Not fixed.** Telling them from new writes takes a hash of each until its date has passed, which does not fit bounded memory. Keeping those hashes on disk would work, and was not built.
+**Not fixed: no store with bounded space can do better, for the requests of today's API.** Suppose that n writes apply at date T while all clocks are ahead, and the clocks are corrected. When they reach T again, a delayed attempt of one of the n and a new write differ only in their request IDs, which callers choose. To refuse every old ID and accept new ones, a store needs space in proportion to n. It must set that space aside before the correction, when it cannot know that one will come: to a store that boots with a wrong clock, the jump looks like a downtime. So it would have to keep a hash of every write for ever.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the hashes on disk | An earlier version of this entry said that this would work. It only moves the limit, and costs every healthy store that space and a write for each request. |
+| Keep them only after a jump of the wall clock against the monotonic one | Misses a wrong clock at boot, and never ends after a forward correction. |
+| Drop future spans when the clock goes back | A clock that was wrongly set back then applies a delayed attempt twice. |
+| Let the writer prove that its write is new, with a token that the leader issues with the refusal and accepts until it evicts its next records | Sound for the Go client's own IDs, if all earlier attempts were refused. It adds a round trip and a second rule for at-most-once to the client, the cache and the store, and does nothing for IDs that callers supply. Not built. |
+
+The store therefore gives up availability, and never applies a write twice.
 
 **Test.** `dedup.TestKnownBugExcessOfFutureWritesRefusesNewOnesAtTheirDates`.
