@@ -8,7 +8,7 @@ Each place was checked by reading, against a replay, a new controller and outdat
 | `replica/removal.go`, `removal.go` | Destroys a replica. | A later committed descriptor that excludes it. The replica first applies [a split that it may hold alone](bug-split-last-copy.md), no merge needs it, and it has not diverged. | Waits. | The store checks the descriptor itself. An old one proves less, never more. |
 | `peers.go` | Destroys a replica. | A Raft message for a later replica of the range on this store, unless the log has a split that may be committed. | Waits. | Not involved. |
 | `install.go` | Replaces replicas by a snapshot. | A later position of the same replica, or else as for a removal. | Replaces only the same replica, and only if that is idle. | Not involved. |
-| `outdatedkeys.go` | Deletes the keys of replicas, and keeps their votes and logs. | A snapshot that could replace them and does not fit the disk, at a committed position that the log lacks. | Waits. | Not involved. |
+| `outdatedkeys.go` | Deletes the keys of replicas, and keeps their votes and logs. | A snapshot that could replace them and does not fit the disk, at a position that a majority of other voters report as applied. | Waits. | Not involved. |
 | `applied.go` | Drops an absorbed replica, and keeps its keys. | The committed merge. | Waits for the right replica, or takes a snapshot. | Not involved. |
 | `replay.go`, `checkpoint.go` | Drops logs without a replica, and old segments. | Every replica has replayed, and the state is flushed. | Waits. | Not involved. |
 | `staging/receiver.go` | Deletes staged files. | The replica has applied a later generation, or the store has none. | Waits. | Not involved. |

@@ -2,24 +2,58 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
+// copyInquiryDelay lets followers apply the position of a snapshot that their leader has just offered.
+const copyInquiryDelay = 200 * time.Millisecond
+
 // discardOutdatedKeys deletes the keys of the replicas that a snapshot with state offered would replace, because
 // the disk has no space for both. The replicas keep their IDs, votes and logs, and wait for a snapshot.
 //
-// It requires what an install does, and that the log lacks the snapshot's position. A majority has then
-// committed that position without this store, so each of its members has all that these keys contain. A
-// replica without keys acknowledges no entries, so it is never part of such a majority.
+// It requires what an install does, and that a majority of the voters, without this store, have applied the
+// snapshot's position. Their logs would prove nothing: a replica that cannot apply still acknowledges entries. They
+// can give up their keys in turn only for a majority at a higher position.
 func (s *Store) discardOutdatedKeys(offered *wire.RangeState) {
-	outdated := slices.DeleteFunc(s.replicas.findOverlapping(offered.Range), func(r *localReplica) bool { return r.lacksKeys })
-	isNeeded := func(r *localReplica) bool {
-		return r.IsStopped() || r.GetRangeID() == offered.Range.RangeId && r.GetLog().Contains(routing.Position(offered.AppliedPosition))
+	if len(s.listDiscardable(offered)) == 0 {
+		return
 	}
-	if len(outdated) == 0 || routing.IsSystem(offered.Range) || s.replicas.isReplaying() || slices.ContainsFunc(outdated, isNeeded) ||
-		s.checkInstall(offered) != nil {
+	offered = offered.CloneVT()
+	s.loop.After(copyInquiryDelay, func() {
+		voters := slices.DeleteFunc(slices.Clone(offered.Range.Replicas), func(member *wire.Replica) bool { return !routing.IsVoter(member) })
+		request := &wire.StoreRequest{RangeId: offered.Range.RangeId, Operation: &wire.StoreRequest_InspectReplica{InspectReplica: &wire.InspectReplica{}}}
+		copyCount := 0
+		for _, voter := range voters {
+			if voter.Store.Id == s.self.Id || s.workers.IsHalted() {
+				continue
+			}
+			s.calls.GetMember(voter.Store).Call(wrapStoreRequest(request), busyReplicaTimeout, func(reply *wire.Message) {
+				// A store with a damaged file is degraded.
+				if state := reply.GetRangeState(); state.GetAppliedPosition() >= offered.AppliedPosition && !state.GetLacksKeys() && !s.peers.IsDegraded(voter.Store.Id) {
+					if copyCount++; copyCount == len(voters)/2+1 {
+						s.discardKeys(offered)
+					}
+				}
+			})
+		}
+	})
+}
+
+// listDiscardable returns the replicas with keys that offered may replace now.
+func (s *Store) listDiscardable(offered *wire.RangeState) []*localReplica {
+	outdated := slices.DeleteFunc(s.replicas.findOverlapping(offered.Range), func(r *localReplica) bool { return r.lacksKeys })
+	if routing.IsSystem(offered.Range) || s.replicas.isReplaying() || slices.ContainsFunc(outdated, (*localReplica).IsStopped) || s.checkInstall(offered) != nil {
+		return nil
+	}
+	return outdated
+}
+
+func (s *Store) discardKeys(offered *wire.RangeState) {
+	outdated := s.listDiscardable(offered)
+	if len(outdated) == 0 {
 		return
 	}
 	s.logger.Warn("discarding outdated keys, because the disk has no space for their snapshot", "range", offered.Range.RangeId)

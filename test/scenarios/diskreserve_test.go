@@ -183,6 +183,44 @@ func TestOutdatedReplicaYieldsItsSpaceToItsSnapshot(t *testing.T) {
 	s.setFreeSpace(full, diskBytes)
 }
 
+func TestOutdatedKeysStayUntilAMajorityHasAppliedTheirSnapshot(t *testing.T) {
+	s := newScenario(t, simulation.Options{Store: store.Config{MaxLogMemoryBytes: 1}})
+	s.writeUnflushedConditions(leftKey)
+	s.RunFor(settleDelay)
+	_, full, damaged := s.getReplicas(leftKey)
+	damaged.CutPower()
+	s.damageKey(damaged, encodeKey(leftKey), simulation.FlipBit(0.001))
+	chunks := s.holdSnapshotChunks(damaged)
+	damaged.Start()
+	s.RunFor(settleDelay)
+	full.Kill()
+	s.fillLargeBucket(10) // The damaged replica acknowledges these, and cannot apply them.
+	s.setFreeSpace(full, reserveBytes/20)
+	offers := s.observeSnapshotOffers(full)
+	full.Start()
+	s.waitUntil("a snapshot is offered", offers.hasMatched)
+	s.RunFor(settleDelay)
+	rangeID := s.getRangeID(leftKey)
+	require.False(t, s.inspectReplica(full, rangeID).LacksKeys)
+
+	chunks.release()
+	s.pollUntil("the keys are discarded", func() bool { return s.inspectReplica(full, rangeID).GetLacksKeys() })
+	s.setFreeSpace(full, diskBytes)
+}
+
+func TestReplicaThatCannotApplyYieldsItsSpaceToItsSnapshot(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	s.writeUnflushedConditions(leftKey)
+	s.RunFor(settleDelay)
+	_, full, _ := s.getReplicas(leftKey)
+	full.CutPower()
+	s.damageKey(full, encodeKey(leftKey), simulation.FlipBit(0.001))
+	s.setFreeSpace(full, reserveBytes/20)
+	full.Start()
+	s.pollUntil("the keys are discarded", func() bool { return s.inspectReplica(full, s.getRangeID(leftKey)).GetLacksKeys() })
+	s.setFreeSpace(full, diskBytes)
+}
+
 func TestReplicaWithoutKeysVotesAndServesNoData(t *testing.T) {
 	s, full, capacityBytes := startFullStoreWithOutdatedObjects(t)
 	s.pollUntil("the full store has freed space", func() bool { return capacityBytes-getStateBytes(t, full) > reserveBytes/16 })
