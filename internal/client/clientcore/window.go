@@ -5,6 +5,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 )
 
 const (
@@ -22,10 +23,19 @@ const (
 // need. Retries are outside the window: their budget bounds them, and the writes to one unavailable
 // range must not hold it until their deadlines. journal/go-client.md has the measurements.
 type window struct {
-	// freeBytes is negative while the last admitted operation exceeds the window.
-	freeBytes int
-	// waiting is in the order of arrival. It is empty while freeBytes is positive.
+	// accounts keeps a part of the window for other accounts than the one that has filled it.
+	accounts *admission.FairLimiter
+	// waiting is in the order of arrival.
 	waiting []*Operation
+}
+
+// newWindow returns a window of which a lone account can use byteCount.
+func newWindow(byteCount int) window {
+	return window{accounts: admission.NewFairLimiter(admission.GetFilledCapacity(byteCount))}
+}
+
+func (w *window) tryAcquire(o *Operation) bool {
+	return w.accounts.TryAcquire(o.hashAccount(), o.windowBytes)
 }
 
 // cellWindows has no window for gets, so that they never wait behind larger calls.
@@ -40,7 +50,7 @@ func (c *Client) getWindows(cell uint32) *cellWindows {
 			return windows
 		}
 	}
-	windows := &cellWindows{cell: cell, writes: window{freeBytes: writeWindowBytes}, pages: window{freeBytes: pageWindowBytes}}
+	windows := &cellWindows{cell: cell, writes: newWindow(writeWindowBytes), pages: newWindow(pageWindowBytes)}
 	c.windows = append(c.windows, windows)
 	return windows
 }
@@ -55,8 +65,7 @@ func (c *Client) startInWindow(o *Operation, timeout time.Duration, w *window, b
 func (c *Client) tryEnterWindow(o *Operation) bool {
 	switch w := o.window; {
 	case w == nil:
-	case w.freeBytes > 0:
-		w.freeBytes -= o.windowBytes
+	case (len(w.waiting) == 0 || w.waiting[0].hashAccount() != o.hashAccount()) && w.tryAcquire(o):
 	default:
 		// An operation that started later would probably time out after the cell has done its work.
 		o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
@@ -73,11 +82,13 @@ func (c *Client) leaveWindow(o *Operation) {
 		return
 	}
 	o.window = nil
-	for w.freeBytes += o.windowBytes; w.freeBytes > 0 && len(w.waiting) > 0; {
+	for w.accounts.Release(o.hashAccount(), o.windowBytes); len(w.waiting) > 0; {
 		next := w.waiting[0]
-		w.waiting[0], w.waiting = nil, w.waiting[1:]
-		if !c.tryEndWait(next) {
-			w.freeBytes -= next.windowBytes
+		hasEnded := c.tryEndWait(next)
+		if !hasEnded && !w.tryAcquire(next) {
+			return
+		}
+		if w.waiting[0], w.waiting = nil, w.waiting[1:]; !hasEnded {
 			c.sendFirstAttempt(c.router.pickCache(&next.cacheOrder), next)
 		}
 	}

@@ -49,7 +49,7 @@ func TestLargeWritesWaitForTheirTurn(t *testing.T) {
 			require.Less(t, index, putCount/2, "a get, or a put to another cell, waited")
 		}
 	}
-	require.Equal(t, writeWindowBytes, f.client.getWindows(2).writes.freeBytes)
+	require.Zero(t, f.client.getWindows(2).writes.accounts.GetTotalCost())
 }
 
 func TestPagesWaitForTheirTurn(t *testing.T) {
