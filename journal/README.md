@@ -163,7 +163,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [The gateway stored bytes that it had not verified](bug-gateway-unverified-payload.md)
 - [The Go client delayed or refused calls without need](bug-go-client-delays.md)
 - [gRPC clients and proxies could not use some errors](bug-grpc-errors.md)
-- [A cold start of thousands of clients collapses](bug-handshake-storm.md)
+- [A cold start of thousands of clients collapsed](bug-handshake-storm.md)
 - [A hash counted as identity](bug-hash-collisions.md)
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
@@ -209,6 +209,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
+- [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
@@ -220,4 +221,5 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
 - [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
 - [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
+- [Three faults of a cache's limit on writes](bug-write-limit-side-effects.md)
 - [A flood of writes left the stores working on abandoned ones](bug-write-overload.md)
