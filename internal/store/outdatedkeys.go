@@ -31,8 +31,8 @@ func (s *Store) discardOutdatedKeys(offered *wire.RangeState) {
 				continue
 			}
 			s.calls.GetMember(voter.Store).Call(wrapStoreRequest(request), busyReplicaTimeout, func(reply *wire.Message) {
-				// A store with a damaged file is degraded.
-				if state := reply.GetRangeState(); state.GetAppliedPosition() >= offered.AppliedPosition && !state.GetLacksKeys() && !s.peers.IsDegraded(voter.Store.Id) {
+				mayBeDamaged := s.peers.IsLive(voter.Store.Id) && s.peers.IsDegraded(voter.Store.Id)
+				if state := reply.GetRangeState(); state.GetAppliedPosition() >= offered.AppliedPosition && !state.GetLacksKeys() && !mayBeDamaged {
 					if copyCount++; copyCount == len(voters)/2+1 {
 						s.discardKeys(offered)
 					}
