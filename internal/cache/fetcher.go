@@ -34,7 +34,8 @@ const (
 type storeClient struct {
 	remote
 	limit   *admission.AdaptiveLimit
-	limiter readLimiter // of fetches in flight; its capacity follows limit
+	limiter *admission.FairLimiter // of fetches in flight; its capacity follows limit
+	reads   readLimiter
 	writes  writeLimiter
 }
 
@@ -42,9 +43,20 @@ func newStoreClient(id uint32, peer *rpc.Peer) *storeClient {
 	limit := admission.NewAdaptiveLimit(minStoreLimit, maxStoreLimit)
 	limit.SetPauseTolerance(storePauseTolerance)
 	return &storeClient{
-		remote: newRemote(id, peer), limit: limit, limiter: newReadLimiter(limit.Get(), &fetchPolicy),
-		writes: newWriteLimiter(peer),
+		remote: newRemote(id, peer), limit: limit, limiter: admission.NewFairLimiter(limit.Get()),
+		reads: newReadLimiter(&fetchPolicy), writes: newWriteLimiter(peer),
 	}
+}
+
+func (s *storeClient) tryAcquireFetch(account uint32, cost int, now time.Duration) bool {
+	if !s.limiter.TryAcquire(account, cost) {
+		return false
+	}
+	if !s.reads.tryAcquire(account, now) {
+		s.limiter.Release(account, cost)
+		return false
+	}
+	return true
 }
 
 // fetch reads one key or scan from a replica, for one or more reads.
@@ -119,7 +131,7 @@ func (f *fetcher) startFetch(r *read, minPosition routing.Position) {
 			r.retryLater("no replica of the range is responsive")
 			return
 		}
-		if !store.limiter.tryAcquire(r.account, r.cost, f.worker.loop.Now()) {
+		if !store.tryAcquireFetch(r.account, r.cost, f.worker.loop.Now()) {
 			r.shed(shedByStoreLimit)
 			return
 		}
@@ -149,7 +161,7 @@ func (f *fetcher) startFallback(r *read) {
 func (f *fetcher) acquireHealthyReplica(target *rangeState, firstIndex int, account uint32, cost int) *storeClient {
 	now := f.worker.loop.Now()
 	return target.pickReplica(firstIndex, func(store *storeClient) bool {
-		return store.health.CheckHealth(now) && store.limiter.tryAcquire(account, cost, now)
+		return store.health.CheckHealth(now) && store.tryAcquireFetch(account, cost, now)
 	})
 }
 
@@ -185,7 +197,7 @@ func (f *fetcher) hedgeIfSlow(pending *fetch, now time.Duration) {
 	}
 	if store := pending.target.pickReplica(pending.target.leaderIndex, func(store *storeClient) bool {
 		return store != pending.store && age >= store.getHedgeDelay() && store.health.CheckHealth(now) &&
-			store.limiter.tryAcquire(pending.account, pending.cost, now)
+			store.tryAcquireFetch(pending.account, pending.cost, now)
 	}); store != nil {
 		pending.hedgedAt = now
 		f.hedgeCredit -= price
@@ -208,7 +220,8 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 	if pending.isFallback {
 		f.fallbackLimiter.Release(pending.account, pending.cost)
 	} else {
-		store.limiter.release(pending.account, pending.cost)
+		store.limiter.Release(pending.account, pending.cost)
+		store.reads.release(pending.account)
 	}
 	pending.callCount--
 	if len(pending.waiters) > 0 && (failure == nil || pending.callCount == 0) {

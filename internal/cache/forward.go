@@ -99,7 +99,7 @@ func (o *operation) forwardMessage(hop nextHop, message *wire.Message, done func
 		o.worker.stats.forwards.Add(1)
 		message.HopCount = o.hopCount + 1
 		if o.isWrite() && !hop.cache.tryForwardWrite(o.account, message, timeout, handleReply) ||
-			!o.isWrite() && !hop.cache.tryForwardRead(o.account, o.cost, message, timeout, handleReply) {
+			!o.isWrite() && !hop.cache.tryForwardRead(o.account, message, timeout, handleReply) {
 			o.shed(shedByStoreLimit)
 		}
 	} else {

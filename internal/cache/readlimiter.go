@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/admission"
@@ -15,19 +16,19 @@ var (
 	forwardedReadPolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 2 * rpc.MaxSendInterval, MinLimit: 64}
 )
 
-// readLimiter bounds one loop's reads at a store or at a cache of another cell, fairly per account.
+// readLimiter bounds the number of one loop's reads at a store or at a cache of another cell, fairly per account.
 type readLimiter struct {
-	*admission.FairLimiter
-	policy *admission.DelayPolicy
-	delay  admission.DelayLimit
+	accounts *admission.FairLimiter
+	policy   *admission.DelayPolicy
+	delay    admission.DelayLimit
 }
 
-func newReadLimiter(capacity int, policy *admission.DelayPolicy) readLimiter {
-	return readLimiter{FairLimiter: admission.NewFairLimiter(capacity), policy: policy}
+func newReadLimiter(policy *admission.DelayPolicy) readLimiter {
+	return readLimiter{accounts: admission.NewFairLimiter(math.MaxInt32), policy: policy}
 }
 
-func (l *readLimiter) tryAcquire(account uint32, cost int, now time.Duration) bool {
-	if !l.TryAcquireWithin(account, cost, cost*l.delay.GetFreeCost(*l.policy, now)) {
+func (l *readLimiter) tryAcquire(account uint32, now time.Duration) bool {
+	if !l.accounts.TryAcquireWithin(account, 1, l.delay.GetFreeCost(*l.policy, now)) {
 		return false
 	}
 	l.delay.Acquire(1)
@@ -39,7 +40,7 @@ func (l *readLimiter) recordReplies(readCount int, queuedAt, now time.Duration) 
 	l.delay.RecordCompletion(*l.policy, min(queuedAt, now), now, readCount)
 }
 
-func (l *readLimiter) release(account uint32, cost int) {
-	l.Release(account, cost)
+func (l *readLimiter) release(account uint32) {
+	l.accounts.Release(account, 1)
 	l.delay.Release(1)
 }

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"math"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -22,7 +21,7 @@ type remoteCache struct {
 }
 
 func newRemoteCache(loop event.Loop, peer *rpc.Peer) *remoteCache {
-	return &remoteCache{loop: loop, peer: peer, writes: newWriteLimiter(peer), reads: newReadLimiter(math.MaxInt32, &forwardedReadPolicy)}
+	return &remoteCache{loop: loop, peer: peer, writes: newWriteLimiter(peer), reads: newReadLimiter(&forwardedReadPolicy)}
 }
 
 // tryForwardWrite is like forwardRequest, unless account has its share of the writes in flight.
@@ -41,9 +40,9 @@ func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, tim
 	return true
 }
 
-// tryForwardRead is like tryForwardWrite for a read of the given cost.
-func (c *remoteCache) tryForwardRead(account uint32, cost int, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) bool {
-	if !c.reads.tryAcquire(account, cost, c.loop.Now()) {
+// tryForwardRead is like tryForwardWrite for a read.
+func (c *remoteCache) tryForwardRead(account uint32, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) bool {
+	if !c.reads.tryAcquire(account, c.loop.Now()) {
 		return false
 	}
 	var sentAt time.Duration
@@ -51,7 +50,7 @@ func (c *remoteCache) tryForwardRead(account uint32, cost int, request *wire.Mes
 		if reply.GetError() == nil {
 			c.reads.recordReplies(1, sentAt, c.loop.Now())
 		}
-		c.reads.release(account, cost)
+		c.reads.release(account)
 		done(reply)
 	})
 	sentAt = c.writeAt
