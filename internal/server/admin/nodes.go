@@ -30,8 +30,11 @@ func (s *service) Remove(
 	response := &zephyrv1.RemoveResponse{}
 	if target.Role == "store" {
 		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{StoreId: target.Id})
-	} else if slices.ContainsFunc(target.cell.AwaitedStores, func(a *zephyrv1.AwaitedStore) bool { return a.Address == target.Address }) {
+	} else if target.isAwaitedWitness() {
 		response.InformedStores, response.UninformedStores = s.declareLost(ctx, statuses, &wire.DeclareLost{WitnessAddress: target.Address})
+	}
+	if target.Id == 0 && len(response.InformedStores) > 0 { // A witness without a known ID is revoked for its silence.
+		return connect.NewResponse(response), nil
 	}
 	control := &wire.Control{Cell: target.cell.Cell, Body: &wire.Control_RetireNode{RetireNode: &wire.RetireNode{NodeId: target.Id}}}
 	if _, err := s.callController(ctx, control, probeTimeout+electionTimeout); err != nil {
@@ -63,7 +66,7 @@ func (s *service) checkRemovable(ctx context.Context, target cellNode) error {
 	case target.Role == "cache":
 		return connect.NewError(connect.CodeInvalidArgument,
 			fmt.Errorf("%s is a cache, which holds no data and leaves the cell by itself", target.Name))
-	case target.Id == 0:
+	case target.Id == 0 && !target.isAwaitedWitness():
 		return connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("no reachable store knows the ID of %s: %s", target.Name, target.cell.Error))
 	}
@@ -104,6 +107,10 @@ type cellNode struct {
 	cell *zephyrv1.CellStatus
 }
 
+func (n cellNode) isAwaitedWitness() bool {
+	return n.Role == "witness" && slices.ContainsFunc(n.cell.AwaitedStores, func(a *zephyrv1.AwaitedStore) bool { return a.Address == n.Address })
+}
+
 // findNode returns the node with the given name or address. A replaced node and its replacement
 // can share both, so of several matches in one cell, those for which isPreferred holds count.
 func findNode(statuses []*zephyrv1.CellStatus, name string, isPreferred func(*zephyrv1.NodeStatus) bool) (cellNode, error) {
@@ -139,12 +146,17 @@ func findNode(statuses []*zephyrv1.CellStatus, name string, isPreferred func(*ze
 		fmt.Errorf("several nodes have the name %q; use one of the addresses %v", name, addresses))
 }
 
-// listNodes returns the nodes of a cell, and the stores that are awaited although they are retired.
+// listNodes returns the nodes of a cell, and those that are awaited although they are retired. An awaited witness has no ID.
 func listNodes(status *zephyrv1.CellStatus) []*zephyrv1.NodeStatus {
 	nodes := slices.Clone(status.Nodes)
 	for _, awaited := range status.AwaitedStores {
-		if !slices.ContainsFunc(nodes, func(n *zephyrv1.NodeStatus) bool { return n.Id == awaited.Id }) {
-			nodes = append(nodes, &zephyrv1.NodeStatus{Id: awaited.Id, Name: awaited.Name, Address: awaited.Address, Role: "store", State: "dead"})
+		node := &zephyrv1.NodeStatus{Id: awaited.Id, Name: awaited.Name, Address: awaited.Address, Role: "store", State: "dead"}
+		isListed := func(n *zephyrv1.NodeStatus) bool { return n.Id == awaited.Id }
+		if awaited.Id == 0 {
+			node.Role, isListed = "witness", func(n *zephyrv1.NodeStatus) bool { return n.Role == "witness" && n.Address == awaited.Address }
+		}
+		if !slices.ContainsFunc(nodes, isListed) {
+			nodes = append(nodes, node)
 		}
 	}
 	return nodes
