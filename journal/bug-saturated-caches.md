@@ -12,7 +12,7 @@ In the cell of an eighth of the size that the test uses, goodput at four times t
 
 **Rejected on paper.** Treating every refusal or timeout as the signal would let one hot or unavailable range throttle a client's other calls. A limit without an end would refuse the first burst after a quiet hour.
 
-**Still open.** The first marked refusal waits behind everything that was sent before it. A sudden flood of four times the capacity therefore costs three seconds of goodput in the test's cell, and more than four at full size. Only a limit that applied before any signal could change that, and it would slow every burst. gRPC and JSON clients have no such limit. `fleet.TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload` shows the onset.
+**Still open.** The first marked refusal waits behind everything that was sent before it. A sudden flood of four times the capacity therefore costs three seconds of goodput in the test's cell, and more than four at full size. Only a limit that applied before any signal could change that, and it would slow every burst. gRPC and JSON clients have no such limit. `fleet.TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload` shows the onset, and `fleet.TestKnownBugCallersWithoutALimitKeepGoodputLow` such callers.
 
 **Cost.** One more field in an error. For 3 s after a saturation, a burst can be refused in the client although the cache could serve it again.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A window is a `FairLimiter`. A lone account gets as much of it as before, and others pass its queue.
 
-**Still open.** The limit on outstanding calls, 65,536 by default, is shared too. A flood that reaches it is refused together with the other accounts' calls.
+**Still open.** The limit on outstanding calls, 65,536 by default, is shared too. A flood that reaches it is refused together with the other accounts' calls. `clientcore.TestKnownBugOneAccountCanFillTheLimitOnOutstandingOperations` shows it.
 
 **Cost.** Each write and page hashes its account twice.
 

@@ -26,3 +26,15 @@ func TestWriteOfAQuietAccountPassesThoseThatWaitForTheWindow(t *testing.T) {
 	quietIndex := slices.IndexFunc(f.received, func(request receivedRequest) bool { return request.message.GetPut().Bucket != "heavy" })
 	require.LessOrEqual(t, quietIndex, writeWindowBytes/valueBytes)
 }
+
+func TestKnownBugOneAccountCanFillTheLimitOnOutstandingOperations(t *testing.T) {
+	const maxOutstanding = 10
+	f := newFixture(t, Config{MaxOutstanding: maxOutstanding})
+	for index := range maxOutstanding {
+		f.startGet("heavy", index)
+	}
+	f.startGet("quiet", 0)
+	f.waitForResults(maxOutstanding + 1)
+	require.Len(t, f.failures, 1)
+	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, f.failures[0].Code)
+}
