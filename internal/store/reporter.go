@@ -17,8 +17,8 @@ type reporter struct {
 	*resources
 	link *member.Link
 
-	changedRanges, changedLoads queue.Unique[uint64]
-	blockingWitnessIDs          []uint32
+	changedRanges, changedLoads        queue.Unique[uint64]
+	blockingWitnessIDs, soleBlockerIDs []uint32
 
 	// wasReplaying means that the last report may lack replicas that the replay of the log creates.
 	wasReplaying bool
@@ -45,7 +45,11 @@ func (r *reporter) markChanged(rangeID uint64) {
 func (r *reporter) markLoadChanged(rangeID uint64) { r.changedLoads.Push(rangeID) }
 
 // markBlocking reports witnesses for which a write is waiting, so that the controller probes them.
-func (r *reporter) markBlocking(witnessIDs []uint32) {
+func (r *reporter) markBlocking(witnessIDs []uint32, isStuck bool) {
+	// With several blocking witnesses, the store is more likely at fault itself.
+	if isStuck && len(witnessIDs) == 1 && !slices.Contains(r.soleBlockerIDs, witnessIDs[0]) {
+		r.soleBlockerIDs = append(r.soleBlockerIDs, witnessIDs[0])
+	}
 	for _, id := range witnessIDs {
 		if !slices.Contains(r.blockingWitnessIDs, id) {
 			r.blockingWitnessIDs = append(r.blockingWitnessIDs, id)
@@ -64,6 +68,7 @@ func (r *reporter) takeReport(isFirst bool) *wire.StoreReport {
 	r.wasReplaying = r.replicas.isReplaying()
 	report := &wire.StoreReport{IsFirst: isFirst, ShedPerSecond: r.measureShedRate()}
 	report.BlockingWitnessIds, r.blockingWitnessIDs = r.blockingWitnessIDs, nil
+	report.SoleBlockerIds, r.soleBlockerIDs = r.soleBlockerIDs, nil
 	for _, rangeID := range r.changedRanges.Pop(maxReportedRanges) {
 		if replica := r.replicas.get(rangeID); replica != nil {
 			report.Replicas = append(report.Replicas, replica.GetRoute())

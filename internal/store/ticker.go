@@ -60,7 +60,7 @@ func (s *Store) tick(isCurrent bool) {
 func (s *Store) tickReplica(r *localReplica) {
 	if l := r.leader; l != nil {
 		s.proposer.expireWrites(l)
-		s.reporter.markBlocking(l.gateMonitor.Tick(l.gate))
+		s.reporter.markBlocking(l.gateMonitor.Tick(l.gate), l.gateMonitor.IsStuck())
 	}
 	r.execute(r.Tick(r.hasWaitingRequests()))
 	if r.leader != nil && !r.NeedsTicks() {

@@ -25,3 +25,7 @@ func (m *GateMonitor) Tick(gate *Gate) (witnessIDs []uint32) {
 
 // IsStalled reports whether the gate has been blocked at one entry for blockedTickCount ticks.
 func (m *GateMonitor) IsStalled() bool { return m.tickCount >= blockedTickCount }
+
+// IsStuck reports whether the gate has been blocked at one entry for 5 s on a store. A leader hands its range
+// over after a second if another replica reaches the witnesses.
+func (m *GateMonitor) IsStuck() bool { return m.tickCount >= 20*blockedTickCount }

@@ -46,9 +46,11 @@ func (m *membership) mayQuorumAnswer(cache *registration) bool {
 
 // hasExited reports whether the address of cache refuses connections or has a later process.
 func (g *registry) hasExited(cache *registration) bool {
-	return cache.hasExited || cache.IsExpiring && slices.ContainsFunc(g.registrations, func(other *registration) bool {
-		return other.Address == cache.Address && other.Id > cache.Id
-	})
+	return cache.hasExited || cache.IsExpiring && g.hasSuccessor(cache)
+}
+
+func (g *registry) hasSuccessor(cache *registration) bool {
+	return slices.ContainsFunc(g.registrations, func(other *registration) bool { return other.Address == cache.Address && other.Id > cache.Id })
 }
 
 // listUsers returns the caches that only a clock keeps from using a revoking witness.

@@ -47,8 +47,6 @@ type node struct {
 	isRevocationCancellable bool
 	// haveLeasesRunOut means that only evidence is missing to finish the revocation.
 	haveLeasesRunOut bool
-	// Stores have named only this witness as blocking from blockingSince to lastBlockedAt.
-	blockingSince, lastBlockedAt time.Duration
 	// confirmedListVersion is that of the newest list of registrations that the witness has reported.
 	confirmedListVersion uint64
 	// recoveryFenceVersion is from the witness's last heartbeat.

@@ -22,10 +22,12 @@ func checkLostStores(c *cellController, r request, done func()) {
 	if pendingCount == 0 {
 		done()
 	}
+	// A firewall can refuse connections too. That does harm only if it has also cut off a cache.
+	isRefusalProof := !c.members.registry.hasMissingCache()
 	var names []string
 	for _, store := range silentStores {
 		probeExit(c.stores.peers.GetMember(store.getMember()), func(hasExited bool) {
-			if !hasExited {
+			if !hasExited || !isRefusalProof {
 				names = append(names, store.getName())
 			}
 			switch pendingCount--; {
@@ -39,4 +41,25 @@ func checkLostStores(c *cellController, r request, done func()) {
 			}
 		})
 	}
+}
+
+// hasMissingCache reports whether a cache has fallen silent without a clean stop, and has no successor at its address.
+func (g *registry) hasMissingCache() bool {
+	c := g.members.cell
+	return len(g.members.record.LostCacheAddresses) > 0 || slices.ContainsFunc(g.registrations, func(cache *registration) bool {
+		return c.uptime-cache.lastSeenAt >= c.config.SuspectTimeout && !g.hasSuccessor(cache)
+	})
+}
+
+// recordLoss and forgetLoss change the record, which the caller must save.
+func (g *registry) recordLoss(cache *registration) {
+	if record := g.members.record; !g.hasSuccessor(cache) {
+		g.forgetLoss(cache.Address)
+		record.LostCacheAddresses = append(record.LostCacheAddresses[max(0, len(record.LostCacheAddresses)+1-maxDepartureCount):], cache.Address)
+	}
+}
+
+func (g *registry) forgetLoss(address string) {
+	record := g.members.record
+	record.LostCacheAddresses = slices.DeleteFunc(record.LostCacheAddresses, func(lost string) bool { return lost == address })
 }

@@ -240,7 +240,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	c.ranges.applyReport(n, report)
 	m.updateState(n)
 	c.checkReports()
-	m.handleBlockingWitnesses(n, report.BlockingWitnessIds)
+	m.handleBlockingWitnesses(n, report)
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -142,4 +143,20 @@ func TestRestartedCacheOfAnotherCellBlocksNoRevocation(t *testing.T) {
 	writer := f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0])
 	f.writeFor(40*time.Second, writer)
 	require.NoError(t, writer.PutAndWait("key"))
+}
+
+func TestWitnessThatOneStoreCannotReachKeepsItsIDBesideALostOne(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.split(1, 30)
+	witnesses := f.listWitnesses("key")
+	witnesses[0].Kill()
+	f.RunFor(20 * time.Second)
+	store := slices.DeleteFunc(f.GetNodes(1, simulation.RoleStore), func(n *simulation.Node) bool { return n == f.findController(1) })[0]
+	id := witnesses[1].GetID()
+	f.partitionNodes(witnesses[1:2], []*simulation.Node{store})
+	for index := range 30 { // Each range of the store is blocked in turn, until its leader changes.
+		require.NoError(t, f.client.PutAndWait(fmt.Sprintf("%03d", index)))
+	}
+	require.Equal(t, id, witnesses[1].GetID())
+	require.Equal(t, "live", f.getNodeState(witnesses[1]))
 }

@@ -197,3 +197,22 @@ func TestRangeThatAnOlderReleaseHasRecoveredMerges(t *testing.T) {
 	f.waitUntil("the merge", func() bool { return len(f.listUserRanges()) == 1 })
 	f.requireService(rightKey)
 }
+
+// A firewall that rejects connections looks like killed processes.
+func TestRefusedConnectionsProveNothingWhileACacheIsMissing(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	cache := f.GetNodes(1, simulation.RoleCache)[0]
+	f.moveRange(rightKey, stores[2:]...)
+	rangeID := f.findRoute(rightKey).Range.RangeId
+	cache.Kill()
+	f.killUntilDead(stores[3:]...)
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "may still be running")
+	f.RunFor(30 * time.Second) // The registration expires.
+	f.transferController(1)
+	f.waitUntilDead(stores[3:]...)
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "may still be running")
+
+	cache.Start()
+	f.RunFor(time.Second)
+	require.Nil(t, f.recoverRange(rangeID))
+}

@@ -62,6 +62,7 @@ func (g *registry) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 		record := &wire.RegistrationRecord{Incarnation: heartbeat.Incarnation, Address: heartbeat.Node.Address}
 		cache = &registration{RegistrationRecord: record}
 		g.registrations = append(g.registrations, cache)
+		g.forgetLoss(cache.Address)
 	}
 	if cache.Id == 0 || cache.IsExpiring {
 		m.record.LastRegistrationId++
@@ -121,6 +122,7 @@ func (g *registry) removeExpired() {
 	for _, cache := range slices.Clone(g.registrations) {
 		if cache.isExpired && (g.hasExited(cache) || !g.members.mayQuorumAnswer(cache)) {
 			g.members.cell.events.add("retire", 0, "the registration of cache %s has expired", cache.Address)
+			g.recordLoss(cache)
 			g.remove(cache)
 		}
 	}

@@ -19,37 +19,22 @@ const (
 	probeInterval      = 50 * time.Millisecond
 	// returnPingTimeout is shorter than the timeout of the heartbeat that waits for the ping.
 	returnPingTimeout = time.Second
-	// A leader that is blocked for a second hands its range to a replica that reaches the witnesses. So reports
-	// that go on for maxBlockingDuration, with gaps below maxBlockingReportGap, mean that no replica does.
-	maxBlockingDuration  = 5 * time.Second
-	maxBlockingReportGap = 2 * time.Second
+	// A sole blocker receives no range for exclusionFactor dead timeouts.
+	exclusionFactor = 2
 )
 
-// handleBlockingWitnesses takes the witnesses for which the writes of store wait.
-func (m *membership) handleBlockingWitnesses(store *node, ids []uint32) {
-	for _, id := range ids {
+// handleBlockingWitnesses probes the witnesses for which the writes of store wait. It revokes one that keeps
+// blocking a range which has already lost another, even if it answers the controller.
+func (m *membership) handleBlockingWitnesses(store *node, report *wire.StoreReport) {
+	for _, id := range report.BlockingWitnessIds {
 		m.probeWitness(id)
 	}
-	// A store that names several witnesses is more likely at fault itself.
-	if len(ids) == 1 && !m.isFenced(store.Id) {
-		m.recordSoleBlocker(m.find(ids[0]))
-	}
-}
-
-// recordSoleBlocker revokes a witness that keeps blocking a range which has already lost another one,
-// even if it answers the controller. n may be nil.
-func (m *membership) recordSoleBlocker(n *node) {
-	if n == nil || n.isStore() || n.IsRevoking {
-		return
-	}
-	now := m.cell.uptime
-	if now-n.lastBlockedAt >= maxBlockingReportGap {
-		n.blockingSince = now
-	}
-	if n.lastBlockedAt = now; now-n.blockingSince >= maxBlockingDuration {
-		// Under its next ID it would replace itself, and block the range again.
-		m.excludedUntil[n.Node.Address] = now + retireTimeoutFactor*m.cell.config.DeadTimeout
-		m.retire(n, "it blocks writes, although it answers the controller")
+	for _, id := range report.SoleBlockerIds {
+		if n := m.find(id); n != nil && !n.isStore() && !n.IsRevoking && !m.isFenced(store.Id) {
+			// Under its next ID it would replace itself, and block the range again.
+			m.excludedUntil[n.Node.Address] = m.cell.uptime + exclusionFactor*m.cell.config.DeadTimeout
+			m.retire(n, "it blocks writes, although it answers the controller")
+		}
 	}
 }
 

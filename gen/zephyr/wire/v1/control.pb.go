@@ -1432,8 +1432,10 @@ type StoreReport struct {
 	// The store refuses puts for its ranges, because its free space is down to disk_reserve_bytes.
 	IsDiskFull       bool   `protobuf:"varint,60,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	DiskReserveBytes uint64 `protobuf:"varint,61,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Witnesses of which each alone has blocked one entry for so long that no other replica can be reaching it.
+	SoleBlockerIds []uint32 `protobuf:"varint,62,rep,packed,name=sole_blocker_ids,json=soleBlockerIds,proto3" json:"sole_blocker_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1597,6 +1599,13 @@ func (x *StoreReport) GetDiskReserveBytes() uint64 {
 		return x.DiskReserveBytes
 	}
 	return 0
+}
+
+func (x *StoreReport) GetSoleBlockerIds() []uint32 {
+	if x != nil {
+		return x.SoleBlockerIds
+	}
+	return nil
 }
 
 type RangeLoad struct {
@@ -2690,8 +2699,10 @@ type MembershipRecord struct {
 	MaxMergedGeneration uint64 `protobuf:"varint,52,opt,name=max_merged_generation,json=maxMergedGeneration,proto3" json:"max_merged_generation,omitempty"`
 	// The leases of disk format 1, in which no cache registered, may still be running.
 	MayHaveUnregisteredCaches bool `protobuf:"varint,53,opt,name=may_have_unregistered_caches,json=mayHaveUnregisteredCaches,proto3" json:"may_have_unregistered_caches,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The last caches whose registrations have expired, unless their addresses have registered since.
+	LostCacheAddresses []string `protobuf:"bytes,54,rep,name=lost_cache_addresses,json=lostCacheAddresses,proto3" json:"lost_cache_addresses,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
@@ -2813,6 +2824,13 @@ func (x *MembershipRecord) GetMayHaveUnregisteredCaches() bool {
 		return x.MayHaveUnregisteredCaches
 	}
 	return false
+}
+
+func (x *MembershipRecord) GetLostCacheAddresses() []string {
+	if x != nil {
+		return x.LostCacheAddresses
+	}
+	return nil
 }
 
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
@@ -3380,7 +3398,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9d\x06\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc7\x06\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3405,7 +3423,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x14blocking_witness_ids\x18\x14 \x03(\rR\x12blockingWitnessIds\x12 \n" +
 	"\fis_disk_full\x18< \x01(\bR\n" +
 	"isDiskFull\x12,\n" +
-	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\"\xba\x01\n" +
+	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\x12(\n" +
+	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
@@ -3498,7 +3517,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xf3\x05\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xa5\x06\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3514,7 +3533,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10departed_members\x183 \x03(\v2\x1c.zephyr.wire.v1.MemberRecordR\x0fdepartedMembers\x124\n" +
 	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\x122\n" +
 	"\x15max_merged_generation\x184 \x01(\x04R\x13maxMergedGeneration\x12?\n" +
-	"\x1cmay_have_unregistered_caches\x185 \x01(\bR\x19mayHaveUnregisteredCaches\"\x8a\x01\n" +
+	"\x1cmay_have_unregistered_caches\x185 \x01(\bR\x19mayHaveUnregisteredCaches\x120\n" +
+	"\x14lost_cache_addresses\x186 \x03(\tR\x12lostCacheAddresses\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
