@@ -15,6 +15,8 @@
 
 Only the operator can tell a reload from a retry, so `--recreate-deleted` states it, and gives the earlier behaviour.
 
+**Bugs in the first fix,** which an independent model-run test found. A repetition did not open its span again, so a range that dropped the span meanwhile knew only the old run, and did not fence the new one (`TestRepetitionDoesNotOutliveItsHistory`). And a replica that replayed an entry of the previous version computed another history than one that had applied it before the upgrade, which `verify` reported. The new rules now apply only to runs and restore markers of this version (`TestEntriesOfThePreviousFormatReplayToTheSameHistory`).
+
 **Rejected.** Refusing clients' deletes in an open span would let an abandoned import block a bucket for good. Tombstones in the storage engine have no bound, but every scan, backup and gap check would have to know them.
 
 **Limits.** A delete from before the import has opened its span is an earlier write, like one from before the command. A backup does not keep the history, so in a restored cluster an emptied bucket is like a new one.

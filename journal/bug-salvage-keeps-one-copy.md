@@ -8,8 +8,10 @@
 
 **Fix.** The span of a damaged file is now a part with the disk's position and the writes of its log. If a disk cannot show where a range's log ended, no other disk clears the mark. An incomplete part stores its later writes, deletes included, in a file of its own. The copy with every write up to the later position supplies the state, and the later writes of both are added, in any order of the disks. A disk without range records is the later copy if it has a version that the other had yet to issue.
 
+**Two more bugs without range records,** which an independent model-run test found. A garbage record with a version that salvage had chosen made the damaged disk count as later than an intact one. And the replay repeated a put that the state already included, and skipped its conditional delete, so the object returned beside its garbage record. Garbage records no longer decide the order, and each log now starts after the last entry whose time is in the state (`TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite`).
+
 **Rejected.** Taking the higher version of each key loses deletes, and the versions after a lost entry are not comparable.
 
-**Cost.** Two fields and a kind of file in the backup format. Salvage holds the last write of each logged key in memory. A combined span stays listed although it may be complete, and so does an idle range of a disk with a damaged log.
+**Cost.** Two fields and a kind of file in the backup format, which is now version 3. Salvage holds the last write of each logged key in memory. A combined span stays listed although it may be complete, and so does an idle range of a disk with a damaged log.
 
 **Tests.** `TestSalvageCombinesADamagedDiskWithALaggingOne`, `TestSalvagePrefersTheLaterStateWithoutRangeRecords`, `TestLaggingDiskDoesNotHideTheLossOfALastEntry` and two mutants.

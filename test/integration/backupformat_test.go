@@ -39,3 +39,21 @@ func TestBackupsOfFormatVersion1RestoreWhole(t *testing.T) {
 	expectedSizes["z0003"], expectedSizes["m050"] = 5003, 5050
 	requireRestored("2", 2)
 }
+
+// The version before format 3 wrote the fixture: a backup of two objects, and then the salvage of a disk
+// with one more object, a garbage record and a damaged log.
+func TestBackupsOfFormatVersion2RestoreWhole(t *testing.T) {
+	t.Parallel()
+	directory, err := filepath.Abs("../../internal/backup/testdata/v2cluster")
+	require.NoError(t, err)
+	url := "file://" + directory
+	target := startCluster(t, localcluster.Options{Caches: 1})
+	target.runClientCommand("restore", "--from", url, "--number", "1").requireSuccess(t)
+	target.requireKeys("a", "b")
+
+	target = startCluster(t, localcluster.Options{Caches: 1})
+	target.runClientCommand("restore", "--from", url).requireFailure(t, 1, "backup 2 is incomplete")
+	target.runClientCommand("restore", "--from", url, "--allow-partial").requireSuccess(t)
+	target.requireKeys("b", "c")
+	require.Len(t, listAllGarbage(t, target.dialClient(), client.ListGarbageRequest{}), 1)
+}

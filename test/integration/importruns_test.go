@@ -146,14 +146,49 @@ func TestRepetitionAfterAFullHistoryIsRefused(t *testing.T) {
 	cluster, path := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects)
 	cluster.runClientCommand("import", path).requireSuccess(t)
 	cluster.deleteKeys("a", "b", "z")
-	loader, start := cluster.connectLoader(func(*wire.Import) error { return nil }), keys.Encode("other", "")
-	span := storage.Span{Start: slices.Concat(start, make([]byte, 40_000)), End: keys.GetPrefixEnd(start)}
-	for index := range byte(8) {
-		later := &wire.Import{Run: &wire.ImportRun{InputId: []byte{index}, Sequence: 10 + uint64(index)}, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)}
-		require.NoError(t, loader.UpdateRanges(newContext(t), start, span.End, later))
-	}
+	cluster.fillImportHistory(0, 8, 10)
 	cluster.runClientCommand("import", path).requireFailure(t, 1, "has no record of whether a client has deleted it")
 	cluster.requireKeys()
+}
+
+// fillImportHistory adds count inputs, from the ID firstID on, to the last range. Seven of them overflow its history.
+func (c *testCluster) fillImportHistory(firstID, count byte, sequence uint64) {
+	loader, start := c.connectLoader(func(*wire.Import) error { return nil }), keys.Encode("other", "")
+	span := storage.Span{Start: slices.Concat(start, make([]byte, 40_000)), End: keys.GetPrefixEnd(start)}
+	for index := range count {
+		run := &wire.ImportRun{InputId: []byte{firstID + index}, Sequence: sequence + uint64(index), DropsWholeInputs: true}
+		require.NoError(c.t, loader.UpdateRanges(newContext(c.t), start, span.End, &wire.Import{Run: run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)}))
+	}
+}
+
+func TestRepetitionDoesNotOutliveItsHistory(t *testing.T) {
+	t.Parallel()
+	for name, isBeforeOverflow := range map[string]func(*wire.Import) bool{
+		"before its first entry":  func(*wire.Import) bool { return true },
+		"before its first object": func(load *wire.Import) bool { return len(load.Records) > 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startCluster(t, localcluster.Options{Caches: 1})
+			cluster.splitRange(backupBucket, "m")
+			cluster.interruptImport()
+			cluster.fillImportHistory(0, 6, 10)
+			var overflow sync.Once
+			loader := cluster.connectLoader(func(load *wire.Import) error {
+				if isBeforeOverflow(load) {
+					overflow.Do(func() {
+						cluster.deleteKeys("z")
+						cluster.fillImportHistory(6, 1, 100)
+					})
+				}
+				return nil
+			})
+			config := importer.Config{Admin: cluster.admin, Loader: loader, TemporaryDirectory: t.TempDir(), Progress: io.Discard}
+			if _, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(threeObjects)}}); err != nil {
+				require.ErrorContains(t, err, "superseded")
+			}
+			cluster.requireKeys("a", "b")
+		})
+	}
 }
 
 func TestRepeatedRestores(t *testing.T) {

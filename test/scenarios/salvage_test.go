@@ -336,3 +336,26 @@ func TestSalvageListsEveryWriteThatAFlippedBitCosts(t *testing.T) {
 	}
 	require.Positive(t, completeCount)
 }
+
+func TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite(t *testing.T) {
+	const deletedKey, lockKey = "deleted", "lock"
+	s := newScenario(t, simulation.Options{})
+	_, damaged, intact := s.getReplicas(leftKey)
+	s.applyWrites(deletedKey, []*wire.Write{{Key: encodeKey(deletedKey), IsDelete: true, EnqueuePrevious: true, IfVersion: s.writeUnrecorded(deletedKey, false)}})
+	s.waitForImport(s.startImport(asFiles)) // It flushes the memtables.
+	expected := map[string]simulation.Value{"replaced": 0}
+	for _, key := range importedKeys {
+		expected[key] = importedSize
+	}
+	for range 2 {
+		s.applyWrites("replaced", []*wire.Write{{Key: encodeKey("replaced"), EnqueuePrevious: true}})
+	}
+	s.applyWrites(lockKey, []*wire.Write{{Key: encodeKey(lockKey), IfAbsent: true}})
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	s.damageTables(damaged, []byte("\x00a"))
+	s.requireSalvaged(expected, damaged)
+	expected[lockKey] = 0
+	s.requireSalvaged(expected, damaged, intact)
+	s.requireSalvaged(expected, intact, damaged)
+}

@@ -59,7 +59,7 @@ func (s clusterState) findInterruptedRestore() (newest *wire.RestoreMarker) {
 // findCompletedRestore returns nil unless a restore has ended in every range, and no client has written since.
 func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
 	for _, target := range s {
-		if marker = target.ImportHistory.GetRestore(); !marker.GetIsComplete() || marker.HasDeletes || target.LastVersion != marker.Version+1 {
+		if marker = target.ImportHistory.GetRestore(); !marker.GetIsComplete() || !marker.HasNoDeletes || target.LastVersion != marker.Version+1 {
 			return nil
 		}
 	}
@@ -68,7 +68,7 @@ func (s clusterState) findCompletedRestore() (marker *wire.RestoreMarker) {
 
 // chooseMarker returns the marker of an interrupted restore of manifest, or else one that no range has reached.
 func (s clusterState) chooseMarker(manifest *zephyrv1.BackupManifest, now time.Time) *wire.RestoreMarker {
-	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number}
+	marker := &wire.RestoreMarker{InputId: computeInputID(manifest), BackupNumber: manifest.Number, HasNoDeletes: true}
 	if interrupted := s.findInterruptedRestore(); bytes.Equal(interrupted.GetInputId(), marker.InputId) {
 		marker.Version = interrupted.Version
 		return marker

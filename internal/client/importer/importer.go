@@ -118,7 +118,8 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	span := storage.Span{Start: parts[0].span.Start, End: parts[len(parts)-1].span.End}
 	if result.ExistingCount+result.ChangedCount < result.ObjectCount {
 		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
-			if earlier.unopenedKey != nil && !config.RecreatesDeleted {
+			// A repetition also opens its span, so that a range which drops that span fences this run.
+			if !config.RecreatesDeleted {
 				if err := earlier.markRanges(ctx, config.Loader, importhistory.Open, span); err != nil {
 					return err
 				}

@@ -92,6 +92,9 @@ func (l *Loader) UpdateRanges(ctx context.Context, start, end []byte, update *wi
 		if err := checkTarget(target, update.Run); err != nil {
 			return err
 		}
+		if importhistory.RefusesOpenSpan(target.ImportHistory, update) {
+			return errFenced
+		}
 		_, err := l.sendImport(target, update.CloneVT())
 		return err
 	})

@@ -39,7 +39,7 @@ func RefusesRecords(history *wire.ImportHistory, load *wire.Import) (isRefused b
 		// The leader has validated the records.
 		_ = VisitImportedRecords(load.Records, func(key, _ []byte) { isRefused = isRefused || blocked.Contains(key) && !loaded.Contains(key) })
 	}
-	return isRefused || importhistory.IsFenced(history, load.Run)
+	return isRefused || importhistory.RefusesOpenSpan(history, load) || importhistory.IsFenced(history, load.Run)
 }
 
 // applyImportedRecords creates the keys of load unless it is refused. It must be the only entry of its

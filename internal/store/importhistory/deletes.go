@@ -29,9 +29,9 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 		}
 	}
 	marker := history.GetRestore()
-	if marker != nil && !marker.HasDeletes {
+	if marker.GetHasNoDeletes() {
 		marker = marker.CloneVT()
-		marker.HasDeletes = true
+		marker.HasNoDeletes = false
 	} else if len(added) == 0 {
 		return history
 	}

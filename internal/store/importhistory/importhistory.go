@@ -45,9 +45,15 @@ func IsFenced(history *wire.ImportHistory, run *wire.ImportRun) bool {
 	return run != nil && run.Sequence < history.GetMinSequence()
 }
 
+// RefusesOpenSpan reports whether load would open a span for an input whose earlier spans history may have dropped.
+func RefusesOpenSpan(history *wire.ImportHistory, load *wire.Import) bool {
+	return load.MarkedSpan.GetKind() == Open && history.GetIsTruncated() &&
+		!slices.ContainsFunc(history.Spans, func(record *wire.LoadedSpan) bool { return appliesToRun(record, load.Run) })
+}
+
 // NewRun returns the next run for inputID in ranges with histories. It continues the latest round.
 func NewRun(inputID []byte, histories []*wire.ImportHistory) *wire.ImportRun {
-	run := &wire.ImportRun{InputId: inputID}
+	run := &wire.ImportRun{InputId: inputID, DropsWholeInputs: true}
 	for _, history := range histories {
 		run.Sequence = max(run.Sequence, history.GetMinSequence())
 		for _, loaded := range history.GetSpans() {
@@ -111,7 +117,14 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
 		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
 	}
-	truncateHistory(merged)
+	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
+	if slices.ContainsFunc(merged.Spans, func(record *wire.LoadedSpan) bool { return record.Run.DropsWholeInputs }) {
+		truncateHistory(merged)
+	}
+	for excessBytes := merged.SizeVT() - maxBytes; excessBytes > 0 && len(merged.Spans) > 0; merged.Spans = merged.Spans[1:] {
+		excessBytes -= merged.Spans[0].SizeVT()
+		merged.MinSequence = max(merged.MinSequence, merged.Spans[0].Run.Sequence+1)
+	}
 	return merged
 }
 
@@ -123,7 +136,7 @@ func mergeMarkers(a, b *wire.RestoreMarker) *wire.RestoreMarker {
 		return b
 	}
 	merged := b.CloneVT()
-	merged.IsComplete, merged.HasDeletes = a.IsComplete || b.IsComplete, a.HasDeletes || b.HasDeletes
+	merged.IsComplete, merged.HasNoDeletes = a.IsComplete || b.IsComplete, a.HasNoDeletes && b.HasNoDeletes
 	return merged
 }
 
@@ -135,11 +148,8 @@ func truncateHistory(history *wire.ImportHistory) {
 	for _, record := range history.Spans {
 		sequences[string(record.Run.InputId)] = max(getSequence(record), record.Run.Sequence)
 	}
-	slices.SortStableFunc(history.Spans, func(a, b *wire.LoadedSpan) int {
-		return cmp.Or(cmp.Compare(getSequence(a), getSequence(b)), bytes.Compare(a.Run.InputId, b.Run.InputId))
-	})
 	for len(history.Spans) > 0 && history.SizeVT() > maxBytes {
-		oldest := history.Spans[0]
+		oldest := slices.MinFunc(history.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(getSequence(a), getSequence(b)) })
 		history.MinSequence, history.IsTruncated = max(history.MinSequence, getSequence(oldest)+1), true
 		history.Spans = slices.DeleteFunc(history.Spans, func(record *wire.LoadedSpan) bool { return bytes.Equal(record.Run.InputId, oldest.Run.InputId) })
 	}
@@ -163,6 +173,7 @@ func joinSpans(spans []*wire.LoadedSpan) (joined []*wire.LoadedSpan) {
 		}
 		union := joined[last].CloneVT()
 		union.EndKey, union.Run.Sequence = storage.GetMaxKey(union.EndKey, next.EndKey), max(union.Run.Sequence, next.Run.Sequence)
+		union.Run.DropsWholeInputs = union.Run.DropsWholeInputs || next.Run.DropsWholeInputs
 		joined[last] = union
 	}
 	return joined

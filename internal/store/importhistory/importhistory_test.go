@@ -89,3 +89,20 @@ func TestTooManyDeletesBlockTheBusiestBucketFirst(t *testing.T) {
 	require.Equal(t, SpanSet{newSpan("a", "z")}, ListBlocked(run, history))
 	require.False(t, history.IsTruncated)
 }
+
+// The expected values are those of disk format 3.
+func TestEntriesOfThePreviousFormatReplayToTheSameHistory(t *testing.T) {
+	restored := &wire.ImportHistory{Restore: &wire.RestoreMarker{Version: 7}}
+	require.Same(t, restored, AddDeletes(restored, [][]byte{[]byte("key")}))
+
+	addSpan := func(history *wire.ImportHistory, input string, sequence uint64, start string) *wire.ImportHistory {
+		return AddEntry(history, &wire.Import{Run: &wire.ImportRun{InputId: []byte(input), Sequence: sequence}}, newSpan(start+strings.Repeat("a", 70_000), start+"b"))
+	}
+	history := addSpan(addSpan(addSpan(addSpan(nil, "x", 1, "c"), "y", 2, "d"), "x", 3, "e"), "z", 4, "f")
+	var sequences []uint64
+	for _, record := range history.Spans {
+		sequences = append(sequences, record.Run.Sequence)
+	}
+	require.Equal(t, []uint64{2, 3, 4}, sequences)
+	require.True(t, (&wire.ImportHistory{Spans: history.Spans, MinSequence: 2}).EqualVT(history))
+}

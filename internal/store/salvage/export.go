@@ -112,7 +112,7 @@ func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPreviou
 	newVisitor := func(logged []*zephyrv1.LoggedWrite, lastVersion uint64) func(key, value []byte) bool {
 		return func(key, value []byte) bool {
 			isLogged := len(selectWrites(logged, storage.Span{Start: key, End: slices.Concat(key, []byte{0})})) > 0
-			hasLaterObject = hasLaterObject || keys.GetVersion(value) > lastVersion && !isLogged
+			hasLaterObject = hasLaterObject || keys.GetVersion(value) > lastVersion && !isLogged && !keys.IsGarbage(key)
 			return !hasLaterObject
 		}
 	}

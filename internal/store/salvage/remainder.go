@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -15,6 +16,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
@@ -43,6 +45,8 @@ type remainingCommand struct {
 	*wire.Command
 	position *zephyrv1.RangePosition
 	sequence *entrySequence
+	// isStored is set if the state is known to include the entry.
+	isStored bool
 }
 
 // addUnclaimedLogs adds the logs that no range has replayed, if isIncluded accepts them.
@@ -84,7 +88,7 @@ func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error
 			}
 			lastTime = max(lastTime, command.UnixNanoseconds)
 			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: generation, Position: uint64(entry.Position)}
-			commands, command.UnixNanoseconds = append(commands, remainingCommand{command, position, sequence}), lastTime
+			commands, command.UnixNanoseconds = append(commands, remainingCommand{Command: command, position: position, sequence: sequence}), lastTime
 		}
 	}
 	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.UnixNanoseconds, b.UnixNanoseconds) })
@@ -107,6 +111,9 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 // may be a split or a merge, so the descriptors no longer tell the range of a key.
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
+	if err == nil && r.copies[0] != nil {
+		err = r.markStoredCommands(commands)
+	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
 	for _, command := range commands {
 		for _, write := range command.Writes {
@@ -143,8 +150,11 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		c.markEndUnknown()
 		position.Generation = max(position.Generation, d.Generation+1)
 	}
-	if isStored, err := r.isAlreadyStored(c, write.Key, command.UnixNanoseconds); err != nil || isStored {
-		return err
+	if command.isStored {
+		// A delete changes nothing, but another copy may lack it.
+		if value, isDamaged, err := r.readValue(write.Key); err != nil || !isDamaged && (len(value) > 0 || !write.IsDelete) {
+			return err
+		}
 	}
 	if write = command.sequence.decideWrite(write); write == nil {
 		return nil
@@ -156,18 +166,39 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 	return r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
 }
 
-// isAlreadyStored reports whether c has no range record, and its object at key is from unixNanoseconds or later.
-// Without the applied positions, that is the only sign that the state includes an entry.
-func (r *replayer) isAlreadyStored(c *rangeCopy, key []byte, unixNanoseconds int64) (bool, error) {
-	if c.state.Range.RangeId != 0 || r.keys[string(key)] != nil {
-		return false, nil
+// markStoredCommands finds the commands that a state without range records includes: in each log, those up to
+// the last one whose time an object or a garbage record has.
+func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
+	hasStoredEntry := map[uint64]bool{}
+	for index, command := range slices.Backward(commands) {
+		isStored := hasStoredEntry[command.position.RangeId]
+		for _, write := range command.Writes {
+			if !isStored && err == nil {
+				isStored, err = r.hasRecordFrom(write, command.UnixNanoseconds)
+			}
+		}
+		commands[index].isStored, hasStoredEntry[command.position.RangeId] = isStored, isStored
 	}
-	value, _, err := r.readValue(key)
+	return err
+}
+
+// hasRecordFrom reports whether the key of write has an object or a garbage record from unixNanoseconds.
+func (r *replayer) hasRecordFrom(write *wire.Write, unixNanoseconds int64) (isFound bool, _ error) {
+	value, _, err := r.readValue(write.Key)
 	for fields := (keys.FieldReader{Rest: value}); fields.ReadNext(); {
 		if fields.Number == keys.ModifiedAtField {
 			modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
-			return modifiedAt.UnixNano() >= unixNanoseconds, nil
+			isFound = modifiedAt.UnixNano() == unixNanoseconds
 		}
 	}
-	return false, err
+	if err != nil || isFound || !write.EnqueuePrevious {
+		return isFound, err
+	}
+	garbage := storage.Span{Start: keys.AppendGarbageKey(nil, write.Key, 0), End: keys.AppendGarbageKey(nil, write.Key, math.MaxUint64)}
+	_, err = visitIntactRecords(r.engine, garbage, func(_, value []byte) bool {
+		_, replacedAt := keys.DecodeGarbageValue(value)
+		isFound = replacedAt.UnixNano() == unixNanoseconds
+		return !isFound
+	})
+	return isFound, err
 }

@@ -470,9 +470,12 @@ type ImportRun struct {
 	// Rises when the operator has the input loaded again.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Above the sequences that the run's ranges knew at its start.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Unset in a run of disk format 3. A full history with only such runs drops single spans, as that format
+	// does, so that a replica that replays their entries after an upgrade gets the same state.
+	DropsWholeInputs bool `protobuf:"varint,4,opt,name=drops_whole_inputs,json=dropsWholeInputs,proto3" json:"drops_whole_inputs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportRun) Reset() {
@@ -526,10 +529,17 @@ func (x *ImportRun) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ImportRun) GetDropsWholeInputs() bool {
+	if x != nil {
+		return x.DropsWholeInputs
+	}
+	return false
+}
+
 // ImportHistory is what a range remembers of imports and restores. None is modified once shared.
 type ImportHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The oldest input first.
+	// By ascending sequence.
 	Spans []*LoadedSpan `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The entries of a run with a lower sequence are refused.
 	MinSequence uint64         `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
@@ -676,8 +686,8 @@ type RestoreMarker struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Set once all is loaded.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// Set once a client has deleted a key of the range, which does not raise its last version.
-	HasDeletes    bool `protobuf:"varint,5,opt,name=has_deletes,json=hasDeletes,proto3" json:"has_deletes,omitempty"`
+	// Set by the restore, and cleared when a client deletes a key of the range, which does not raise its last version.
+	HasNoDeletes  bool `protobuf:"varint,5,opt,name=has_no_deletes,json=hasNoDeletes,proto3" json:"has_no_deletes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,9 +750,9 @@ func (x *RestoreMarker) GetIsComplete() bool {
 	return false
 }
 
-func (x *RestoreMarker) GetHasDeletes() bool {
+func (x *RestoreMarker) GetHasNoDeletes() bool {
 	if x != nil {
-		return x.HasDeletes
+		return x.HasNoDeletes
 	}
 	return false
 }
@@ -862,11 +872,12 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12;\n" +
 	"\vmarked_span\x18\v \x01(\v2\x1a.zephyr.wire.v1.LoadedSpanR\n" +
-	"markedSpan\"X\n" +
+	"markedSpan\"\x86\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\xc0\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
+	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\"\xc0\x01\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
@@ -877,15 +888,14 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
-	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\xab\x01\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\xb0\x01\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\x12\x1f\n" +
-	"\vhas_deletes\x18\x05 \x01(\bR\n" +
-	"hasDeletes\"\x87\x01\n" +
+	"isComplete\x12$\n" +
+	"\x0ehas_no_deletes\x18\x05 \x01(\bR\fhasNoDeletes\"\x87\x01\n" +
 	"\rImportedFiles\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\x06R\buploadId\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\rR\bstoreIds\x12\x1f\n" +

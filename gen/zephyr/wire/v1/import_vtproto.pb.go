@@ -168,6 +168,7 @@ func (m *ImportRun) CloneVT() *ImportRun {
 	r := new(ImportRun)
 	r.Round = m.Round
 	r.Sequence = m.Sequence
+	r.DropsWholeInputs = m.DropsWholeInputs
 	if rhs := m.InputId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -246,7 +247,7 @@ func (m *RestoreMarker) CloneVT() *RestoreMarker {
 	r.BackupNumber = m.BackupNumber
 	r.Version = m.Version
 	r.IsComplete = m.IsComplete
-	r.HasDeletes = m.HasDeletes
+	r.HasNoDeletes = m.HasNoDeletes
 	if rhs := m.InputId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -471,6 +472,9 @@ func (this *ImportRun) EqualVT(that *ImportRun) bool {
 	if this.Sequence != that.Sequence {
 		return false
 	}
+	if this.DropsWholeInputs != that.DropsWholeInputs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -569,7 +573,7 @@ func (this *RestoreMarker) EqualVT(that *RestoreMarker) bool {
 	if this.IsComplete != that.IsComplete {
 		return false
 	}
-	if this.HasDeletes != that.HasDeletes {
+	if this.HasNoDeletes != that.HasNoDeletes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -993,6 +997,16 @@ func (m *ImportRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DropsWholeInputs {
+		i--
+		if m.DropsWholeInputs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -1175,9 +1189,9 @@ func (m *RestoreMarker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasDeletes {
+	if m.HasNoDeletes {
 		i--
-		if m.HasDeletes {
+		if m.HasNoDeletes {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1444,6 +1458,9 @@ func (m *ImportRun) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
+	if m.DropsWholeInputs {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1518,7 +1535,7 @@ func (m *RestoreMarker) SizeVT() (n int) {
 	if m.IsComplete {
 		n += 2
 	}
-	if m.HasDeletes {
+	if m.HasNoDeletes {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2630,6 +2647,26 @@ func (m *ImportRun) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsWholeInputs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsWholeInputs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3109,7 +3146,7 @@ func (m *RestoreMarker) UnmarshalVT(dAtA []byte) error {
 			m.IsComplete = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoDeletes", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3126,7 +3163,7 @@ func (m *RestoreMarker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasDeletes = bool(v != 0)
+			m.HasNoDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4386,6 +4423,26 @@ func (m *ImportRun) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DropsWholeInputs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DropsWholeInputs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4856,7 +4913,7 @@ func (m *RestoreMarker) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsComplete = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNoDeletes", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4873,7 +4930,7 @@ func (m *RestoreMarker) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasDeletes = bool(v != 0)
+			m.HasNoDeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
