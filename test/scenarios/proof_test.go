@@ -12,6 +12,7 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/recovery"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -268,4 +269,44 @@ func saveDisks(nodes []*node) map[*node]*vfs.MemFS {
 		images[n] = n.SaveDisk()
 	}
 	return images
+}
+
+// Some 16,000 skips would exceed the highest term of a position.
+func TestRestartsWithoutAMajorityUseNoTerms(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	latest := s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	leader, follower, restarting := s.getReplicas(leftKey)
+	term := s.readGroup(restarting, leftKey).Term
+	leader.Kill()
+	follower.Kill()
+	for range 3 {
+		restartNodes(restarting)
+		s.RunFor(maxSkipDuration)
+	}
+	require.Equal(t, term, s.readGroup(restarting, leftKey).Term)
+
+	follower.Start()
+	s.putValue(rightKey)
+	require.Equal(t, latest, s.getValue(leftKey))
+	require.Greater(t, s.readGroup(restarting, leftKey).Term, term+recovery.SkippedTermCount)
+}
+
+// The leader is cut off from the other follower, so only the restarted one can depose it.
+func TestPendingSkipAcknowledgesNothingInASkippedTerm(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader, follower, restarted := s.getReplicas(leftKey)
+	rangeID, term := s.getRangeID(leftKey), s.getRoute(leftKey).Term
+	leader.Suspend()
+	follower.Kill()
+	restartNodes(restarted)
+	s.RunFor(maxSkipDuration)
+	responses := s.observeRaftMessages(func(m raftMessage) bool {
+		return m.RangeId == rangeID && m.isFrom(restarted) && (m.hasType(raft.MsgAppendResponse) || m.hasType(raft.MsgHeartbeatResponse))
+	})
+	leader.Process.Wake()
+	s.putValue(leftKey)
+	for _, response := range responses.raftMessages {
+		require.Greater(t, response.Term, term)
+	}
 }

@@ -18,7 +18,7 @@ var recoveryMutants = []mutant{
 	{"campaign-below-floor", scenariosPackage, replace("store/replica/election.go", " && r.log.GetLastPosition() >= r.fence.Floor", "")},
 	{"vote-below-floor", scenariosPackage, replace("store/replica/election.go", "request.Position < r.fence.Floor", "request.Position == 0")},
 	{"vote-in-forgotten-term", scenariosPackage, replace("store/replica/election.go", "request.Term <= r.fence.Term", "false")},
-	{"highest-term-is-not-adopted", scenariosPackage, replace("store/replica/replica.go", "r.raft.AdoptTerm(fence.Term)", "")},
+	{"highest-term-is-not-adopted", scenariosPackage, replace("store/replica/replica.go", "r.raft.AdoptTerm(r.fence.Term)", "")},
 	{"child-of-split-needs-no-evidence", scenariosPackage, replace("store/split.go", "s.getFenceOfNewReplica(childState.Range)", "parent.GetFence()")},
 	{"snapshot-needs-no-evidence", scenariosPackage, replace("store/install.go", "\ts.replicas.reserve(d)\n", "s.replicas.reserve(d)\nfence.IsAdmitted = true\n")},
 	{"uncommitted-configuration-is-ignored", recoveryPackage, replace(verdictFile, "configurations = append(configurations, d)", "")},

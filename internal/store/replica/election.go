@@ -40,8 +40,11 @@ func (r *Replica) handleLeaderContact(message *raft.Message) {
 // campaign starts a pre-vote. A learner only forgets its leader, and is reported as leaderless.
 func (r *Replica) campaign() {
 	r.forgetLeader()
+	if r.isSkipPending() && r.HasLiveQuorum() {
+		r.adoptFenceTerm()
+	}
 	canStoreLead := r.env.Peers.CanLead(r.storeID) && r.env.Peers.IsLive(r.storeID)
-	if r.env.campaignCount >= maxCampaignsPerTick || !canStoreLead || !r.CanCampaign() || r.hasUnappliedConfiguration() {
+	if r.env.campaignCount >= maxCampaignsPerTick || !canStoreLead || !r.CanCampaign() || r.hasUnappliedConfiguration() || r.isSkipPending() {
 		r.election.ticksLeft = 1
 		return
 	}

@@ -106,6 +106,9 @@ func (r *Replica) handleMissing(member *wire.Replica) {
 
 func (r *Replica) receiveFromMember(encoded *wire.RaftMessage) {
 	message := decodeMessage(encoded, r.env.entryBuffer[:0])
+	if r.isSkipPending() && (message.Type != raft.MsgPreVote || r.HasLiveQuorum()) {
+		r.adoptFenceTerm()
+	}
 	switch message.Type {
 	case raft.MsgAppend, raft.MsgHeartbeat:
 		r.receiveFromLeader(&message, encoded.ReplicatedIndex)

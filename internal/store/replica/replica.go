@@ -101,9 +101,20 @@ func (r *Replica) SetFence(fence recovery.Fence) Actions {
 	if r.fence = fence; r.lifecycle == Recovering {
 		r.lifecycle = Awake
 	}
-	r.raft.AdoptTerm(fence.Term)
-	r.handleRaftChanges()
+	if fence.Term < r.log.Term+recovery.SkippedTermCount || r.HasLiveQuorum() {
+		r.adoptFenceTerm()
+	}
 	return r.getActions()
+}
+
+// isSkipPending reports whether the replica has yet to leave out the terms of a skipped voter. It does so
+// before it takes part in any term, but not while no election is possible: a store that keeps restarting
+// without its peers would use up the terms of a position.
+func (r *Replica) isSkipPending() bool { return r.fence.Term > r.log.Term }
+
+func (r *Replica) adoptFenceTerm() {
+	r.raft.AdoptTerm(r.fence.Term)
+	r.handleRaftChanges()
 }
 
 // Tick advances the timeouts. It requires NeedsTicks. The replica stays awake while hasWaitingRequests.
