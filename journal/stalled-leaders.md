@@ -2,10 +2,14 @@
 
 Three open points of earlier entries were tried again in the simulation.
 
-**A leader that runs a tenth of the time keeps its ranges.** With pauses of 90, 180 and 300 ms it still led after 30 s.
-That costs latency and no answer. A store could count late ticks as degradation, but an overloaded one has them too, and
-would pass its load on. It is not fixed. Packet loss without delay was not tried. Two clocks of three that are
-wrong alike cannot be told from one wrong clock.
+**A leader that ran a tenth of the time kept its ranges.** With pauses of 90, 180 and 300 ms it still led after 30 s, because the
+round trips that its peers measure in between are short. A store now also counts as slow while all its ticks are late, and
+`TestLeaderThatRunsATenthOfTheTimeHandsOff` shows that. A first attempt counted any heartbeat interval that took 100 ms too long. That
+moved the leader of `TestBusyHostCausesNoElection`, which runs half of the time. The fix costs a store that is starved of CPU its leaderships,
+unless its peers are starved too.
+
+A leader whose messages are delayed only now and then, as by packet loss, still keeps its ranges, which
+`TestKnownBugLeaderWithIntermittentDelaysKeepsItsRanges` shows. No fix was tried. Two clocks of three that are wrong alike cannot be told from one wrong clock.
 
 **Controllers that are elected without a fault.** In 10 minutes with 20 sudden pauses of the controller's store, pauses of up to
 300 ms caused no election, 350 ms one, and 400 ms 19. So the elections on 275 machines fit a stall of 0.35 s, and no other

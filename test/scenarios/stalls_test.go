@@ -51,3 +51,40 @@ func TestPausedLeaderDelaysOnlyReadsOfItsLastWrites(t *testing.T) {
 	require.Greater(t, s.Now()-startedAt, 100*time.Millisecond, "the read needs the next leader")
 	leader.Process.Resume()
 }
+
+// keepWriting calls disturb repeatedly for duration, beside a write after each call.
+func (s *scenario) keepWriting(duration time.Duration, disturb func()) {
+	for deadline := s.Now() + duration; s.Now() < deadline; {
+		s.startWrite(s.writer, s.newWrite(leftKey))
+		disturb()
+	}
+}
+
+func TestLeaderThatRunsATenthOfTheTimeHandsOff(t *testing.T) {
+	for _, pause := range []time.Duration{90 * time.Millisecond, 180 * time.Millisecond, 270 * time.Millisecond} {
+		t.Run(pause.String(), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			leader := s.getLeader(leftKey)
+			s.keepWriting(20*time.Second, func() {
+				leader.Process.Pause()
+				s.RunFor(pause)
+				leader.Process.Resume()
+				s.RunFor(pause / 9)
+			})
+			require.NotSame(t, leader, s.getLeader(leftKey))
+		})
+	}
+}
+
+// TCP turns the loss of packets into delays of some messages. This test must fail once the leader hands off.
+func TestKnownBugLeaderWithIntermittentDelaysKeepsItsRanges(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	leader := s.getLeader(leftKey)
+	s.keepWriting(20*time.Second, func() {
+		s.setNodeDelay(leader, 200*time.Millisecond)
+		s.RunFor(50 * time.Millisecond)
+		s.setNodeDelay(leader, 0)
+		s.RunFor(550 * time.Millisecond)
+	})
+	require.Same(t, leader, s.getLeader(leftKey))
+}

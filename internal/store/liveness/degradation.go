@@ -4,12 +4,15 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/store/raft"
+	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
 	// maxClockOffset leaves most of the deduplication window, outside which a leader refuses writes.
 	maxClockOffset = 10 * time.Second
 	maxRoundTrip   = 100 * time.Millisecond
+	// A store whose ticks are all further apart than this never runs for a whole tick. One on a busy host often does.
+	maxTickGap = replica.TickInterval * 3 / 2
 	// The score rises by one per heartbeat interval in which the store is an outlier, and otherwise
 	// falls. A store hands off after 1.5 s, and accepts leadership again at most 4.5 s after the fault.
 	handOffScore        = 10
@@ -24,8 +27,8 @@ const (
 )
 
 // degradationMonitor notices that this store passes every failure detector and still makes a bad
-// leader: its wall clock or its round trip times set it apart from a majority of the stores, or it has
-// a corrupt file. It may then be unable to send the snapshots for which its own rebuild waits.
+// leader: its wall clock or its round trip times set it apart from a majority of the stores, its process
+// is paused most of the time, or it has a corrupt file. It may then be unable to send the snapshots for which its own rebuild waits.
 //
 // Degradation is only a preference among stores that can lead, so a wrong verdict costs a transfer,
 // and a cell in which all stores are degraded works as if none were.
@@ -33,6 +36,16 @@ type degradationMonitor struct {
 	score int
 	// retryTick is the tick before which no further hand-off starts.
 	retryTick int
+	// lateTickCount counts the consecutive ticks up to tickedAt that exceeded maxTickGap.
+	lateTickCount int
+	tickedAt      time.Duration
+}
+
+func (m *degradationMonitor) recordTick(now time.Duration) {
+	if m.lateTickCount++; now-m.tickedAt <= maxTickGap {
+		m.lateTickCount = 0
+	}
+	m.tickedAt = now
 }
 
 func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
@@ -55,7 +68,7 @@ func (t *Tracker) RecordReplicationStall() {
 func (t *Tracker) updateDegradation() {
 	m := &t.degradation
 	hasWrongClock := t.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
-	isSlow := t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
+	isSlow := m.lateTickCount >= HeartbeatTicks || t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
 	isCorrupt := t.config.IsCorrupt()
 	if t.config.TakeBacklogFlag() {
 		m.score = max(m.score, backlogScore)

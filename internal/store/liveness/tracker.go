@@ -178,6 +178,7 @@ func (t *Tracker) ReachesWitnessQuorum(storeID uint32, witnesses []*wire.Member)
 // Tick advances all timeouts, and sends the heartbeats that are due.
 func (t *Tracker) Tick() {
 	t.tickCount++
+	t.degradation.recordTick(t.loop.Now())
 	if t.tickCount%HeartbeatTicks == 0 {
 		t.updateDegradation()
 	}
