@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -14,6 +15,9 @@ import (
 // This file has the leader's part of a bulk load.
 
 const maxImportReadBytes = 64 << 10
+
+// These are above every object and garbage entry. A committed key that the engine cannot flush would stop all replicas' stores.
+const maxImportedKeyBytes, maxImportedValueBytes = 2 * keys.MaxKeyBytes, keys.MaxValueBytes + keys.MaxObjectBytes
 
 // findImportSpan returns the span of the user range d that contains key.
 func findImportSpan(d *wire.Descriptor, key []byte) (_ storage.Span, isFound bool) {
@@ -105,12 +109,17 @@ func (s *Store) completeImportedFiles(d *wire.Descriptor, load *wire.Import) err
 // completeImportedRecords validates the records of load, and sets its last key.
 func completeImportedRecords(d *wire.Descriptor, load *wire.Import) error {
 	var firstKey []byte
-	err := apply.VisitImportedRecords(load.Records, func(key, _ []byte) {
+	var sizeErr error
+	err := apply.VisitImportedRecords(load.Records, func(key, value []byte) {
 		if load.LastKey = key; firstKey == nil {
 			firstKey = key
 		}
+		if len(key) > maxImportedKeyBytes || len(value) > maxImportedValueBytes {
+			sizeErr = fmt.Errorf("an imported record has a key of %d bytes and a value of %d; the limits are %d and %d",
+				len(key), len(value), maxImportedKeyBytes, maxImportedValueBytes)
+		}
 	})
-	if err != nil || firstKey == nil {
+	if err = errors.Join(err, sizeErr); err != nil || firstKey == nil {
 		return err
 	}
 	return completeImportBounds(d, load, firstKey)
