@@ -23,7 +23,7 @@ Each path of the port was checked for memory that outgrows its charge:
 | `/metrics` | One response is rendered at a time, and only its bytes wait for the client. |
 | Reflection | Requests have up to 4 KiB, and responses are not compressed. |
 | `/discovery` and the probes | Unchanged: their responses are a line. |
-| Profiles and the status page | Unchanged: they need the admin role. |
+| Profiles and the status page | See [the check of all paths](bug-request-paths-exceed-memory.md). |
 
 Keeping the reservation of a canceled call was not enough. Under a flood of Lists on a loaded host, a cache of 128 MiB had these peaks:
 

@@ -23,6 +23,8 @@ func (c *limitedConn) Send(message *wire.Message) { c.sent = append(c.sent, mess
 
 func (c *limitedConn) SendWithin(message *wire.Message, _ time.Duration) { c.Send(message) }
 
+func (c *limitedConn) Role() event.Role { return event.RoleAny }
+
 func (c *limitedConn) BufferedBytes() int { return 0 }
 
 func (c *limitedConn) TryReserve(byteCount int) bool {
@@ -60,4 +62,21 @@ func TestRequestBeyondItsConnectionsBudgetIsRefused(t *testing.T) {
 			require.Equal(t, freeBytes, conn.freeBytes, name)
 		}
 	}
+}
+
+type clientConn struct{ limitedConn }
+
+func (*clientConn) Role() event.Role { return event.RoleClient }
+
+func TestHopCountOfAClientDoesNotPassTheRequestLimit(t *testing.T) {
+	const limit = 8
+	h, conn := newHarness(t, Config{MaxInFlightCost: limit}), &clientConn{limitedConn{freeBytes: 1 << 20}}
+	w := h.cache.workers[0]
+	w.loop.Post(func() {
+		for range 10 * limit {
+			w.HandleMessage(conn, &wire.Message{CallId: 1, Body: newGet("a").Body, HopCount: 2})
+		}
+	})
+	h.world.RunFor(time.Second)
+	require.GreaterOrEqual(t, h.getStats().shed[shedByCache].Load(), uint64(9*limit))
 }

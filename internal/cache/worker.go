@@ -90,6 +90,9 @@ func (w *worker) HandleMessage(conn event.Conn, message *wire.Message) {
 	case message.GetRequestRegistration() != nil:
 		w.router.requestRegistration(message.GetRequestRegistration().Cell)
 	case message.CallId != 0:
+		if conn.Role()&event.RoleNode == 0 {
+			message.HopCount = 0 // A forwarded request can pass the request limit.
+		}
 		w.handleRequest(conn, message)
 		if message.GetList() == nil && message.GetListGarbage() == nil { // The other operations copy what they need.
 			w.loop.RecycleMessage(message)

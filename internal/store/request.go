@@ -52,7 +52,16 @@ func (s *Store) handleReplicaRequest(c call, r *localReplica, request *wire.Stor
 	case *wire.StoreRequest_ExportPart:
 		s.handleExportPart(c, r, operation.ExportPart)
 	case *wire.StoreRequest_PrepareImport:
-		s.awaitCurrentState(c, r, func() { s.handlePrepareImport(c, r, operation.PrepareImport) })
+		c.RunReserved(request.SizeVT()+maxImportReadBytes, func(c call, _ func()) {
+			s.awaitCurrentState(c, r, func() { s.handlePrepareImport(c, r, operation.PrepareImport) })
+		})
+	case *wire.StoreRequest_Import:
+		c.RunReserved(request.SizeVT(), func(c call, release func()) {
+			s.awaitLeader(c, r, func(l *leadership) {
+				release() // A range has one such entry at a time.
+				s.handleLeaderRequest(c, l, request)
+			})
+		})
 	case *wire.StoreRequest_Recover:
 		s.handleRecover(c, r, operation.Recover)
 	default:

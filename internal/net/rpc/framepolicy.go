@@ -16,6 +16,8 @@ const (
 	MaxAdminFrameBytes = 256 << 10
 	// maxRefusedFrameBytes is for a sender that may send nothing. It lets the refusal name the call.
 	maxRefusedFrameBytes = 256
+	// A frame of up to maxUncheckedFrameBytes cannot hold maxNestedMessageCount messages.
+	maxUncheckedFrameBytes = 2 * maxNestedMessageCount
 
 	clientBodies = 1<<getField | 1<<putField | 1<<deleteField | 1<<listField | 1<<listGarbageField | 1<<ackGarbageField |
 		1<<watchRoutingField | 1<<pingField
@@ -60,9 +62,14 @@ func (e *ForbiddenFrameError) Error() string {
 }
 
 // Check returns an error unless payload is well-formed at its top level and each of its bodies is
-// permitted. The decoder would decode all of them, and keep the last.
+// permitted. The decoder would decode all of them, and keep the last. A large payload must also pass CheckStructure.
 func (p *FramePolicy) Check(payload []byte) error {
 	var callID uint64
+	if len(payload) > maxUncheckedFrameBytes {
+		if err := CheckStructure((*wire.Message)(nil).ProtoReflect().Descriptor(), payload); err != nil {
+			return err
+		}
+	}
 	for len(payload) > 0 {
 		field, fieldType, length := protowire.ConsumeTag(payload)
 		if length > 0 {

@@ -51,4 +51,19 @@ func TestLargestValidPutFitsAFrame(t *testing.T) {
 	}
 	require.NoError(t, keys.ValidatePut(put))
 	require.Less(t, put.SizeVT()+1024, maxRequestFrameBytes)
+	payload, err := (&wire.Message{Body: &wire.Message_Put{Put: put}}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, GetFramePolicy(event.RoleClient, true).Check(payload))
+}
+
+func TestFrameOfEmptyMessagesIsRefusedBeforeItIsDecoded(t *testing.T) {
+	checkMessage := func(message *wire.Message) error {
+		payload, err := message.MarshalVT()
+		require.NoError(t, err)
+		return GetFramePolicy(event.RoleAdmin, false).Check(payload)
+	}
+	bootstrap := &wire.StoreRequest_Bootstrap{Bootstrap: &wire.Bootstrap{Stores: slices.Repeat([]*wire.Member{{}}, 100_000)}}
+	require.ErrorContains(t, checkMessage(&wire.Message{Body: &wire.Message_StoreRequest{StoreRequest: &wire.StoreRequest{Operation: bootstrap}}}), "nested messages")
+	entries := slices.Repeat([]*zephyrv1.ObjectVersion{{Bucket: "clips", Key: "a", Version: 1}}, keys.MaxListKeys)
+	require.NoError(t, checkMessage(&wire.Message{Body: &wire.Message_AckGarbage{AckGarbage: &zephyrv1.AckGarbageRequest{Entries: entries}}}))
 }

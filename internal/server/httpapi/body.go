@@ -163,9 +163,13 @@ func reserveElements(reserved *reservation, message []byte, isJSON bool) error {
 	return nil
 }
 
-// countProtobufFields counts the top level, up to the first malformed field. No request has a list or map below it.
+// countProtobufFields counts the top level, up to the first field that strictProtobufCodec refuses. No request
+// has a list or map below it.
 func countProtobufFields(message []byte) (count int) {
 	for ; ; count++ {
+		if _, fieldType, _ := protowire.ConsumeTag(message); fieldType == protowire.StartGroupType {
+			return count
+		}
 		_, _, length := protowire.ConsumeField(message)
 		if length < 0 {
 			return count

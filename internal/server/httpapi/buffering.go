@@ -8,16 +8,18 @@ import (
 // SerializeRendering runs next for one request at a time, and sends each body after next has returned. It
 // is for a handler whose working memory is far above the size of its response, which is all that a request
 // is charged for.
-func SerializeRendering(next http.Handler) http.Handler {
-	semaphore := make(chan struct{}, 1)
+func SerializeRendering(next http.Handler) http.Handler { return LimitRendering(1, next) }
+
+// LimitRendering is SerializeRendering for up to limit requests at a time.
+func LimitRendering(limit int, next http.Handler) http.Handler {
+	semaphore := make(chan struct{}, limit)
 	render := func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case semaphore <- struct{}{}:
-			defer func() { <-semaphore }()
-			next.ServeHTTP(writer, request)
-		case <-request.Context().Done():
-			writer.WriteHeader(http.StatusServiceUnavailable)
+		if err := acquireSlot(request.Context(), semaphore); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
 		}
+		defer func() { <-semaphore }()
+		next.ServeHTTP(writer, request)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		buffered := &bufferedWriter{ResponseWriter: writer}

@@ -137,7 +137,9 @@ func (c *directCall) finish(conn *connection) {
 	_, _ = conn.recordActivity()
 	if buffers := c.backendCall.pageBuffers; buffers != nil {
 		buffers.body, c.response.Body, c.backendCall.pageBuffers = c.response.Body, nil, nil
-		pageBufferPool.Put(buffers)
+		if cap(buffers.body) <= maxPooledPageBytes {
+			pageBufferPool.Put(buffers)
+		}
 	}
 	if c.input.Cap()+cap(c.response.Body) <= maxPooledBufferBytes {
 		c.input.Reset()

@@ -40,7 +40,7 @@ func Register(mux *http.ServeMux, backend Backend, otherServices ...string) {
 	mux.Handle(path, LimitBodies(handler))
 
 	reflector := grpcreflect.NewStaticReflector(append([]string{zephyrv1connect.MetadataServiceName}, otherServices...)...)
-	streamLimits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxReflectionBytes), withoutCompression,
+	streamLimits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxReflectionBytes), withoutCompression, connect.WithCodec(strictProtobufCodec{}),
 		connect.WithCompression(gzipEncoding,
 			func() connect.Decompressor { return new(boundedGzipReader) }, func() connect.Compressor { return gzip.NewWriter(nil) }))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, streamLimits))

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
+	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
 
 // WithStrictInput limits the size of a handler's requests, and makes it answer invalid_argument to
@@ -20,8 +21,31 @@ func WithStrictInput() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCodec(strictJSONCodec{"json"}),
 		connect.WithCodec(strictJSONCodec{"json; charset=utf-8"}),
+		connect.WithCodec(strictProtobufCodec{}),
 		connect.WithReadMaxBytes(maxRequestBytes),
 	)
+}
+
+// strictProtobufCodec is Connect's binary codec with rpc.CheckStructure.
+type strictProtobufCodec struct{}
+
+func (strictProtobufCodec) Name() string { return "proto" }
+
+func (c strictProtobufCodec) Marshal(value any) ([]byte, error) { return c.MarshalAppend(nil, value) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (strictProtobufCodec) MarshalAppend(buffer []byte, value any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, value.(proto.Message))
+}
+
+func (strictProtobufCodec) Unmarshal(data []byte, value any) error {
+	message := value.(proto.Message)
+	if len(data) > maxUncountedBytes {
+		if err := rpc.CheckStructure(message.ProtoReflect().Descriptor(), data); err != nil {
+			return err
+		}
+	}
+	return proto.Unmarshal(data, message)
 }
 
 // strictJSONCodec is registered under each content subtype of Connect's own JSON codec.

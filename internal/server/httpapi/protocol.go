@@ -118,7 +118,7 @@ func (p *protocol) decodeRequest(body []byte, request message) error {
 	if p.isJSON {
 		return strictJSONCodec{}.Unmarshal(body, request)
 	}
-	return proto.Unmarshal(body, request)
+	return strictProtobufCodec{}.Unmarshal(body, request)
 }
 
 // encodeResponse adds err to response, or result if err is nil.

@@ -51,6 +51,9 @@ type pageBuffers struct{ decoded, body []byte }
 // minPooledPageBytes keeps a small page from holding buffers far above its reservation.
 const minPooledPageBytes = keys.MaxPageBytes / 2
 
+// maxPooledPageBytes keeps the pool, which no budget counts, from holding responses that JSON escapes have expanded.
+const maxPooledPageBytes = replyCopyCount * keys.MaxPageBytes
+
 var pageBufferPool = sync.Pool{New: func() any { return new(pageBuffers) }}
 
 // decodePage returns the fields of the ListResponse that items encodes.

@@ -202,6 +202,9 @@ func (w *jsonWriter) writeString(text []byte) {
 		if w.buffer = append(w.buffer, text[:index]...); index == len(text) {
 			break
 		}
+		if len(w.buffer)+len(`\u0000`) > cap(w.buffer) {
+			w.buffer = slices.Grow(w.buffer, 2*len(w.buffer)) // append would leave five times a large response as garbage.
+		}
 		if character := text[index]; character < ' ' {
 			w.buffer = append(w.buffer, '\\', 'u', '0', '0', hexDigits[character>>4], hexDigits[character&15])
 		} else {

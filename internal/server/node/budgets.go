@@ -21,6 +21,9 @@ const (
 	// codeBytes is the resident part of the binary, and baseRuntimeBytes the Go memory of a node
 	// without clients.
 	codeBytes, baseRuntimeBytes = 40 << 20, 8 << 20
+	// overloadBytes is what a full budget takes beyond its capacity and its garbage: the excess before an
+	// eviction, the growth of stacks, and the runtime's metadata. A store has its headroom for that.
+	overloadBytes = 12 << 20
 	// clientStallTimeout is how long a client may leave a reply unread, a request incomplete or its
 	// connection idle before it can be closed in favour of others.
 	clientStallTimeout = time.Second
@@ -39,7 +42,8 @@ func (c *Config) getBudgetBytes() budgetShares {
 	memoryBytes := int(c.MemoryBytes)
 	if c.servesClients() {
 		// Thousands of clients need as much on a small cache as on a large one.
-		clientBytes := max(16<<20, min(memoryBytes/4, 64<<20), memoryBytes/10)
+		// The last bound applies below 200 MiB, where the binary and the runtime take much of the memory.
+		clientBytes := max(16<<20, memoryBytes/10, min(memoryBytes/4, 64<<20, (memoryBytes-64<<20)/8*3))
 		return budgetShares{clientBytes / 8, clientBytes / 16, clientBytes}
 	}
 	handshakeBytes := min(max(4<<20, memoryBytes/16), 64<<20)
@@ -55,22 +59,19 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 	return budgetShares{descriptorLimit / 8, descriptorLimit / 16, descriptorLimit / 16}
 }
 
-// getRuntimeBytes returns the memory of the Go runtime of a store or cache: what it may keep on
-// the heap and the garbage of that, or more if a cache's table leaves more.
+// getRuntimeBytes returns the memory of the Go runtime: what it may keep on the heap and the
+// garbage of that, or more if the table of a cache or witness leaves more.
 func (c *Config) getRuntimeBytes() int64 {
 	shares := c.getBudgetBytes()
 	budgetBytes := int64(shares.nativeHandshakes + shares.httpHandshakes + shares.clients)
 	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
 		return baseRuntimeBytes + budgetBytes + store.GetHeapBytes(c.MemoryBytes) + int64(getHeadroomBytes(c.MemoryBytes))
 	}
-	return max(baseRuntimeBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
+	return max(baseRuntimeBytes+overloadBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
 }
 
 // getTableBytes returns the size of a cache's or witness's table, or the memory of a store's engine.
 func (c *Config) getTableBytes() int64 {
-	if c.Role == wire.NodeRole_NODE_ROLE_WITNESS {
-		return c.MemoryBytes / 4 * 3
-	}
 	minBytes := c.MemoryBytes / 4
 	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
 		minBytes = c.MemoryBytes / 8

@@ -35,3 +35,10 @@ func TestMemoryLimitYieldsOnlyToALastingHeap(t *testing.T) {
 	require.EqualValues(t, 185, limiter.recordCycle(160, 5))
 	require.EqualValues(t, 100, limiter.recordCycle(40, 5))
 }
+
+func TestPartsOfAWitnessFitItsMemory(t *testing.T) {
+	for memoryBytes := int64(128 << 20); memoryBytes < 1<<40; memoryBytes += memoryBytes / 3 {
+		config := Config{Role: wire.NodeRole_NODE_ROLE_WITNESS, MemoryBytes: memoryBytes}
+		require.Equal(t, memoryBytes, codeBytes+config.getRuntimeBytes()+config.getTableBytes())
+	}
+}

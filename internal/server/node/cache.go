@@ -9,6 +9,13 @@ import (
 	"github.com/zephyrline/zephyr/internal/server/statuspage"
 )
 
+const (
+	// maxAdminCallCount applies to each admin procedure. One call can dial every node, or list every range.
+	maxAdminCallCount = 8
+	// An ExportPart holds only one connection, and a backup runs several for each store.
+	memoryBytesPerExport = 1 << 20
+)
+
 type cacheService struct{ *cache.Cache }
 
 func openCacheService(env *environment) (service, error) {
@@ -27,9 +34,12 @@ func openCacheService(env *environment) (service, error) {
 	env.apiBackend = started
 	httpapi.Register(env.routes, started, zephyrv1connect.AdminServiceName)
 	adminService := admin.NewService(loops[0], started.Link(), env.description, env.config.JoinAddresses)
-	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput())
+	adminPath, adminHandler := zephyrv1connect.NewAdminServiceHandler(adminService, httpapi.WithStrictInput(),
+		httpapi.WithConcurrencyLimits(maxAdminCallCount, map[string]int{
+			zephyrv1connect.AdminServiceExportPartProcedure: int(env.config.MemoryBytes / memoryBytesPerExport),
+		}))
 	env.adminRoutes.Handle(adminPath, httpapi.LimitBodies(adminHandler))
-	env.adminRoutes.Handle("GET "+statuspage.Path, statuspage.New(adminService))
+	env.adminRoutes.Handle("GET "+statuspage.Path, httpapi.LimitRendering(maxAdminCallCount, statuspage.New(adminService)))
 	return cacheService{started}, nil
 }
 

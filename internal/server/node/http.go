@@ -84,9 +84,9 @@ func (n *Node) registerRoutes() {
 	n.routes.HandleFunc("GET "+adminclient.HealthPath, handleHealth)
 	n.routes.HandleFunc("GET "+adminclient.ReadinessPath, n.handleReadiness)
 
-	n.adminRoutes.HandleFunc("/debug/pprof/", pprof.Index)
+	n.adminRoutes.Handle("/debug/pprof/", httpapi.SerializeRendering(http.HandlerFunc(pprof.Index)))
 	n.adminRoutes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	n.adminRoutes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	n.adminRoutes.Handle("/debug/pprof/symbol", httpapi.SerializeRendering(http.HandlerFunc(pprof.Symbol)))
 	n.adminRoutes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	if n.faults != nil {
 		n.adminRoutes.HandleFunc("PUT "+adminclient.PartitionPath, n.handlePartition)

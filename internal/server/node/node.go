@@ -110,9 +110,7 @@ func Start(config Config) (*Node, error) {
 		goheap.UseHugePages(heapHeadroomFactor * int(getHeadroomBytes(config.MemoryBytes)))
 	}
 	goheap.KeepHeadroom(getHeadroomBytes(config.MemoryBytes))
-	if config.Role != wire.NodeRole_NODE_ROLE_WITNESS {
-		n.memoryLimiter.start(config.getRuntimeBytes())
-	}
+	n.memoryLimiter.start(config.getRuntimeBytes())
 	// The ports come first, so that a failed start binds no new data directory to a bad address.
 	for _, step := range []func() error{n.loadCertificates, n.openPorts, n.applyBudgets, n.startLoops, n.offerDatagrams, n.openService} {
 		if err := step(); err != nil {

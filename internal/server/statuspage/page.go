@@ -98,7 +98,7 @@ func (p *Page) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // lookUpRange returns the range that holds name, which is BUCKET/KEY or BUCKET.
 func (p *Page) lookUpRange(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleTimeout) // Canceling would not end the calls.
 	defer cancel()
 	name, err := parseName(name)
 	bucket, key, _ := strings.Cut(name, "/")

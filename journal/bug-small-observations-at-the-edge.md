@@ -1,0 +1,13 @@
+# Small observations about the gateway and the clients
+
+Independent model-run tests saw these once, or found them by reading. This entry says what became of those that no other entry covers.
+
+| Observation | Result |
+| --- | --- |
+| Eight concurrent DeleteBucket calls took 4.2 s. | Fixed: a deletion uses a mark that exists, where it used to fail the others with a new one. |
+| `max-uploads=0` returned all uploads. | Fixed with [the listings](bug-gateway-listings.md): the page is empty. |
+| The keys `/`, `//` and `///` get 400. | No bug: versitygw refuses them before the gateway sees the request, and nothing changes. |
+| After killed gateways, some files had no object. | No bug: an intent names each, and the collector enqueues it after 12 hours. The test that kills gateways under load requires that none remains then. |
+| A location that two records share is listed as garbage while one is live. | No bug in the gateway, whose blobs belong to one key. The API documents it, because Zephyr does not interpret locations. |
+| With both caches of a cell paused, three S3 requests took 1.7 s together. | Not run again. They make about eight calls, and a client leaves a cell only once each of its caches has been silent for 300 ms. |
+| Lists that nobody canceled took a cache of 128 MiB to 140. | Fixed, and [measured again](bug-request-paths-exceed-memory.md). |
