@@ -22,6 +22,10 @@ on an unchanged commit, and 17 of 86 seeds failed a scenario. Each test below as
 | `TestEqualHotRangesDoNotAlternateBetweenStores` | The noise never exceeds the hysteresis in 500 plans. It does once in about 2,500. | 50,000 plans may have one action in 1,000. The old test passed such a planner in 60% of seeds. |
 | `TestDoublingEvensOutCoarseRangesAndStops` | None of 20 cells comes to rest at the edge of a tolerance. 3% do. | 5% of 400 may. The old test passed a planner with 7% in a quarter of the seeds, and the new one in about 7%. |
 
+A second reader judged the new tests of noise, equal ranges, doubling and the rollover weaker than the old ones, because a rate allows what a
+zero did not. So each old test stays unchanged beside its replacement. It is deterministic, and only a change to the planner or the split policy
+can act as a new seed for it. If it then fails, the test beside it tells chance from a regression.
+
 The balancer is a greedy search. In 19 of 2,400 model cells with 4 or 20 ranges it stops with a store 15 to 24% from the mean. That
 costs only evenness, so it was left alone.
 

@@ -46,6 +46,28 @@ func TestAddedStoresGetTheirShareAndMovesStop(t *testing.T) {
 }
 
 func TestNoisyLoadRarelyCausesActions(t *testing.T) {
+	c, random := newLoadedCell(1, 6, 3, 200), rand.New(rand.NewPCG(2, 0))
+	c.Policy.MinStoreLoad = 1
+	var loads []Load
+	c.runUntilStable(t, 1000)
+	for _, r := range c.Ranges {
+		loads = append(loads, r.Load)
+	}
+	clear(c.actionCounts)
+	const planCount = 500
+	for range planCount {
+		for index, load := range loads {
+			c.Ranges[index].Reads = load.Reads * (0.8 + 0.4*random.Float64())
+			c.Ranges[index].Writes = load.Writes * (0.8 + 0.4*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	t.Logf("actions %v", c.actionCounts)
+	require.LessOrEqual(t, c.actionCounts[Move], planCount/100)
+	require.LessOrEqual(t, c.actionCounts[Transfer], planCount/10)
+}
+
+func TestNoisyLoadRarelyMovesRangesOfSettledCells(t *testing.T) {
 	t.Parallel()
 	const planCount = 500
 	const seedCount = 10
@@ -180,8 +202,24 @@ func TestMovesWaitForARangeThatIsAboutToSplit(t *testing.T) {
 	require.Positive(t, c.actionCounts[Move])
 }
 
-// The noise exceeds the hysteresis only if all seven ranges are at its extremes at once.
 func TestEqualHotRangesDoNotAlternateBetweenStores(t *testing.T) {
+	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
+	for range 7 {
+		c.addRange(Load{Writes: 20_000, SizeBytes: 4 * mebibyte}, 1, 2, 3)
+	}
+	c.runUntilStable(t, 100)
+	clear(c.actionCounts)
+	for range 500 {
+		for _, r := range c.Ranges {
+			r.Writes = 20_000 * (0.92 + 0.16*random.Float64())
+		}
+		c.runPlan(t)
+	}
+	require.Empty(t, c.actionCounts)
+}
+
+// The noise exceeds the hysteresis only if all seven ranges are at its extremes at once.
+func TestEqualHotRangesRarelyMoveInALongRun(t *testing.T) {
 	t.Parallel()
 	c, random := newModelCell(1, 6, 1), rand.New(rand.NewPCG(1, 0))
 	for range 7 {
