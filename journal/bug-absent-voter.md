@@ -40,5 +40,8 @@ witness's disk. So there are three choices:
 
 The first stays. Neither of the others was built: one moves the outage to another case, and one trades it for a way to lose a write.
 
+`TestFullDiskAcknowledgesNothingAndRecovers` meets such a wait on 1 of 100 seeds: its leader loses power just after a voter has been down for 10 s.
+Turning absences off in that test hid the wait, and was undone.
+
 Replacing absences by [the witnesses' proof](bug-skip-without-proof.md) was rejected on paper. A reboot of machine A beside
 a dead machine C leaves one witness with its memory, which proves nothing.

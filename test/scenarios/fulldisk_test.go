@@ -49,9 +49,7 @@ func (s *scenario) restartWithInjector(n *node, injector errorfs.Injector) (stop
 
 func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	const fullDuration = 10 * time.Second
-	var options simulation.Options
-	options.Store.AbsenceDelay = time.Hour // A range waits for a leader that dies while it records an absence.
-	s := newScenario(t, options)
+	s := newScenario(t, simulation.Options{})
 	_, full, _ := s.getReplicas(leftKey)
 	var failureCount atomic.Int64
 	injector := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {

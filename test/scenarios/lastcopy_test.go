@@ -127,6 +127,47 @@ func TestReplicaWithoutImportedFilesBlocksNoElection(t *testing.T) {
 	s.putValue(leftKey)
 }
 
+// The replica without the files gets no snapshot, as on a full disk.
+func TestReplicaWithoutImportedFilesBlocksNoRepair(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, lost, unstaged := s.getReplicas(leftKey)
+	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
+	s.holdSnapshotChunks(unstaged)
+	s.waitForImport(s.startImport(asFiles))
+	s.RunFor(settleDelay)
+	lost.Kill()
+	s.finishChange(s.startMove(leftKey, leader, unstaged, s.getSpareStores(leftKey)[0]))
+	s.putValue(leftKey)
+}
+
+// The follower has committed the promotion of a learner that has not heard of it, and has the longest log.
+func TestReplicaWithoutImportedFilesGetsTheStateOfANewVoter(t *testing.T) {
+	s := newScenario(t, simulation.Options{StoreCount: 4})
+	leader, lagging, unstaged := s.getReplicas(leftKey)
+	s.SetPartition(simulation.ImporterAddress, unstaged.Address, true)
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return p.From == leader.Address && p.To == unstaged.Address && p.Message.GetStoreRequest().GetOfferSnapshot() != nil
+	})
+	appends := s.holdAppends(leftKey, lagging)
+	s.waitForImport(s.startImport(asFiles))
+	s.RunFor(settleDelay)
+	learner, rangeID := s.getSpareStores(leftKey)[0], s.getRangeID(leftKey)
+	s.holdRaftMessages(func(m raftMessage) bool { return m.isFrom(leader) && m.isTo(learner) && len(m.Entries) > 0 })
+	offers := s.holdMessages(func(p *simloop.Packet) bool {
+		return p.From == learner.Address && p.Message.GetStoreRequest().GetOfferSnapshot() != nil
+	})
+	s.finishChange(s.startMove(leftKey, leader, unstaged, learner))
+	s.RunFor(settleDelay)
+	require.NotNil(t, s.inspectReplica(learner, rangeID))
+	leader.Kill()
+	appends.stop()
+	offers.release()
+	s.pollUntil("the follower has a snapshot", func() bool {
+		return routing.FindReplicaOnStore(s.inspectReplica(unstaged, rangeID).GetRange(), learner.GetID()) != nil
+	})
+	s.putValue(leftKey)
+}
+
 // The leader that has skipped a voter may restart before the range changes for another reason.
 func TestSkipReachesTheDescriptorAtOnce(t *testing.T) {
 	for _, restartsFirst := range []bool{false, true} {

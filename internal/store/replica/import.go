@@ -28,9 +28,14 @@ func (r *Replica) HandleImportRefused() {
 // need it to learn that the entry is committed. If it is elected, the store transfers the leadership.
 func (r *Replica) RequestSnapshot() Actions {
 	r.needsSnapshot = true
-	sources := slices.DeleteFunc(slices.Clone(r.GetDescriptor().Replicas), func(member *wire.Replica) bool {
-		return member.Id == r.id || !r.isLive(member)
-	})
+	var sources []*wire.Replica
+	for d := range r.log.listDescriptors(r.GetDescriptor()) { // Only a member that has joined since may have the state.
+		for _, member := range d.Replicas {
+			if member.Id != r.id && r.isLive(member) && !slices.ContainsFunc(sources, func(known *wire.Replica) bool { return known.Id == member.Id }) {
+				sources = append(sources, member)
+			}
+		}
+	}
 	// The members of the applied descriptor may all have been replaced since.
 	if storeID := r.unlistedSenders[r.leaderID]; storeID != 0 {
 		sources = append(sources, &wire.Replica{Id: r.leaderID, Store: &wire.Member{Id: storeID}})

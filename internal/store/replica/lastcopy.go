@@ -98,16 +98,17 @@ func (l *Leader) publishSkip() {
 	}
 }
 
-// omitInapplicableChange ends an append before an uncommitted split or change of members that the replica may be
+// omitInapplicableChange ends an append before an uncommitted split or removal of voters that the replica may be
 // unable to apply. Its acknowledgement would count as a copy of the new ranges, or commit a configuration in
-// which it cannot campaign although it has the longest log. The leader sends the entry again.
+// which it cannot campaign although it has the longest log. A new voter is no such case, because it has the
+// state and can send it. The leader sends the entry again.
 func (r *Replica) omitInapplicableChange(message *raft.Message) {
 	index := slices.IndexFunc(message.Entries, func(entry raft.Entry) bool {
 		if !IsAdminEntry(entry) || entry.Position.Index() <= message.Commit {
 			return false
 		}
 		change := MustDecodeCommand(entry).GetChange()
-		return change != nil && (len(change.Children) > 0 || !hasSameRaftMembers(change.Range, r.GetDescriptor()))
+		return change != nil && (len(change.Children) > 0 || onlyRemovesVoters(r.GetDescriptor(), change.Range))
 	})
 	needsFiles := func(entry raft.Entry) bool {
 		return entry.Position.Index() > r.applied.Index() && IsAdminEntry(entry) && MustDecodeCommand(entry).GetImport().GetFiles() != nil
