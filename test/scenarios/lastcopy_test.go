@@ -163,7 +163,8 @@ func TestReplicaWithoutImportedFilesGetsTheStateOfANewVoter(t *testing.T) {
 	appends.stop()
 	offers.release()
 	s.pollUntil("the follower has a snapshot", func() bool {
-		return routing.FindReplicaOnStore(s.inspectReplica(unstaged, rangeID).GetRange(), learner.GetID()) != nil
+		state := s.inspectReplica(unstaged, rangeID)
+		return state != nil && routing.FindReplicaOnStore(state.Range, learner.GetID()) != nil
 	})
 	s.putValue(leftKey)
 }
