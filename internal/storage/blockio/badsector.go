@@ -17,7 +17,7 @@ func hasBadSector(failed *Read) bool {
 	return isFailureLocal(func() error { return readSynchronously(failed) }, func() bool { return canReadFirstOrLastBlock(failed.File) })
 }
 
-// isFailureLocal reports whether repeatRead keeps ending in EIO, between successful reads of the same device.
+// isFailureLocal reports whether repeatRead keeps ending in EIO, between successful uses of the same device.
 func isFailureLocal(repeatRead func() error, canReadDevice func() bool) bool {
 	for range badSectorRoundCount {
 		if !canReadDevice() || !errors.Is(repeatRead(), syscall.EIO) {

@@ -73,6 +73,18 @@ func (fs BadSectorFS) listProbePaths(paths []string, directory, excludedPath str
 	return paths
 }
 
+// syncProbeFile tests the device of a directory that has no other file to read, such as that of a witness.
+func (fs BadSectorFS) syncProbeFile() error {
+	path := fs.PathJoin(fs.Directory, "probe")
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	removeErr := fs.Remove(path)
+	_, writeErr := file.Write(make([]byte, BlockBytes))
+	return errors.Join(removeErr, writeErr, file.Sync(), file.Close())
+}
+
 func (fs BadSectorFS) readBlockOrZeros(path string, offset int64) ([]byte, error) {
 	block, err := fs.readBlock(path, offset)
 	if !errors.Is(err, syscall.EIO) || block == nil {
@@ -81,7 +93,10 @@ func (fs BadSectorFS) readBlockOrZeros(path string, offset int64) ([]byte, error
 	probePaths := fs.listProbePaths(nil, fs.Directory, path)
 	canRead := func(probePath string) bool { _, err := fs.readBlock(probePath, 0); return err == nil }
 	repeatRead := func() error { _, err := fs.readBlock(path, offset); return err }
-	if !isFailureLocal(repeatRead, func() bool { return slices.ContainsFunc(probePaths, canRead) }) {
+	isDeviceWorking := func() bool {
+		return slices.ContainsFunc(probePaths, canRead) || len(probePaths) == 0 && fs.syncProbeFile() == nil
+	}
+	if !isFailureLocal(repeatRead, isDeviceWorking) {
 		return nil, err
 	}
 	fs.Logger.Error("reading zeros for a block with a persistent input/output error", "path", path, "offset", offset)

@@ -57,6 +57,15 @@ func TestBadSectorAtBootIsDamage(t *testing.T) {
 	}
 }
 
+func TestBadSectorInTheOnlyFileIsDamage(t *testing.T) {
+	image := vfs.NewCrashableMem()
+	config, err := openTestConfig(image)
+	require.NoError(t, err)
+	require.NoError(t, config.Identity.Close())
+	_, err = bootWithUnreadableBlock(image, member.IdentityFileName, 0)
+	require.NoError(t, err)
+}
+
 func TestBadSectorBehindTheLastFrameIsNoDamage(t *testing.T) {
 	image := newTestImage(t)
 	config, err := openTestConfig(image)
