@@ -186,6 +186,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
+- [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
 - [Listings collapsed, and reads were shed from the wrong tenant](bug-read-overload.md)
@@ -196,11 +197,13 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [Refused snapshots delayed all others](bug-refused-snapshots.md)
+- [`remove` refused the witnesses that `status` named](bug-remove-refuses-awaited-witness.md)
 - [A repair waited out its timeout for a dead target](bug-repair-waits-for-dead-target.md)
 - [A store discarded its intact disk during a replay](bug-replay-discards-disk.md)
 - [A store that restarted with less memory exceeded it](bug-replay-exceeds-memory.md)
 - [Replayed ClientHellos kept nodes from connecting](bug-replayed-client-hello.md)
 - [Large replies queued without a bound on their delay](bug-reply-queues.md)
+- [More requests took a node past its memory](bug-request-paths-exceed-memory.md)
 - [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
@@ -212,6 +215,8 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
 - [A silent voter was skipped without proof](bug-skip-without-proof.md)
+- [Repeated skips could use up a range's terms](bug-skips-use-up-terms.md)
+- [Small observations about the gateway and the clients](bug-small-observations-at-the-edge.md)
 - [Small requests for large objects exceeded a store's memory](bug-small-requests-large-values.md)
 - [A replica on a full disk never caught up with a large range](bug-snapshot-exceeds-free-space.md)
 - [Two intact stores deleted the right half of a split](bug-split-last-copy.md)
