@@ -10,6 +10,8 @@
 
 **Two more bugs without range records,** which an independent model-run test found. A garbage record with a version that salvage had chosen made the damaged disk count as later than an intact one. And the replay repeated a put that the state already included, and skipped its conditional delete, so the object returned beside its garbage record. Garbage records no longer decide the order, and each log now starts after the last entry whose time is in the state (`TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite`).
 
+With damaged tombstones, the same test found that the log of a merged range was replayed over later objects. A log is now ignored if a copy has a later descriptor for its keys (`TestSalvageWithoutTombstonesIgnoresTheLogOfAMergedRange`). And a state without range records takes no put from another disk if it has that put's garbage record.
+
 **Rejected.** Taking the higher version of each key loses deletes, and the versions after a lost entry are not comparable.
 
 **Cost.** Two fields and a kind of file in the backup format, which is now version 3. Salvage holds the last write of each logged key in memory. A combined span stays listed although it may be complete, and so does an idle range of a disk with a damaged log.

@@ -126,6 +126,24 @@ func TestInterruptedImportUndoesNoDelete(t *testing.T) {
 	}
 }
 
+func TestImportRecordsNoDeleteOfABucketBetweenItsOwn(t *testing.T) {
+	t.Parallel()
+	cluster, between := startCluster(t, localcluster.Options{Caches: 1}), keys.Encode("between", "key")
+	var opened []storage.Span
+	loader := cluster.connectLoader(func(load *wire.Import) error {
+		if marked := load.MarkedSpan; marked.GetKind() == importhistory.Open {
+			opened = append(opened, storage.Span{Start: marked.StartKey, End: marked.EndKey})
+		}
+		return nil
+	})
+	config := importer.Config{Admin: cluster.admin, Loader: loader, TemporaryDirectory: t.TempDir(), Progress: io.Discard}
+	_, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(`{"bucket":"a","key":"k"}` + "\n" + threeObjects)}})
+	require.NoError(t, err)
+	spans := importhistory.NewSpanSet(opened)
+	require.False(t, spans.Contains(between))
+	require.True(t, spans.Contains(keys.Encode("a", "k")) && spans.Contains(keys.Encode(backupBucket, "z")))
+}
+
 func TestExtendedInputUndoesNoDelete(t *testing.T) {
 	t.Parallel()
 	cluster, extended := startCluster(t, localcluster.Options{Caches: 1}), writeInput(t, threeObjects+`

@@ -359,3 +359,21 @@ func TestSalvageWithoutRangeRecordsRepeatsNoStoredWrite(t *testing.T) {
 	s.requireSalvaged(expected, damaged, intact)
 	s.requireSalvaged(expected, intact, damaged)
 }
+
+func TestSalvageWithoutTombstonesIgnoresTheLogOfAMergedRange(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, damaged, _ := s.getReplicas(leftKey)
+	s.splitRange(splitKey)
+	s.putValue(rightKey)
+	s.commitMerge(s.freezeRightRange())
+	expected := map[string]simulation.Value{rightKey: s.putValue(rightKey)}
+	s.waitForImport(s.startImport(asFiles)) // It flushes the memtables.
+	for _, key := range importedKeys {
+		expected[key] = importedSize
+	}
+	s.RunFor(settleDelay)
+	damaged.Kill()
+	s.damageTables(damaged, []byte("\x00t"))
+	s.requireSalvaged(expected, damaged)
+	require.False(t, s.isSalvageComplete(damaged))
+}

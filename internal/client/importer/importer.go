@@ -120,7 +120,7 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
 			// A repetition also opens its span, so that a range which drops that span fences this run.
 			if !config.RecreatesDeleted {
-				if err := earlier.markRanges(ctx, config.Loader, importhistory.Open, span); err != nil {
+				if err := earlier.openSpans(ctx, config.Loader, sorted, span); err != nil {
 					return err
 				}
 			}

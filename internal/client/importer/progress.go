@@ -104,10 +104,27 @@ func (p progress) checkDeletesAreKnown(hasObjects bool) error {
 	return fmt.Errorf("%s, so nothing was changed; %s", reason, recreationAdvice)
 }
 
+// maxOpenSpans bounds the log entries with which an import begins.
+const maxOpenSpans = 64
+
+// openSpans opens the buckets of sorted, whose keys are within span. Beyond maxOpenSpans, the last span
+// also has the buckets between them, whose deletes the ranges then record without need.
+func (p progress) openSpans(ctx context.Context, loader *Loader, sorted *sortedRuns, span storage.Span) error {
+	spanCount := 0
+	_, err := sorted.seekKeys(func(key []byte) ([]byte, error) {
+		opened := storage.Span{Start: key, End: span.End}
+		if spanCount++; spanCount < maxOpenSpans {
+			opened = opened.Intersect(importhistory.GetBucketSpan(key))
+		}
+		return opened.End, p.markRanges(ctx, loader, importhistory.Open, opened)
+	})
+	return err
+}
+
 // markRanges adds span, with kind, to the history of each range that has a key of the input.
 func (p progress) markRanges(ctx context.Context, loader *Loader, kind wire.SpanKind, span storage.Span) error {
 	update := &wire.Import{Run: p.run, MarkedSpan: importhistory.NewSpan(nil, kind, span)}
 	return bulkjob.ForEach(ctx, p.rangeSpans, maxConcurrentStreams, func(ctx context.Context, rangeSpan storage.Span) error {
-		return loader.UpdateRanges(ctx, rangeSpan.Start, storage.GetMinKey(rangeSpan.End, span.End), update)
+		return loader.UpdateRanges(ctx, storage.GetMaxKey(rangeSpan.Start, span.Start), storage.GetMinKey(rangeSpan.End, span.End), update)
 	})
 }

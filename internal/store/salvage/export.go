@@ -209,6 +209,14 @@ func (e *partExport) writeIncompletePart(
 ) (*zephyrv1.BackupPart, error) {
 	all, missing := mergeWrites(included, added, exact)
 	for _, write := range missing {
+		// A state without a position may be later than the write, and a collector would free the object's bytes.
+		if len(write.Value) > 0 && exact.RangeId == 0 {
+			if isReplaced, err := isEnqueued(engine, write.Key, write.Value); err != nil {
+				return nil, err
+			} else if isReplaced {
+				continue
+			}
+		}
 		if err := engine.Commit(storage.Batch{Writes: []storage.Write{{Key: write.Key, Value: write.Value, IsDelete: len(write.Value) == 0}}}); err != nil {
 			return nil, err
 		}

@@ -6,17 +6,15 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
-	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/store/raftlog"
@@ -45,6 +43,8 @@ type remainingCommand struct {
 	*wire.Command
 	position *zephyrv1.RangePosition
 	sequence *entrySequence
+	// sortTime is the highest time of the log up to the entry.
+	sortTime int64
 	// isStored is set if the state is known to include the entry.
 	isStored bool
 }
@@ -54,11 +54,25 @@ func (r *replayer) addUnclaimedLogs(isIncluded func(raftlog.GroupID) bool) {
 	for _, id := range slices.SortedFunc(maps.Keys(r.groups), func(a, b raftlog.GroupID) int {
 		return cmp.Or(cmp.Compare(a.RangeID, b.RangeID), cmp.Compare(a.ReplicaID, b.ReplicaID))
 	}) {
-		if isIncluded(id) && r.copies[id.RangeID] == nil {
+		if isIncluded(id) && r.copies[id.RangeID] == nil && !r.isSuperseded(r.groups[id]) {
 			r.remainders = append(r.remainders, remainder{id.RangeID, r.groups[id].Entries})
 			delete(r.groups, id)
 		}
 	}
+}
+
+// isSuperseded reports whether a copy is later than the last descriptor in log, as after a merge. The
+// tombstone that says so may be damaged.
+func (r *replayer) isSuperseded(log *raftlog.IntactGroup) bool {
+	for _, entry := range slices.Backward(log.Entries) {
+		command, _ := replica.DecodeCommand(&wire.Command{}, entry) // listRemainingCommands reports the error.
+		if last := command.GetChange().GetRange(); last != nil {
+			return slices.ContainsFunc(r.listCopies(), func(c *rangeCopy) bool {
+				return c.state.Range.Generation > last.Generation && apply.GetSpan(c.state.Range).Overlaps(apply.GetSpan(last))
+			})
+		}
+	}
+	return false
 }
 
 // listRemainingCommands returns the commands in the order of each log, and else of their leaders' clocks.
@@ -88,10 +102,10 @@ func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error
 			}
 			lastTime = max(lastTime, command.UnixNanoseconds)
 			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: generation, Position: uint64(entry.Position)}
-			commands, command.UnixNanoseconds = append(commands, remainingCommand{Command: command, position: position, sequence: sequence}), lastTime
+			commands = append(commands, remainingCommand{Command: command, position: position, sequence: sequence, sortTime: lastTime})
 		}
 	}
-	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.UnixNanoseconds, b.UnixNanoseconds) })
+	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.sortTime, b.sortTime) })
 	return commands, nil
 }
 
@@ -183,22 +197,12 @@ func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
 }
 
 // hasRecordFrom reports whether the key of write has an object or a garbage record from unixNanoseconds.
-func (r *replayer) hasRecordFrom(write *wire.Write, unixNanoseconds int64) (isFound bool, _ error) {
+func (r *replayer) hasRecordFrom(write *wire.Write, unixNanoseconds int64) (bool, error) {
 	value, _, err := r.readValue(write.Key)
-	for fields := (keys.FieldReader{Rest: value}); fields.ReadNext(); {
-		if fields.Number == keys.ModifiedAtField {
-			modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
-			isFound = modifiedAt.UnixNano() == unixNanoseconds
-		}
+	if err != nil || len(value) > 0 && getModifiedTime(value) == unixNanoseconds {
+		return err == nil, err
 	}
-	if err != nil || isFound || !write.EnqueuePrevious {
-		return isFound, err
-	}
-	garbage := storage.Span{Start: keys.AppendGarbageKey(nil, write.Key, 0), End: keys.AppendGarbageKey(nil, write.Key, math.MaxUint64)}
-	_, err = visitIntactRecords(r.engine, garbage, func(_, value []byte) bool {
-		_, replacedAt := keys.DecodeGarbageValue(value)
-		isFound = replacedAt.UnixNano() == unixNanoseconds
-		return !isFound
+	return hasGarbage(r.engine, write.Key, func(replaced []byte, replacedAt time.Time) bool {
+		return getModifiedTime(replaced) == unixNanoseconds || replacedAt.UnixNano() == unixNanoseconds
 	})
-	return isFound, err
 }
