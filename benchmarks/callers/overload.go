@@ -53,7 +53,8 @@ func (c *caller) listPage(number int, done func(*wire.Error, error)) {
 	keyNumber := c.getPreloadedKeyNumber(number)
 	request := &zephyrv1.ListRequest{Bucket: c.bucket, StartAfter: formatKey(keyNumber), MaxKeys: pageKeyCount}
 	c.client.List(request, floodTimeout, func(reply *wire.ListReply, failure *wire.Error) {
-		if failure != nil {
+		// A slow page may end at a range boundary, before its first object.
+		if failure != nil || len(reply.Items) == 0 && len(reply.NextPageToken) > 0 {
 			done(failure, nil)
 		} else {
 			done(nil, c.checkPage(keyNumber+1, reply.Items))
@@ -147,7 +148,8 @@ func (s *series) measureOverload(ctx context.Context, output io.Writer) (err err
 		send        operation
 		callerCount int
 	}{{"put", (*caller).overwriteKey, s.callerCount}, {"list", (*caller).listPage, s.listCallerCount}} {
-		capacity, capacityErr := measureCapacity(ctx, s.callers[:min(flood.callerCount, len(s.callers))], flood.send, s.duration)
+		// A shorter time would measure the memtables, and not the flushes and merges.
+		capacity, capacityErr := measureCapacity(ctx, s.callers[:min(flood.callerCount, len(s.callers))], flood.send, floodDurationFactor*s.duration)
 		if capacityErr != nil {
 			return fmt.Errorf("%s: %w", flood.name, capacityErr)
 		}
