@@ -150,7 +150,27 @@ func (r *splitRecorder) getCell(bucket, key string) (cell uint32) {
 	return cell
 }
 
-// The controllers may balance the cells at any time, so the test checks the moves that the importer has made.
+// requireCell waits until a key is in the expected cell, unless the controllers have balanced the cells.
+func (c *testCluster) requireCell(bucket, key string, expected uint32) {
+	c.t.Helper()
+	waitUntil(c.t, "the key is in its cell", func() error {
+		actual := c.findRange(bucket, key).Cell
+		response, err := c.admin.GetStatus(newContext(c.t), connect.NewRequest(&zephyrv1.GetStatusRequest{}))
+		if err != nil || actual == expected {
+			return err
+		}
+		for _, cell := range response.Msg.Cells {
+			for _, event := range cell.Events {
+				if event.Kind == "export" && strings.HasPrefix(event.Description, fmt.Sprint("to cell ", actual)) && !strings.HasSuffix(event.Description, "(manual)") {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("%s/%s is in cell %d, expected %d", bucket, key, actual, expected)
+	})
+}
+
+// The controllers may balance the cells at any time, so the test also checks the moves that the importer has made.
 func TestImportSpreadsOverCellsAndMovesNoExistingObject(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Cells: 2, Caches: 1})
@@ -172,6 +192,9 @@ func TestImportSpreadsOverCellsAndMovesNoExistingObject(t *testing.T) {
 	_, err := cluster.dialClient().Put(newContext(t), client.PutRequest{Bucket: "existing", Key: "key"})
 	require.NoError(t, err)
 	importBuckets("a", "b", "c", "f1", "f2")
+	cluster.requireCell("existing", "key", 1)
 	splits := importBuckets("g", "h", "i", "j", "k")
 	require.Equal(t, [2]uint32{1, 2}, [2]uint32{splits.getCell("g", "0"), splits.getCell("j", "0")})
+	cluster.requireCell("g", "0", 1)
+	cluster.requireCell("j", "0", 2)
 }
