@@ -17,3 +17,5 @@ Reading the clients with queued input last, and 4,096 of their messages per iter
 ## Fix
 
 Under the race detector, which already turns off the test's check of memory, the healthy client has the timeout that detects a hang. Every call must still succeed. Without the detector, which CI also runs, the 5 s remain.
+
+The 5 s are a speed assertion under the detector, because the put ends when the cache has spent the burst's CPU time, whatever the code does right or wrong. Without the detector the slowest put and get took 0.34 s, so there the same bound is exceeded only by a fault, such as a client that is shed or starved.

@@ -33,7 +33,7 @@ Latency alone does not tell a standing queue from distance. The kernel's minimum
 - `TestProvenLossIsRepairedBeyondTheBudget` computes its wait again, which is 69 ms instead of a flat 80.
 - `TestKeysLeaveSlowCacheAndReturn` has its lower bound of 10% back, and an upper one of 18% instead of 20%. On 20 seeds, 13.1% to 17.4% of the attempts move. The old 14% belonged to caches that reported their overload. Hedging replaced that, and the test has since also bounded the attempts and their queue delay. No promise names the share.
 - `TestRetryReachesPenalizedCache` checks again that the cache is avoided, and the cache's harness that no call to a store is left pending.
-- `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, and failed on 4 of 20 seeds. On those, random arrivals delayed 13 to 73 attempts by the 25 ms after which a hedge is right, and 1 to 6 moved. The limit is now the number of such attempts, which is 0 on the test's seed.
+- `TestKeysStayUnlessOneCacheIsSlowerThanAnother` allowed no moved attempt at 80% load, and failed on 4 of 20 seeds. On those, random arrivals delayed 13 to 73 attempts by the 25 ms after which a hedge is right, and 1 to 6 moved. The test now also requires that no more attempts move than were so delayed, which held on all 20. Its exact limit stays, so a change that acts like a new seed can still fail it.
 
 ## Cost
 

@@ -20,6 +20,10 @@ A cluster with TLS had a cache of 128 MiB with a full table, three stores of 256
 
 Two more faults were found by reading. A client could set `hop_count` and pass `--max-in-flight`, so a cache now ignores that field from anybody but a node. And [an imported key of any size was committed](bug-oversized-imported-key.md). The random calls crashed no node.
 
+## What remains
+
+The figures above are from several runs. A last run of all 56 floods in a row, on a loaded host, kept the stores within 212 MiB and the witness within 70. The cache stayed within its 128 MiB in 54 of them. It reached 129 under 300 connections of unread pings, and 131 under 1,600 requests for a dump of all stacks. In a shorter sequence the same two gave 114 and 113. The runtime's limit is soft, and 128 MiB is the smallest size for which the limit is promised. No test shows this excess, because it depends on the collector's timing.
+
 ## The paths and their bounds
 
 | Port and sender | Path | Bound |

@@ -49,11 +49,9 @@ func TestKeysStayUnlessOneCacheIsSlowerThanAnother(t *testing.T) {
 			f.world.RunFor(8 * time.Second)
 			counts := f.measureCounts(5 * time.Second)
 			t.Logf("%+v", counts)
-			if test.maxMovedShare > 0 {
-				require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare)
-			} else { // Random arrivals can make one healthy cache slower than another for a moment.
-				require.LessOrEqual(t, counts.movedAttempts, counts.overdueAttempts)
-			}
+			require.LessOrEqual(t, counts.movedAttempts, counts.overdueAttempts)
+			require.LessOrEqual(t, counts.getRatio(counts.movedAttempts), test.maxMovedShare,
+				"random arrivals have delayed %d attempts for long enough to be hedged", counts.overdueAttempts)
 		})
 	}
 }
