@@ -21,6 +21,7 @@ type readLimiter struct {
 	accounts *admission.FairLimiter
 	policy   *admission.DelayPolicy
 	delay    admission.DelayLimit
+	path     admission.PathDelay
 }
 
 func newReadLimiter(policy *admission.DelayPolicy) readLimiter {
@@ -37,7 +38,7 @@ func (l *readLimiter) tryAcquire(account uint32, now time.Duration) bool {
 
 // recordReplies records that readCount reads, which have queued since queuedAt at the latest, have succeeded.
 func (l *readLimiter) recordReplies(readCount int, queuedAt, now time.Duration) {
-	l.delay.RecordCompletion(*l.policy, min(queuedAt, now), now, readCount)
+	l.delay.RecordCompletion(*l.policy, now-l.path.RecordLatency(now-queuedAt, now), now, readCount)
 }
 
 func (l *readLimiter) release(account uint32) {

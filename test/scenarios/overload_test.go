@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,6 +168,37 @@ func TestWritesToABlockedRangeShedNoneToAHealthyOne(t *testing.T) {
 	s.runTenants(3*time.Second, healthy, blocked)
 	require.Positive(t, blocked.failureCount)
 	require.Zero(t, healthy.failureCount, "%v", healthy.lastFailure)
+}
+
+func TestDistantPeersShedNoBurst(t *testing.T) {
+	const burstSize = 120
+	newPut := func(index int) *wire.Message {
+		put := newLargePut(index)
+		put.GetPut().UserMetadata = map[string]string{"a": strings.Repeat("x", 1000)}
+		return put
+	}
+	newGet := func(index int) *wire.Message {
+		return &wire.Message{Body: &wire.Message_Get{Get: &zephyrv1.GetRequest{Bucket: largeBucket, Key: getLargeKey(index)}}}
+	}
+	for _, test := range []struct {
+		name       string
+		cell       uint32
+		role       wire.NodeRole
+		newRequest func(index int) *wire.Message
+	}{{"puts", 1, simulation.RoleStore, newPut}, {"gets", 1, simulation.RoleStore, newGet}, {"forwarded gets", 2, simulation.RoleCache, newGet}} {
+		t.Run(test.name, func(t *testing.T) {
+			s := newScenario(t, simulation.Options{CellCount: 2})
+			source := s.GetNodes(test.cell, simulation.RoleCache)[0]
+			for _, target := range s.GetNodes(1, test.role) {
+				s.SetLinkDelay(source.Address, target.Address, 80*time.Millisecond)
+			}
+			steady := &tenant{peer: rpc.NewPeer(s.process, source.Address), rate: 30, newRequest: test.newRequest}
+			s.runTenants(2*time.Second, steady)
+			for _, call := range s.startCalls(source, burstSize, func(index int) *wire.Message { return test.newRequest(1000 + index) }) {
+				s.requireSuccess(call)
+			}
+		})
+	}
 }
 
 func TestFloodOfForwardedWritesIsShedWithoutCollapse(t *testing.T) {
