@@ -26,8 +26,7 @@ func newFixtureWithCells(t *testing.T, options simulation.Options) *fixture {
 		for _, route := range f.listUserRanges() {
 			counts[route.Range.Cell]++
 		}
-		maxCount := 12 * 6 / 5 / options.CellCount // Migrations stop within 20% of the mean.
-		return len(counts) == options.CellCount && slices.Max(slices.Collect(maps.Values(counts))) <= maxCount && f.CheckReplication() == nil
+		return len(counts) == options.CellCount && slices.Max(slices.Collect(maps.Values(counts))) <= 12/options.CellCount && f.CheckReplication() == nil
 	})
 	f.RunFor(5 * time.Second)
 	return f

@@ -63,7 +63,7 @@ var (
 	// of action is out of reach.
 	transferTolerance  = vector{leaderLoad: 0.1, readLoad: 0.1, writeLoad: never, storedBytes: never, replicaCount: never, leaderCount: 0.1}
 	moveTolerance      = vector{leaderLoad: 0.12, readLoad: 0.11, writeLoad: 0.08, storedBytes: 0.06, replicaCount: 0.1, leaderCount: never}
-	migrationTolerance = vector{leaderLoad: 0.15, readLoad: never, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.2, leaderCount: never}
+	migrationTolerance = vector{leaderLoad: 0.15, readLoad: never, writeLoad: 0.1, storedBytes: 0.07, replicaCount: 0.15, leaderCount: never}
 	resumeTolerance    = vector{leaderLoad: 0.17, readLoad: 0.14, writeLoad: 0.14, storedBytes: 0.14, replicaCount: 0.1, leaderCount: 0.1}
 	splitTolerance     = vector{leaderLoad: 0.13, readLoad: 0.11, writeLoad: 0.1, storedBytes: 0.08, replicaCount: never, leaderCount: never}
 )
