@@ -22,8 +22,10 @@ func checkLostStores(c *cellController, r request, done func()) {
 	if pendingCount == 0 {
 		done()
 	}
-	// A firewall can refuse connections too. That does harm only if it has also cut off a cache.
-	isRefusalProof := !c.members.registry.hasMissingCache()
+	// A firewall can refuse connections too. That does harm only if it has also cut off a cache. A cache
+	// of another cell needs no registration to reach the stores, so it can be cut off unnoticed.
+	hasOtherCell := slices.ContainsFunc(c.directory.listCells(), func(cell *wire.Cell) bool { return cell.Id != c.term.Cell })
+	isRefusalProof := !hasOtherCell && !c.members.registry.hasMissingCache()
 	var names []string
 	for _, store := range silentStores {
 		probeExit(c.stores.peers.GetMember(store.getMember()), func(hasExited bool) {

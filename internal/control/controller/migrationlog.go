@@ -73,7 +73,7 @@ func (l *migrationLog) askTargets(r request, d *wire.Descriptor, spans []*wire.S
 	l.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}, offerTimeout, func(reply *wire.Message) {
 		switch ranges := reply.GetControlResponse().GetListRanges().GetRanges(); {
 		case reply.GetError() != nil:
-			r.fail(wire.Code_CODE_UNAVAILABLE, "range %d may have migrated to cell %d, which does not answer: %s", d.RangeId, cell, reply.GetError().Message)
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d may have migrated to cell %d, which does not answer: %s", d.RangeId, cell, reply.GetError().Message)
 		case len(ranges) > 0 && ranges[0].Generation > d.Generation:
 			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the keys of range %d have migrated to range %d of cell %d", d.RangeId, ranges[0].Id, cell)
 		default:

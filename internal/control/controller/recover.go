@@ -74,8 +74,8 @@ func planRecovery(c *cellController, r request, record *rangeRecord, done func(p
 			"range %d is rebuilt on %s from the replica on %s at position %s; acknowledged writes after that position are lost",
 			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
 		checkWitnesses(c, r, func() {
-			checkLostStores(c, r, func() {
-				c.migrations.checkTargets(r, d, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
+			c.migrations.checkTargets(r, d, func() {
+				checkLostStores(c, r, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
 			})
 		})
 	})
