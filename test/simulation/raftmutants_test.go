@@ -24,7 +24,7 @@ var raftMutants = []mutant{
 	{"replaced-entry-stays-synced", raftPackage, replace("store/raft/log.go", "l.syncedIndex = min(l.syncedIndex, keptIndex)", "")},
 	{"commit-limit-outlasts-its-term", raftPackage, replace("store/raft/leader.go", "n.log.GetLastIndex()+1, n.log.Commit", "n.log.GetLastIndex()+1, n.log.GetLastIndex()+1")},
 	{"heartbeat-commits-unmatched-entry", raftPackage, replace("store/raft/leader.go", "min(follower.matchIndex, n.log.Commit)", "min(follower.sentIndex, n.log.Commit)")},
-	{"unapplied-configuration-is-ignored", "internal/store/replica", replace("store/replica/configuration.go", "isCommitted && !isSame", "!isCommitted && !hasSameRaftMembers")},
+	{"unapplied-configuration-is-ignored", "internal/store/replica", replace("store/replica/configuration.go", "isCommitted && !isSame", "!isCommitted && !isSame")},
 	{"loss-does-not-advance-commit", scenariosPackage, replace("store/replica/absence.go", "r.log.Commit < r.log.GetLastIndex()", "r.index.hasAbsentVoter")},
 	{"abandoned-transfer-campaigns", scenariosPackage, replace("store/replica/electiontimer.go", "t.transfer.ticksLeft == 0", "false")},
 	{"follower-stays-awake-after-read", scenariosPackage, replace("store/replica/election.go", "\tif r.isLeaderQuiescent() && !hasWaitingRequests {",

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/store/raft"
-	"github.com/zephyrline/zephyr/internal/store/replica"
 )
 
 const (
@@ -12,7 +11,7 @@ const (
 	maxClockOffset = 10 * time.Second
 	maxRoundTrip   = 100 * time.Millisecond
 	// A store whose ticks are all further apart than this never runs for a whole tick. One on a busy host often does.
-	maxTickGap = replica.TickInterval * 3 / 2
+	maxTickGap = 75 * time.Millisecond // one and a half ticks
 	// The score rises by one per heartbeat interval in which the store is an outlier, and otherwise
 	// falls. A store hands off after 1.5 s, and accepts leadership again at most 4.5 s after the fault.
 	handOffScore        = 10
