@@ -5,11 +5,12 @@ Earlier entries and independent model-run tests left these suspicions. The runs 
 | Lead | Attempt | Result |
 | --- | --- | --- |
 | A leader in another cell than two lost witnesses waits 15 s, because it reports only to its own controller. | A migration to a cell with two killed witnesses, under writes: `TestMigrationToTwoLostWitnessesBlocksWritesOnlyBriefly`. | The old leader hands over without a commit, and the new one reports. The witnesses were revoked after 1 s. Forwarding the reports between cells changed nothing, and was not kept. |
-| A restart of all witnesses at 520,000 operations per second blocked writes for 2 to 3 s. | None: one machine does not reach that rate. | Not reproduced. |
+| A restart of all witnesses at 520,000 operations per second blocked writes for 2 to 3 s. | 16 seeds killed all witnesses or cut their power for up to 0.9 s, half of them just after a restart of the cluster. | All ranges took writes within 0.2 s of the start. The simulation has no overload, so the wait at that rate is neither reproduced nor explained. |
 | The move of a busy range may not finish, because an admin entry ends a snapshot's log tail. | Three new replicas over links of 150 ms, while writes overflowed a small log. | One run: it finished in 1.3 s. A move admits no split, and adds its learners before it copies. |
 | A new controller decodes the span map for longer than a lease. | `BenchmarkLoadMillionSpans` on a shared host. | 0.76 s for a million spans. A lease is 10 s, and the largest planned cluster has 370,000. An expired lease costs cache hits and no answer. |
-| A range in the last step of a move stops although each of its cells has a majority of stores. | By reading. | Joint consensus needs a majority of the old voters and one of the new, and the guarantees say so. The promise check still leaves out such ranges, and freezes without a controller. |
-| One store can lead both system ranges, which are not balanced. | By reading, and `restartController` in the controllers' tests. | Both ranges elect at the same time, and no request needs a controller meanwhile. Spreading them would be a feature. |
+| A range in the last step of a move stops although each of its cells has a majority of stores. | By reading. | Joint consensus needs a majority of the old voters and one of the new, and the guarantees say so. The promise check still leaves out such ranges. |
+| The promise check excuses every range that may be frozen while its controller is down. | 24 runs ended the controller's majority up to 3.5 ms after it sent a freeze. | Both ranges took writes within 2.1 s. The excuse now applies only if the left neighbour has other stores, as the guarantees say: `TestOutageExcusesAFreezeOnlyIfTheLeftNeighbourHasOtherStores`. |
+| One store can lead both system ranges, which are not balanced. | 12 seeds gave one store both, and then killed it or cut its power. | All ranges took writes within 0.6 s. Both controllers answered within 30 ms of a kill, and 2.6 s of a power loss. Spreading them would be a feature. |
 | The benchmark's test counts a range as active at any sample. | By reading. | It asserts that the keys reach all 12 ranges, which one sample of each proves. Its short merge delay is restored. |
 | `verify` briefly named a retired store of a healthy cell. | By reading. | It also asks learners, which `status` does not count, so it can name the target of an abandoned move. It then fails, and claims nothing. |
 | `remove` of a witness fails without a controller. | By reading. | A revocation is a commit of the controller. Stores that wait for the witness are told without one. |

@@ -273,6 +273,18 @@ func TestOutageVerdicts(t *testing.T) {
 	require.Empty(t, classify(probe{target: minority, isAcknowledged: true}), "the range had begun to move to running stores")
 }
 
+func TestOutageExcusesAFreezeOnlyIfTheLeftNeighbourHasOtherStores(t *testing.T) {
+	voters := []string{"s2", "s3", "s4"}
+	left := &zephyrv1.RangeStatus{Id: 10, StartKey: []byte("a"), EndKey: []byte("m"), Voters: voters}
+	right := &zephyrv1.RangeStatus{Id: 11, StartKey: []byte("m"), EndKey: []byte("z"), Voters: voters}
+	unfrozen := &zephyrv1.RangeStatus{Id: 11, StartKey: []byte("m"), EndKey: []byte("z"), Voters: voters, Generation: 2}
+	o := &outage{stoppedNames: []string{"s1", "s2"}, before: []*zephyrv1.RangeStatus{left, right}, after: []*zephyrv1.RangeStatus{left, unfrozen}}
+	p := &probe{target: right, failure: errors.New("timeout")}
+	require.True(t, o.isConclusive(p))
+	left.Voters = []string{"s3", "s4", "s5"}
+	require.False(t, o.isConclusive(p))
+}
+
 func TestProbeIsInsideItsRange(t *testing.T) {
 	for _, start := range []string{"\x02", "bucket\x00", "bucket\x00key", "bucket\x01"} {
 		probes := buildProbes([]*zephyrv1.RangeStatus{{StartKey: []byte(start), EndKey: []byte("c\x00")}})

@@ -116,8 +116,16 @@ func (o *outage) isConclusive(p *probe) bool {
 	if index < 0 || isMoving(o.after[index]) || !hasSameVoters(o.after[index], p.target) {
 		return false
 	}
-	// Only a controller ends a freeze, which the list does not show. It changes the generation.
-	return p.isAcknowledged || o.hasController(p.target.Cell) || o.after[index].Generation == p.target.Generation
+	// The list does not show a freeze, which changes the generation. Its end needs the controller only
+	// if the left neighbour has other stores.
+	return p.isAcknowledged || o.hasController(p.target.Cell) || o.after[index].Generation == p.target.Generation ||
+		hasColocatedLeftNeighbour(o.before, p.target) && hasColocatedLeftNeighbour(o.after, p.target)
+}
+
+func hasColocatedLeftNeighbour(ranges []*zephyrv1.RangeStatus, right *zephyrv1.RangeStatus) bool {
+	return slices.ContainsFunc(ranges, func(left *zephyrv1.RangeStatus) bool {
+		return slices.Equal(left.EndKey, right.StartKey) && !isMoving(left) && hasSameVoters(left, right)
+	})
 }
 
 // classifyProbe returns the name under which to count p, and its findings.
