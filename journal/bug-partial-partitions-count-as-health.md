@@ -18,4 +18,4 @@ Trying the next cache after a failed forward does not help, because the first fa
 
 ## Cost and limits
 
-One failing link takes a cache out of service. If the caches cannot reach the controller's own store, their reports do not arrive, and it keeps its leaderships.
+One failing link takes a cache out of service. The controller's own store has [a separate entry](bug-caches-cut-off-from-controller.md).

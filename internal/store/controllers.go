@@ -7,6 +7,7 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/base/queue"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/member"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
@@ -22,6 +23,8 @@ type controllerHost struct {
 	confirmer *confirmer
 
 	hosted []*hostedController
+	// redirectedCaches collects StoreReport.redirected_cache_addresses.
+	redirectedCaches queue.Unique[string]
 }
 
 // hostedController implements systemrange.Range for one leadership.
@@ -92,6 +95,9 @@ func (h *controllerHost) handleMessage(conn event.Conn, message *wire.Message) {
 				return
 			}
 		}
+	}
+	if heartbeat := message.GetControl().GetHeartbeat(); heartbeat.GetCache().GetIsServing() && heartbeat.Node.GetCell() == h.config.Node.Cell {
+		h.redirectedCaches.Push(heartbeat.Node.GetAddress())
 	}
 	failure := &wire.Error{Code: wire.Code_CODE_NOT_LEADER, Message: "the store does not run the controller"}
 	for _, cell := range candidates {

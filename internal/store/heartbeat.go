@@ -20,6 +20,7 @@ func (s *Store) fillHeartbeat(heartbeat *wire.Heartbeat, isFirst bool) {
 	report.RefusesMigrations = !s.acceptsMigrations && !s.receiver.IsReceiving(s.isMigration)
 	report.RefusesLearners = s.reporter.isDraining && !s.receiver.IsReceiving(func(*wire.Descriptor) bool { return true })
 	report.IsStalled, report.NeedsRebuild = !s.isHealthy(), s.repairer.needsRebuild() && !s.reporter.wasReplaying
+	report.RedirectedCacheAddresses = s.controllers.redirectedCaches.Pop(s.controllers.redirectedCaches.Len())
 	heartbeat.Store = report
 }
 

@@ -1,25 +1,70 @@
 package controller
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // cutOffDelay is how long a cache must have failed to reach a working store for that to count. A cache
 // needs up to a few seconds to notice and report the return of a store.
 const cutOffDelay = 5 * time.Second
 
+// controllerSearch is a cache that reaches other stores, but not the controller. Unlike silence, that
+// shows the cache to be running. Times are controller uptimes.
+type controllerSearch struct {
+	startedAt time.Duration
+	// redirectedAt has, by store ID, the last report of a redirect.
+	redirectedAt map[uint32]time.Duration
+}
+
+func (s *cacheSet) recordRedirects(store *node, cacheAddresses []string) {
+	for _, address := range cacheAddresses {
+		if s.searches[address] == nil {
+			s.searches[address] = &controllerSearch{startedAt: s.cell.uptime, redirectedAt: map[uint32]time.Duration{}}
+		}
+		s.searches[address].redirectedAt[store.Id] = s.cell.uptime
+	}
+}
+
+// pruneSearches forgets the redirects that are older than cutOffDelay, and the searches without a newer one.
+func (s *cacheSet) pruneSearches() {
+	maps.DeleteFunc(s.searches, func(_ string, search *controllerSearch) bool {
+		maps.DeleteFunc(search.redirectedAt, func(_ uint32, at time.Duration) bool { return s.cell.uptime-at >= cutOffDelay })
+		return len(search.redirectedAt) == 0
+	})
+}
+
+// countSearches returns the number of searches that have had redirects for cutOffDelay, and how many of them fail
+// to reach store. That is known only for the stores of the system range, which each round of a search tries.
+func (s *cacheSet) countSearches(store *node) (searchCount, failureCount int) {
+	isTried := store.isWorking() && routing.FindReplicaOnStore(s.cell.term.Range.GetDescriptor(), store.Id) != nil
+	for _, search := range s.searches {
+		if slices.Max(slices.Collect(maps.Values(search.redirectedAt)))-search.startedAt >= cutOffDelay {
+			searchCount++
+			if _, hasRedirected := search.redirectedAt[store.Id]; isTried && !hasRedirected {
+				failureCount++
+			}
+		}
+	}
+	return searchCount, failureCount
+}
+
 // updateReachability assigns each lasting failure between a serving cache and a working store to one of
 // them. A store that most caches name leads no range. Otherwise the cache gets no clients.
 func (s *cacheSet) updateReachability() {
 	c := s.cell
 	serving := slices.DeleteFunc(slices.Clone(s.caches), func(cache *cacheNode) bool { return !s.isServing(cache) })
+	s.pruneSearches()
 	isBlamed := map[*cacheNode]bool{}
 	for _, store := range c.members.nodes {
 		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
 			return !store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
 		})
-		if store.cacheFault.update(2*len(reporters) > len(serving), c.uptime); !store.cacheFault.isActive {
+		searchCount, failureCount := s.countSearches(store)
+		if store.cacheFault.update(2*(len(reporters)+failureCount) > len(serving)+searchCount, c.uptime); !store.cacheFault.isActive {
 			for _, cache := range reporters {
 				isBlamed[cache] = true
 			}

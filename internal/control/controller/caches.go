@@ -15,6 +15,8 @@ type cacheSet struct {
 	caches []*cacheNode // by address
 	// published is the cell's newest record. Its version has the term in the upper 32 bits.
 	published *wire.Cell
+	// searches has, by address, the caches that stores have redirected since their last heartbeat here.
+	searches map[string]*controllerSearch
 }
 
 type cacheNode struct {
@@ -29,7 +31,7 @@ type cacheNode struct {
 // newCacheSet presumes that the last published caches still serve, so that a change of controller
 // does not redistribute the clients' keys.
 func newCacheSet(c *cellController) *cacheSet {
-	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: c.term.Number << 32}}
+	s := &cacheSet{cell: c, published: &wire.Cell{Id: c.term.Cell, Version: c.term.Number << 32}, searches: map[string]*controllerSearch{}}
 	for _, address := range c.directory.GetCell(c.term.Cell).GetCacheAddresses() {
 		s.findOrAdd(address).report = &wire.CacheReport{IsServing: true}
 	}
@@ -50,6 +52,7 @@ func (s *cacheSet) handleHeartbeat(r request, heartbeat *wire.Heartbeat) {
 	if heartbeat.Cache != nil { // A cache of another cell only registers.
 		cache := s.findOrAdd(heartbeat.Node.Address)
 		cache.node, cache.report, cache.lastSeenAt = heartbeat.Node, heartbeat.Cache, s.cell.uptime
+		delete(s.searches, heartbeat.Node.Address)
 		s.cell.feed.subscribe(r.conn)
 		s.publishCell()
 	}

@@ -212,7 +212,7 @@ func (m *membership) summarize() (stores, witnesses []placement.Node) {
 		summary := placement.Node{
 			ID: n.Id, Machine: n.Node.Machine, Zone: n.Node.Zone, State: n.state,
 			CapacityBytes: n.capacityBytes, AvailableBytes: n.availableBytes, ReserveBytes: n.reserveBytes, IsFull: n.isFull,
-			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id),
+			IsBulkLoading: n.isBulkLoading, IsUnfitToLead: m.isUnfitToLead(n.Id), IsCutOffFromCaches: n.isCutOffFromCaches,
 		}
 		if n.isStore() {
 			stores = append(stores, summary)

@@ -241,6 +241,7 @@ func (m *membership) handleStoreHeartbeat(r request, n *node, report *wire.Store
 	m.updateState(n)
 	c.checkReports()
 	m.handleBlockingWitnesses(n, report)
+	c.caches.recordRedirects(n, report.RedirectedCacheAddresses)
 	response := &wire.HeartbeatResponse{
 		NodeId: n.Id, Roster: m.getStoreRoster(), IsFullyReplicated: c.scheduler.isFullyReplicated(), Total: c.scheduler.getTotalUsage(),
 		RefusesMigrations: !c.isInService(), RefusesLearners: n.IsDraining, IsFullyAvailable: c.scheduler.isFullyAvailable(),

@@ -43,6 +43,53 @@ func TestStoreThatNoCacheReachesLosesItsLeaderships(t *testing.T) {
 	f.waitUntil("the return of the store", func() bool { return f.getNodeState(leader) == "live" })
 }
 
+func TestControllerLeavesAStoreThatNoCacheReaches(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.split(1, 12)
+	f.RunFor(5 * time.Second)
+	host, caches := f.findController(1), f.GetNodes(1, simulation.RoleCache)
+	clients := []*simulation.Client{f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])}
+	f.partitionNodes([]*simulation.Node{host}, caches)
+	for range 30 {
+		for index := range 24 {
+			client := clients[index/12]
+			write := client.NewWrite(simulation.Operation{Key: fmt.Sprintf("%03d", index%12), Value: f.History.NewValue()})
+			client.AttemptWrite(write, func(*wire.Error) {})
+		}
+		f.RunFor(time.Second)
+	}
+	for index := range 12 {
+		require.NoError(t, f.client.PutAndWait(fmt.Sprintf("%03d", index)))
+	}
+	require.NotEqual(t, host.Name, f.findController(1).Name)
+	require.Equal(t, "suspect", f.getNodeState(host))
+
+	f.Heal()
+	f.waitUntil("the return of the store", func() bool { return f.getNodeState(host) == "live" })
+}
+
+func TestControllerMovesOnceToTheOnlyStoreThatCachesReach(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.RunFor(2 * time.Second)
+	host, term := f.findController(1), f.Ranges.FindByID(2).Term
+	others := slices.DeleteFunc(f.GetNodes(1, simulation.RoleStore), func(n *simulation.Node) bool { return n == host })
+	f.partitionNodes([]*simulation.Node{host, others[0]}, f.GetNodes(1, simulation.RoleCache))
+	f.RunFor(time.Minute)
+	require.Equal(t, others[1].Name, f.findController(1).Name)
+	require.Equal(t, term+1, f.Ranges.FindByID(2).Term)
+}
+
+func TestControllerStaysWhileItsCachesAreDown(t *testing.T) {
+	f := newFixture(t, simulation.Options{})
+	f.RunFor(2 * time.Second)
+	term := f.Ranges.FindByID(2).Term
+	for _, cache := range f.GetNodes(1, simulation.RoleCache) {
+		cache.CutPower()
+	}
+	f.RunFor(time.Minute)
+	require.Equal(t, term, f.Ranges.FindByID(2).Term)
+}
+
 func TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest(t *testing.T) {
 	f := newFixture(t, simulation.Options{CellCount: 2, StoreCount: 5})
 	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)

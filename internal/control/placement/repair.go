@@ -17,7 +17,7 @@ func (p *planner) repairReplicas() {
 		case len(r.Stores) < p.ReplicationFactor || slices.ContainsFunc(r.Stores, p.needsReplacement):
 			urgency := p.getUrgency(r)
 			damaged[urgency] = append(damaged[urgency], r)
-		case !r.IsSystem && p.getNode(r.Leader).IsUnfitToLead:
+		case r.IsSystem && p.getNode(r.Leader).IsCutOffFromCaches, !r.IsSystem && p.getNode(r.Leader).IsUnfitToLead:
 			if leader := p.pickLeader(r, r.Stores); leader != 0 {
 				p.addAction(Transfer, ForRepair, r, Placement{Stores: r.Stores, Leader: leader, Witnesses: r.Witnesses})
 			}

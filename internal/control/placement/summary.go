@@ -40,6 +40,8 @@ type Node struct {
 	IsBulkLoading bool
 	// IsUnfitToLead means that the store works as a follower, but that ranges under its leadership take no write.
 	IsUnfitToLead bool
+	// IsCutOffFromCaches implies IsUnfitToLead, and means that the store must run no controller either.
+	IsCutOffFromCaches bool
 }
 
 // Load is what one range costs. Rates are per second, and the size is that of one replica.

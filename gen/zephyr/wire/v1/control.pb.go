@@ -1434,8 +1434,10 @@ type StoreReport struct {
 	DiskReserveBytes uint64 `protobuf:"varint,61,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
 	// Witnesses of which each alone has blocked one entry for so long that no other replica can be reaching it.
 	SoleBlockerIds []uint32 `protobuf:"varint,62,rep,packed,name=sole_blocker_ids,json=soleBlockerIds,proto3" json:"sole_blocker_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Serving caches of the cell whose heartbeats the store has redirected since the last report.
+	RedirectedCacheAddresses []string `protobuf:"bytes,63,rep,name=redirected_cache_addresses,json=redirectedCacheAddresses,proto3" json:"redirected_cache_addresses,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *StoreReport) Reset() {
@@ -1604,6 +1606,13 @@ func (x *StoreReport) GetDiskReserveBytes() uint64 {
 func (x *StoreReport) GetSoleBlockerIds() []uint32 {
 	if x != nil {
 		return x.SoleBlockerIds
+	}
+	return nil
+}
+
+func (x *StoreReport) GetRedirectedCacheAddresses() []string {
+	if x != nil {
+		return x.RedirectedCacheAddresses
 	}
 	return nil
 }
@@ -3398,7 +3407,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc7\x06\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x85\a\n" +
 	"\vStoreReport\x12\x19\n" +
 	"\bis_first\x18\x01 \x01(\bR\aisFirst\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -3424,7 +3433,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\fis_disk_full\x18< \x01(\bR\n" +
 	"isDiskFull\x12,\n" +
 	"\x12disk_reserve_bytes\x18= \x01(\x04R\x10diskReserveBytes\x12(\n" +
-	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\"\xba\x01\n" +
+	"\x10sole_blocker_ids\x18> \x03(\rR\x0esoleBlockerIds\x12<\n" +
+	"\x1aredirected_cache_addresses\x18? \x03(\tR\x18redirectedCacheAddresses\"\xba\x01\n" +
 	"\tRangeLoad\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
