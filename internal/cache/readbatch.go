@@ -169,7 +169,7 @@ func (f *fetcher) recordLoad(batch *readBatch, response *wire.ReadResponse, fail
 	}
 	queuedAt := min(now, batch.sentAt+pathLatencyFactor*batch.target.getPathLatency())
 	if failure == nil && (batch.isImmediate() || batch.request.Scan != nil && !batch.request.UseReadIndex) {
-		store.reads.recordReplies(len(batch.fetches), queuedAt, now)
+		store.reads.recordReplies(len(batch.fetches), batch.sentAt, queuedAt, now)
 	}
 	switch code := failure.GetCode(); {
 	case code == wire.Code_CODE_RESOURCE_EXHAUSTED || len(response.GetShedIndexes()) > 0,

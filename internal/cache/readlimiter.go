@@ -36,9 +36,11 @@ func (l *readLimiter) tryAcquire(account uint32, now time.Duration) bool {
 	return true
 }
 
-// recordReplies records that readCount reads, which have queued since queuedAt at the latest, have succeeded.
-func (l *readLimiter) recordReplies(readCount int, queuedAt, now time.Duration) {
-	l.delay.RecordCompletion(*l.policy, now-l.path.RecordLatency(now-queuedAt, now), now, readCount)
+// recordReplies records that readCount reads have succeeded. They were admitted at admittedAt, and until queuedAt
+// they may have waited for other reasons. Only the whole latency shows the path, because that wait can end early.
+func (l *readLimiter) recordReplies(readCount int, admittedAt, queuedAt, now time.Duration) {
+	queueDelay := max(0, l.path.RecordLatency(now-admittedAt, now)-(queuedAt-admittedAt))
+	l.delay.RecordCompletion(*l.policy, now-queueDelay, now, readCount)
 }
 
 func (l *readLimiter) release(account uint32) {

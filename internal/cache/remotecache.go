@@ -42,13 +42,14 @@ func (c *remoteCache) tryForwardWrite(account uint32, request *wire.Message, tim
 
 // tryForwardRead is like tryForwardWrite for a read.
 func (c *remoteCache) tryForwardRead(account uint32, request *wire.Message, timeout time.Duration, done func(reply *wire.Message)) bool {
-	if !c.reads.tryAcquire(account, c.loop.Now()) {
+	admittedAt := c.loop.Now()
+	if !c.reads.tryAcquire(account, admittedAt) {
 		return false
 	}
 	var sentAt time.Duration
 	c.forwardRequest(request, timeout, func(reply *wire.Message) {
 		if reply.GetError() == nil {
-			c.reads.recordReplies(1, sentAt, c.loop.Now())
+			c.reads.recordReplies(1, admittedAt, sentAt, c.loop.Now())
 		}
 		c.reads.release(account)
 		done(reply)
