@@ -18,6 +18,8 @@ That passed one run of five. A profile of the clients showed the rest: 89 s of C
 
 The first two alone did not end the collapse. With all three, errors end about 7 s after the start.
 
+**Still open.** On a shared host, 8 of 13 runs recovered in time, against 1 of 5 before. In the one failed run with a profile, the process that holds all 4,000 clients got under two of its five CPUs and left most arrivals unsent, while handshakes still took half of its time. Other processes may have had those CPUs, which is not established. The fleet simulation recovers from its cold starts, so no deterministic test shows this.
+
 **Wrong guess.** The timers of operations that wait for a responsive cache were a consequence, and are unchanged.
 
 **Cost.** Two system calls at most for each new connection. A partition that begins during a handshake is noticed after 5 s instead of 2 s. A client whose second watched cache falls silent within a minute leaves it after 10 to 15 s; only its routing hints wait for that.

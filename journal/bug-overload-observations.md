@@ -1,0 +1,39 @@
+# Observations on stores and overload
+
+Independent model-run tests of storage and overload listed these without a script, and runs on many machines left three failures unexplained. All runs below used 8 CPUs of a shared host.
+
+## Four times the capacity
+
+`go run ./benchmarks/callers --overload --interface native --server-cpus 12-13 --duration 2s`, one run. The quiet tenant had no failure.
+
+| Operation | Metadata | Capacity per second | Served | Errors end after |
+| --- | --- | --- | --- | --- |
+| Put | 64 bytes | 140,573 | 84% | 2.0 s |
+| List | 64 bytes | 16,911 | 80% | 0.4 s |
+| Put | 8 KiB | 6,581 | 92% | 0.2 s |
+| List | 8 KiB | 1,302 | 90% | 0.8 s |
+
+Two earlier runs served 69% and 59% of the large puts. They had measured the capacity for 2 s, which the memtables absorb, and the flood for 10 s. Both now last equally long. The scenarios `TestFloodOf...` test the same rule in the simulation.
+
+## Unexplained failures
+
+| Failure | Attempt | Result |
+| --- | --- | --- |
+| Errors never ended after the loss of a zone, on 275 machines. | 2,000 clients at 50,000 per second lose a store, a witness and a cache. | Not reproduced: no error. The survivors there lacked CPU, which is [the bug of saturated caches](bug-saturated-caches.md). |
+| Writes stalled for 0.7 s without a fault. | Three floods of 50,000 puts per second, for 50 s each. | Seen once, while a whole test suite ran on the same CPUs and disk: a write p99 of 454 ms and 10,824 shed calls, over two seconds. The other runs, one of them on tmpfs, had no error and stayed below 140 ms. The cause is not established. |
+| 2,000 Go clients that started at once made a cache of 200 MiB shed 377 requests. | The same, at 4,000 calls per second. | Not reproduced: no call failed. |
+
+## Smaller observations
+
+| Observation | Result |
+| --- | --- |
+| A snapshot read all deduplication records of its store in one chunk if none was of its range, and its receiver could time out. | Fixed: a chunk reads at most 4 MiB of them. `apply.TestSnapshotChunkReadsBoundedRecordsOfOtherRanges`. |
+| Forwarding between cells and large replies have unbounded queues. | [Fixed.](bug-reply-queues.md) |
+| Accounts that share a Go client fail together. | [Fixed for its windows.](bug-shared-client-window.md) |
+| A batch of over 4 GiB would overflow a memtable. Bursts of large gets close a connection. A store exceeded its memory under listings. | Covered by [the bounds on entries, replies](bug-small-requests-large-values.md) and [pages](bug-read-overload.md). |
+| One flush can take nearly the whole disk reserve. | Covered: [unflushed bytes count twice](bug-disk-reserve.md). |
+| Caches closed connections to stores at 64 MiB of backlog. | Covered: [writes are shed at 8 MiB](bug-write-overload.md). |
+| SIGTERM on a completely full disk takes 10 s and exits with 1. | No bug. The final flush cannot finish, the exit code says so, and the log has every acknowledged write. |
+| A tenant with many buckets can fill a fair limiter. | No bug. Shares are by `account`, which defaults to the bucket. |
+| With 4,000 TLS clients, errors outlasted a cache's restart by 8 s. | Not run again. It is [the cold start](bug-handshake-storm.md) of that cache's connections. |
+| A run with torn writes had few successes at its end. | Not reproduced or run again. Another test had saturated the same disk. |
