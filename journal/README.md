@@ -126,6 +126,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [One unreadable sector caused a crash loop or endless retries](bug-bad-sector.md)
 - [The promise check tolerated failed imports, backups and restores](bug-bulk-commands-beside-faults.md)
 - [A restored object had no bytes, and a wrong clock shortened the retention](bug-bytes-freed-too-early.md)
+- [Caches that could not reach the store of the controller went unnoticed](bug-caches-cut-off-from-controller.md)
 - [A cell without witnesses stopped at the loss of one store](bug-cell-without-witnesses.md)
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
@@ -137,6 +138,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A deposed controller replaced healthy witnesses](bug-deposed-controller-replaces-witnesses.md)
 - [Differing `--witness-lease` values gave stale reads](bug-differing-leases.md)
 - [Stores used up their own disk reserve](bug-disk-reserve.md)
+- [The new limits took distance and pauses for queues](bug-distance-counts-as-queue.md)
 - [`drain` ended too early or too late](bug-drain-ends-early-or-late.md)
 - [`remove` failed when repeated, and drain orders were lost](bug-drain-orders-are-lost.md)
 - [`drain` reported stores as drained that were still needed](bug-drain-without-evidence.md)
@@ -168,6 +170,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A node that sent heartbeats counted as working](bug-heartbeats-count-as-health.md)
 - [A JSON or gRPC client reached another cluster](bug-http-client-other-cluster.md)
 - [HTTP calls took a cache far past its memory](bug-http-memory.md)
+- [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bug-idle-cells-stay-uneven.md)
 - [A replica without imported files blocked an election](bug-import-blocks-election.md)
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
@@ -186,6 +189,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Caches and cells kept outdated routes for good](bug-outdated-route-is-kept.md)
 - [One outdated witness verified a rolled-back cell](bug-outdated-witness.md)
 - [Overlapping or interrupted backups deleted or shadowed the successful one](bug-overlapping-backups.md)
+- [Observations on stores and overload](bug-overload-observations.md)
 - [One invalid import call kept every store from flushing](bug-oversized-imported-key.md)
 - [Partial partitions and a full disk stopped writes while `status` was healthy](bug-partial-partitions-count-as-health.md)
 - [A manual split lost its pin in a migration](bug-pin-is-lost-in-migration.md)
@@ -194,6 +198,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`recover` dropped writes that had survived](bug-recover-drops-surviving-writes.md)
 - [`recover` left the old replicas and their tags valid](bug-recover-is-not-fenced.md)
 - [`recover` ignored merges and migrations that the survivor had missed](bug-recover-misses-merges-and-migrations.md)
+- [`recover` is refused after the loss of a migration target](bug-recover-needs-migration-target.md)
 - [`recover` refused usable replicas](bug-recover-refuses-usable-replicas.md)
 - [Recovered ranges never merged](bug-recovered-ranges-never-merge.md)
 - [Refused snapshots delayed all others](bug-refused-snapshots.md)
