@@ -6,14 +6,16 @@
 
 **Cause.** A cache must read a request to refuse it, and that takes a third of the CPU of an answer. Clients bounded their retries and spaced their packets, but sent every first attempt.
 
-**Fix.** A cache whose loop has been late for so long that its request limit is at its minimum marks its refusals. A client that receives one, even after its call has timed out, limits its attempts in flight to that cache for the next 3 s. The limit starts at what has succeeded in the last 250 ms, falls by one with each marked refusal, and rises by a quarter with each success. An attempt beyond it is treated as if the cache had shed it. Heavy accounts are refused first, and an account with nothing in flight has four times the limit.
+**Fix.** A cache whose loop has been late for so long that its request limit is at its minimum marks its refusals. A client that receives one, even after its call has timed out, limits its attempts in flight to that cache for the next 3 s. The limit starts at what has succeeded in the last 250 ms, falls by one with each marked refusal, and rises by a quarter with each success. An attempt beyond it waits in the client, for at most half of its remaining time. Heavy accounts wait first, and an account with nothing in flight has four times the limit.
 
-In the cell of an eighth of the size that the test uses, goodput at four times the capacity is 76% in the fourth second and 82 to 92% after it. Errors end within a second of the flood.
+In the cell of an eighth of the size that the test uses, goodput at four times the capacity is above 70% from the fifth second on, and errors end within 5 s of the flood.
+
+**Wrong guess.** The first version refused such attempts at once. On a starved machine, 256 sequential callers then failed puts that used to be only slow.
 
 **Rejected on paper.** Treating every refusal or timeout as the signal would let one hot or unavailable range throttle a client's other calls. A limit without an end would refuse the first burst after a quiet hour.
 
 **Still open.** The first marked refusal waits behind everything that was sent before it. A sudden flood of four times the capacity therefore costs three seconds of goodput in the test's cell, and more than four at full size. Only a limit that applied before any signal could change that, and it would slow every burst. gRPC and JSON clients have no such limit. `fleet.TestKnownBugCachesWithoutCPULoseGoodputAtTheOnsetOfAnOverload` shows the onset, and `fleet.TestKnownBugCallersWithoutALimitKeepGoodputLow` such callers.
 
-**Cost.** One more field in an error. For 3 s after a saturation, a burst can be refused in the client although the cache could serve it again.
+**Cost.** One more field in an error. For 3 s after a saturation, a burst is sent in growing parts although the cache could serve it again.
 
 **Tests.** `fleet.TestCachesWithoutCPUServeTheirCapacityInALastingOverload`, `clientcore.TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts`.

@@ -30,6 +30,8 @@ type attemptLimit struct {
 	limit     float64
 	expiresAt time.Duration
 	accounts  *admission.FairLimiter
+	// waiting has the operations beyond the limit, in the order of arrival.
+	waiting []*Operation
 	// successCount is that of the window that ends at windowEnd, and previousCount that of the one before.
 	successCount, previousCount int
 	windowEnd                   time.Duration
@@ -66,9 +68,20 @@ func (c *cacheConn) countPendingAttempts() int {
 	return c.inFlightCount + len(c.held) + len(c.batch.operations)
 }
 
-// tryAdmitAttempt reports whether the next attempt of o may go to cache. Otherwise o continues as if the cache had shed it.
+// tryAdmitAttempt reports whether the next attempt of o may go to cache now. Otherwise o waits for its turn, for
+// at most half of its remaining time.
 func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
 	l := &cache.limit
+	if (len(l.waiting) == 0 || l.waiting[0].hashAccount() != o.hashAccount()) && cache.tryAcquireAttempt(o) {
+		return true
+	}
+	o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
+	l.waiting = append(l.waiting, o)
+	return false
+}
+
+func (c *cacheConn) tryAcquireAttempt(o *Operation) bool {
+	l := &c.limit
 	if c.loop.Now() >= l.expiresAt {
 		return true
 	}
@@ -76,13 +89,34 @@ func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
 	if l.accounts.IsIdle(account) {
 		limit *= idleAccountFactor
 	}
-	if l.accounts.TryAcquireWithin(account, 1, limit-cache.countPendingAttempts()) {
-		o.admittedBy = l.accounts
-		return true
+	if !l.accounts.TryAcquireWithin(account, 1, limit-c.countPendingAttempts()) {
+		return false
 	}
-	failure := newError(wire.Code_CODE_RESOURCE_EXHAUSTED, "cache %s is saturated, and the account has its share of the client's requests to it", cache.peer.Address())
-	c.loop.Post(func() { c.retryAfterBackoff(o, failure) })
-	return false
+	o.admittedBy = l.accounts
+	return true
+}
+
+// resumeWaitingAttempts sends or ends the first operations that wait for cache, as far as it can.
+func (c *Client) resumeWaitingAttempts(cache *cacheConn) {
+	for l := &cache.limit; len(l.waiting) > 0; {
+		o := l.waiting[0]
+		isOverdue := c.loop.Now() >= o.latestStart
+		needsOtherHandling := isOverdue || c.isClosed || c.isExpired(o) || !cache.peer.CheckResponsiveness()
+		if !needsOtherHandling && !cache.tryAcquireAttempt(o) {
+			return
+		}
+		if l.waiting[0], l.waiting = nil, l.waiting[1:]; !needsOtherHandling {
+			cache.sendAttempt(o)
+			continue
+		}
+		failure := newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"cache %s is saturated, and the call waited for half of its time behind the client's other calls", cache.peer.Address())
+		if isOverdue {
+			c.loop.Post(func() { c.abortOperation(o, failure) })
+		} else {
+			c.loop.Post(func() { c.resendOperation(o, failure, minCacheWait) })
+		}
+	}
 }
 
 func (o *Operation) releaseAdmission() {

@@ -40,9 +40,7 @@ func TestOnlyASaturatedCacheLimitsTheAttemptsOfHeavyAccounts(t *testing.T) {
 		require.True(t, isQuietGetSent)
 		require.Equal(t, isSaturated, sentCount <= minAttemptLimit+1, "%d attempts", sentCount)
 		f.waitForResults(burstSize + 2)
-		for _, failure := range f.failures {
-			require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, failure.Code)
-		}
+		require.Equal(t, burstSize+1, f.successCount, "the calls beyond the limit wait")
 
 		f.world.RunFor(attemptLimitLifetime)
 		sentCount, _ = f.startBurst(burstSize)

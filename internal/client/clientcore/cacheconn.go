@@ -108,7 +108,9 @@ func (c *cacheConn) newSilenceError() *wire.Message {
 	return rpc.NewError(wire.Code_CODE_UNAVAILABLE, "cache %s is not responding", c.peer.Address())
 }
 
-func (c *cacheConn) isIdle() bool { return c.inFlightCount == 0 && len(c.batch.operations) == 0 }
+func (c *cacheConn) isIdle() bool {
+	return c.inFlightCount == 0 && len(c.batch.operations) == 0 && len(c.limit.waiting) == 0
+}
 
 // sendAttempt sends o, at once unless the connection is congested. onReply is called for it exactly
 // once, after sendAttempt has returned.

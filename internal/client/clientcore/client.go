@@ -192,6 +192,7 @@ func (c *Client) finishOperation(o *Operation, reply *wire.Message, failure *wir
 func (c *Client) handleReply(ended *attemptState, reply *wire.Message) {
 	o, cache, failure := ended.operation, ended.cache, reply.GetError()
 	o.releaseAdmission()
+	c.resumeWaitingAttempts(cache)
 	c.leaveWindow(o)
 	c.batcher.recordReply(cache, o)
 	c.longestAttempt = max(c.longestAttempt, c.loop.Now()-ended.sentAt)

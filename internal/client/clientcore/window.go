@@ -96,6 +96,9 @@ func (c *Client) leaveWindow(o *Operation) {
 
 // endOverdueWaits fails the waiting operations that may no longer start.
 func (c *Client) endOverdueWaits() {
+	for _, cache := range c.router.caches {
+		c.resumeWaitingAttempts(cache)
+	}
 	for _, windows := range c.windows {
 		windows.writes.waiting = slices.DeleteFunc(windows.writes.waiting, c.tryEndWait)
 		windows.pages.waiting = slices.DeleteFunc(windows.pages.waiting, c.tryEndWait)
