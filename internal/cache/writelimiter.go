@@ -20,18 +20,12 @@ const (
 // peer's socket. Its target is above those of a store, which sees the accounts of all caches.
 var writePolicy = admission.DelayPolicy{Threshold: 60 * time.Millisecond, Target: 300 * time.Millisecond, MinLimit: 384 << 10}
 
-// slowLinkPolicy replaces writePolicy for writes that have queued outside the store. The link may need seconds for
-// the usual minimum. This one leaves space beside one write of the largest size.
-var slowLinkPolicy = admission.DelayPolicy{Threshold: writePolicy.Threshold, Target: writePolicy.Target, MinLimit: 64 << 10}
-
 // writeLimiter bounds the bytes of one loop's writes at a store or at a cache of another cell, fairly per account.
 // A write counts until the peer has answered it, even if its operation has ended.
 type writeLimiter struct {
 	peer     *rpc.Peer
 	accounts *admission.FairLimiter
 	limit    admission.DelayLimit
-	// path is that outside a store.
-	path admission.PathDelay
 }
 
 func newWriteLimiter(peer *rpc.Peer) writeLimiter {

@@ -172,11 +172,7 @@ func (b *writeBatch) releaseWrites(response *wire.WriteResponse, failure *wire.E
 		}
 	}
 	if failure == nil { // Otherwise it may have waited for its range, which says nothing about the store's other ones.
-		policy := writePolicy
-		if b.store.writes.path.RecordLatency(now-b.sentAt-time.Duration(response.ElapsedMilliseconds)*time.Millisecond, now) > policy.Threshold {
-			policy = slowLinkPolicy
-		}
-		b.store.writes.limit.RecordCompletion(policy, b.sentAt, now, servedCost)
+		b.store.writes.limit.RecordCompletion(writePolicy, b.sentAt, now, servedCost)
 	}
 	if shedCost > 0 {
 		b.store.writes.limit.RecordRefusal(writePolicy, shedCost)

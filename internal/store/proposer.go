@@ -85,7 +85,6 @@ func (p *proposer) handleRequest(c call, request *wire.WriteRequest) {
 	batch := p.nextBatch
 	p.nextBatch = takeWriteBatch()
 	batch.fill(c, request.Writes)
-	batch.receivedAt = p.loop.Now()
 	isAdmissible := func(write *wire.Write) bool { return !p.throttle.isThrottled(write) }
 	if len(request.Writes) > 0 && !slices.ContainsFunc(request.Writes, isAdmissible) {
 		delayed := delayedRequest{writeBatch: batch, rangeID: request.RangeId}

@@ -21,9 +21,9 @@ type writeBatch struct {
 	// results has one element per write. Those still nil after the proposal are in the entry.
 	results []*wire.WriteResult
 	// admitted is the writes that hold capacity of the proposer. The first also holds entryCost.
-	admitted               []*wire.Write
-	entryCost, totalCost   int
-	receivedAt, admittedAt time.Duration
+	admitted             []*wire.Write
+	entryCost, totalCost int
+	admittedAt           time.Duration
 	// copyCount counts the admitted writes for which admission.CopiesPrevious holds.
 	copyCount int
 	// reservedIndex is the log index for which the witnesses have recorded the writes in advance, or 0.

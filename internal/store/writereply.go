@@ -51,7 +51,6 @@ func (p *proposer) recordCompletion(l *leadership, batch *writeBatch) {
 func (p *proposer) reply(l *leadership, batch *writeBatch, witnessEpoch uint32, position routing.Position) {
 	response := p.response.GetWriteResponse()
 	response.WitnessEpoch, response.Position, response.Results = witnessEpoch, uint64(position), batch.results
-	response.ElapsedMilliseconds = uint32((p.loop.Now() - batch.receivedAt).Milliseconds())
 	batch.call.Reply(&p.response)
 	p.release(l, batch)
 }

@@ -70,7 +70,6 @@ func (l *DelayLimit) RecordCompletion(policy DelayPolicy, admittedAt, now time.D
 	}
 	if elapsed := now - l.slowSince; l.slowCost > 0 && elapsed >= overloadInterval {
 		l.lowerGoal(max(float64(policy.MinLimit), float64(l.slowCost)*float64(policy.Target)/float64(elapsed)))
-		l.goal = max(l.goal, float64(policy.MinLimit)) // An earlier policy may have had a lower one.
 		l.slowCost = 0
 	}
 	if l.slowCost == 0 {

@@ -676,11 +676,9 @@ type WriteResponse struct {
 	WitnessEpoch uint32 `protobuf:"varint,1,opt,name=witness_epoch,json=witnessEpoch,proto3" json:"witness_epoch,omitempty"`
 	Position     uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// One per write.
-	Results []*WriteResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	// The time between the arrival of the request at the store and this response.
-	ElapsedMilliseconds uint32 `protobuf:"varint,4,opt,name=elapsed_milliseconds,json=elapsedMilliseconds,proto3" json:"elapsed_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Results       []*WriteResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -732,13 +730,6 @@ func (x *WriteResponse) GetResults() []*WriteResult {
 		return x.Results
 	}
 	return nil
-}
-
-func (x *WriteResponse) GetElapsedMilliseconds() uint32 {
-	if x != nil {
-		return x.ElapsedMilliseconds
-	}
-	return 0
 }
 
 type WriteResult struct {
@@ -893,12 +884,11 @@ const file_zephyr_wire_v1_data_proto_rawDesc = "" +
 	"\x13legacy_payload_hash\x18\x12 \x01(\x06R\x11legacyPayloadHash\x12?\n" +
 	"\x1cfirst_sent_unix_milliseconds\x18\n" +
 	" \x01(\x03R\x19firstSentUnixMilliseconds\x12\x18\n" +
-	"\aaccount\x18\v \x01(\aR\aaccount\"\xba\x01\n" +
+	"\aaccount\x18\v \x01(\aR\aaccount\"\x87\x01\n" +
 	"\rWriteResponse\x12#\n" +
 	"\rwitness_epoch\x18\x01 \x01(\rR\fwitnessEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x125\n" +
-	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\x121\n" +
-	"\x14elapsed_milliseconds\x18\x04 \x01(\rR\x13elapsedMilliseconds\"\xe6\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x1b.zephyr.wire.v1.WriteResultR\aresults\"\xe6\x01\n" +
 	"\vWriteResult\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.zephyr.wire.v1.CodeR\x04code\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +

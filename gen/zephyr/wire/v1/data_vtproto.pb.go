@@ -252,7 +252,6 @@ func (m *WriteResponse) CloneVT() *WriteResponse {
 	r := WriteResponseFromVTPool()
 	r.WitnessEpoch = m.WitnessEpoch
 	r.Position = m.Position
-	r.ElapsedMilliseconds = m.ElapsedMilliseconds
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*WriteResult, len(rhs))
 		for k, v := range rhs {
@@ -613,9 +612,6 @@ func (this *WriteResponse) EqualVT(that *WriteResponse) bool {
 				return false
 			}
 		}
-	}
-	if this.ElapsedMilliseconds != that.ElapsedMilliseconds {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1272,11 +1268,6 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ElapsedMilliseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMilliseconds))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1753,9 +1744,6 @@ func (m *WriteResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.ElapsedMilliseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3370,25 +3358,6 @@ func (m *WriteResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMilliseconds", wireType)
-			}
-			m.ElapsedMilliseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedMilliseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5144,25 +5113,6 @@ func (m *WriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMilliseconds", wireType)
-			}
-			m.ElapsedMilliseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedMilliseconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
