@@ -131,6 +131,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [A certificate that became valid later was never loaded](bug-certificate-not-yet-valid.md)
 - [The commands weakened a write's protection](bug-command-write-flags.md)
 - [One sender could hold all connections](bug-connection-lockout.md)
+- [The manual contradicted itself](bug-contradicting-promises.md)
 - [One damaged page during a replay cost the whole store](bug-damage-during-replay.md)
 - [Two damaged stores could give up their data together](bug-damaged-stores-rebuild-together.md)
 - [Datagrams hid a dead TCP connection from the Go client](bug-datagrams-hide-dead-stream.md)
@@ -173,6 +174,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Two idle cells kept 7 and 5 of 12 ranges, and a test accepted it](bug-idle-cells-stay-uneven.md)
 - [A replica without imported files blocked an election](bug-import-blocks-election.md)
 - [Import changed its input, and dump missed damage](bug-import-input-and-dump.md)
+- [Deletes in other buckets stop an import of more than 64 buckets (open)](bug-import-of-many-buckets.md)
 - [Imports and restores stalled on a healthy cluster](bug-import-stalls.md)
 - [Tests of imports and salvage were flaky or weakened](bug-import-tests-assumed-speed.md)
 - [A stalled or repeated import or restore undid deletes](bug-import-undoes-deletes.md)
@@ -212,10 +214,12 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [Restores and backups misjudged their target](bug-restore-repetition-and-cluster-checks.md)
 - [A restore issued versions again, and a repetition chose another backup](bug-restore-reuses-versions.md)
 - [A restore skipped garbage records after a merge](bug-restore-skips-garbage-after-merge.md)
+- [A restore undoes a delete of a key that it has yet to load (open)](bug-restore-undoes-deletes.md)
 - [Salvage applied a write that the range had refused](bug-salvage-applies-refused-write.md)
 - [Salvage dropped writes whose outcome the log shows](bug-salvage-drops-decidable-writes.md)
 - [Salvage dropped intact writes, and did not list the loss](bug-salvage-drops-intact-writes.md)
 - [A lagging disk replaced the later writes of a damaged one, and cleared their listed loss](bug-salvage-keeps-one-copy.md)
+- [The salvage of two disks without range records can regress keys (open)](bug-salvage-of-two-disks-without-range-records.md)
 - [Caches without enough CPU served almost nothing](bug-saturated-caches.md)
 - [One account's writes filled a Go client's window for all](bug-shared-client-window.md)
 - [A restart made a range forget that it had skipped a voter](bug-skip-forgotten.md)
@@ -229,6 +233,7 @@ Each bug has one entry: who found it, how it showed, its cause, the fix and the 
 - [`status`, `verify` and the alerts called a dead range healthy](bug-status-calls-dead-range-healthy.md)
 - [`status` and the status page misreported outages and load](bug-status-page.md)
 - [Three stopped clocks gave stale reads](bug-stopped-clocks.md)
+- [The summary of a salvage can overcount the objects (open)](bug-summary-counts-cut-parts.md)
 - [The upgrade passed its space check and filled the disk](bug-upgrade-fills-disk.md)
 - [Witnesses never spread over the zones again](bug-witnesses-stay-in-one-zone.md)
 - [Three faults of a cache's limit on writes](bug-write-limit-side-effects.md)

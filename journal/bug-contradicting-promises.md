@@ -1,0 +1,35 @@
+# The manual contradicted itself
+
+**Found by** an independent model-run review that listed every promise of the second release. It found 19 pairs of statements that could not
+both hold. Where the code broke the promise, the code was fixed. A sentence was reworded only if it misdescribed right behaviour.
+
+## Settled in the code
+
+| Promise | Contradiction | Fix |
+| --- | --- | --- |
+| Caches are never stale. | Three stopped clocks, or differing leases, gave stale reads. | [Stopped clocks](bug-stopped-clocks.md), [differing leases](bug-differing-leases.md) |
+| No acknowledged write is lost, even if nobody notices a rollback. | A silent voter was skipped after a timeout. | [A skip needs proof](bug-skip-without-proof.md) |
+| A write with a request ID applies at most once. | The commands dated each repetition anew. | [They require the date](bug-command-write-flags.md) |
+| `recover` loses only what had not reached the survivor. | It lost what the survivor had not applied. | [It applies the whole log](bug-recover-drops-surviving-writes.md) |
+| `resource_exhausted` is worth a retry. | An oversized body got that code. | [It is `invalid_argument`](bug-grpc-errors.md) |
+| A call waits at most `MaxBatchDelay` for a batch. | Calls waited up to 250 ms, also on connections that were only long. | [Only congestion holds calls back](bug-go-client-delays.md), and the field's comment names that wait. |
+| Clients cannot push a cache past `--memory`. | They could, and the limit had an unstated minimum. | [HTTP calls](bug-http-memory.md) and [other requests](bug-request-paths-exceed-memory.md) are charged. The promise names the minimum of 128 MiB. |
+| A cell survives the loss of any one machine. | One failing machine could stop a majority. | [Absences need all peers](bug-absent-voter.md). The guide names the wait after a second fault. |
+| No promise depends on clocks. | A clock that was far ahead caused a later outage. | [See its entry](bug-future-dates-refuse-writes.md). |
+
+## Settled in the text
+
+| Sentence | Why the behaviour is right | Now |
+| --- | --- | --- |
+| Requests fail without a majority. | The aim is that no answer is stale. A read that two witnesses prove fresh is not, and neither is the first result of a retry. | The guarantees say which requests succeed, and for how long. |
+| A flooded prefix splits within seconds. | Strictly ascending keys all go to the last range, wherever it is split. | Random keys under the prefix split. The README names the limit for ascending ones. |
+| Writes resume within a second after the loss of two witnesses. | Revocation needs the caches' confirmation. | The changelog and the guarantees both say 2 s. The performance page reports the runs that missed it. |
+| One lost witness costs nothing. | Its replacement has an empty table, and can prove no old entry fresh. | It delays no request, and caches fetch the entries again. |
+| A cached entry survives a split. | Tags and the history of written keys are bounded. | The guarantee states both bounds. |
+| An attempt after 30 s gets `deadline_exceeded`. | The first result is a true answer, if the store still has it. | Both pages allow both. |
+| `/readyz` is enough between two restarts. | Readiness cannot wait for ranges whose other stores are down. | Every page also asks for a `status` without degraded ranges. |
+| The upgrade needs as much space as `state`. | It needs room for its own files. | Both pages add 64 MiB. |
+| A witness's directory holds only its ID. | It holds how far the stores have synced, which reveals a rollback. | The help and the runbook say so. |
+| A store detects that it runs on a copy. | Only its peers can know. | The runbook describes both outcomes. |
+
+**Test.** The linked entries name theirs. No test can check prose.
