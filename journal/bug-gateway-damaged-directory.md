@@ -22,7 +22,7 @@ Under `strace`, a PUT fsyncs the blob and then its subdirectory before it answer
 
 If the key is missing both before and after the claim, a lost blob leaves exactly the state of a completion whose object was deleted and collected. Opening that upload again could bring back a deleted object, so it ends.
 
-A gateway accepts a copy of its own directory, because a copy equals its original at first. On an outdated copy, later objects give `InternalError` and never other bytes. The gateway's README shows how to mark a copy.
+An outdated copy of the directory was first put here too, because it never serves other bytes. [That was wrong](bug-gateway-stale-copy.md).
 
 ## Cost
 

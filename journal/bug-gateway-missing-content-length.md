@@ -14,7 +14,7 @@ versitygw answers `MissingContentLength` if the header is absent. fasthttp adds 
 
 The gateway looks at the headers as they were received, and removes the length that fasthttp has added. An explicit 0 still stores an empty object, and a copy still needs no length.
 
-A body that ends within its first 8 KiB gets 500 and not `IncompleteBody`. fasthttp reads those bytes before any handler, and versitygw's error handler cannot be replaced. That stays: nothing changes, and a client that is still there retries a 500.
+A body that ended within its first 8 KiB got 500 and not `IncompleteBody`. fasthttp reads those bytes before any handler, and versitygw has no option for its error handler. The gateway now wraps that handler. It reaches the server through an unexported field, so a version of versitygw that renames the field fails every test.
 
 ## Cost
 

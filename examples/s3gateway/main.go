@@ -67,7 +67,8 @@ func parseOptions(arguments []string) (options, error) {
 	flags.DurationVar(&parsed.retention, "retention", defaultRetention,
 		"keep the bytes of replaced and deleted objects this long; an older backup of Zephyr may refer to deleted bytes")
 	flags.BoolVar(&parsed.isAdoption, "adopt", false,
-		"after a finished zephyr restore, bind --dir to the restored cluster and exit; the previous cluster loses the directory")
+		"after a finished zephyr restore, or for a copy that replaces a lost directory, bind --dir to the cluster and exit; "+
+			"the previous cluster loses the directory")
 	flags.BoolVar(&parsed.adoption.DeletesMissing, "delete-missing", false, "with --adopt, delete the restored objects and parts whose bytes are not in --dir")
 	flags.BoolVar(&parsed.adoption.FreesUnreferenced, "free-unreferenced", false,
 		"with --adopt after a complete restore, let the gateways delete the files that no record names once their --retention has passed")
@@ -107,6 +108,9 @@ func run(options options) error {
 	objects, err := catalog.Open(ctx, zephyr, options.directory)
 	if errors.Is(err, blobstore.ErrRestoredCluster) {
 		return fmt.Errorf("%w; run s3gateway --adopt once, on a copy of the directory if the other cluster is still needed", err)
+	}
+	if errors.Is(err, catalog.ErrStaleDirectory) {
+		return fmt.Errorf("%w; check the path and the mount of %s, or if the current directory is lost, run s3gateway --adopt", err, options.directory)
 	}
 	if err != nil {
 		return err

@@ -30,16 +30,23 @@ type Adoption struct {
 }
 
 // AdoptDirectory binds directory to a cluster that was restored from a backup of the directory's cluster,
-// which can then no longer open it. It logs each record whose bytes are missing, and unless it may delete
-// those, returns ErrMissingBlobs and changes nothing.
+// which can then no longer open it. It also makes a stale copy the current directory. It logs each record
+// whose bytes are missing, and unless it may delete those, returns ErrMissingBlobs and changes nothing.
 func AdoptDirectory(ctx context.Context, metadata Metadata, directory string, adoption Adoption) (unreferencedCount int, err error) {
 	c, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
 		return 0, err
 	}
 	err = c.blobs.RebindCluster(metadata.GetClusterID(), func() error {
+		generation, err := c.readGeneration(ctx, collectorAccount)
+		if err != nil {
+			return err
+		}
 		if err := c.checkBlobs(ctx, adoption.DeletesMissing); err != nil {
 			return err
+		}
+		if err := c.replaceGeneration(ctx, collectorAccount, generation.Version); err != nil {
+			return fmt.Errorf("replace the generation, which fails if a gateway writes to another directory: %w", err)
 		}
 		if err := c.cancelEarlierSweeps(ctx); err != nil {
 			return err

@@ -1,12 +1,14 @@
 // Package catalog keeps buckets, objects and multipart uploads: the records in Zephyr, and the
 // bytes in a blob store. It holds no state of its own, so any number of processes can share both.
 //
-// Three rules keep every record's bytes readable without a lock:
+// Four rules keep every record's bytes readable without a lock:
 //
 //  1. A blob is fsynced before a record refers to it, and only records of one key ever do.
 //  2. A blob is removed only on proof that no record refers to it: its record is in Zephyr's garbage
 //     queue, Zephyr refused the write, or nothing names it after a restore.
 //  3. A reader that finds a blob removed reads the record again, and gets a later version.
+//  4. The generation advances between a blob's fsync and its record, so only a directory with all
+//     blobs accepts another. See generationKey.
 //
 // No crash leaks a blob, because an intent, a record or an entry of the garbage queue always names it.
 package catalog
@@ -67,13 +69,17 @@ type Catalog struct {
 }
 
 // Open returns the catalog whose blobs are in directory. It refuses a directory that was used
-// with another cluster, with blobstore.ErrRestoredCluster if AdoptDirectory can change that.
+// with another cluster, with blobstore.ErrRestoredCluster if AdoptDirectory can change that, and an
+// outdated copy with ErrStaleDirectory.
 func Open(ctx context.Context, metadata Metadata, directory string) (*Catalog, error) {
 	c, err := openUnbound(ctx, metadata, directory)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err != nil {
+	if err = c.blobs.BindCluster(metadata.GetClusterID(), func() error { return c.requireOriginalCluster(ctx) }); err == nil {
+		_, err = c.verifyGeneration(ctx, collectorAccount)
+	}
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil

@@ -102,5 +102,12 @@ func (c *Catalog) collectEntries(ctx context.Context, entries []client.GarbageEn
 	if err := c.blobs.Remove(blobIDs...); err != nil {
 		return err
 	}
+	if len(ack.Entries) == 0 {
+		return firstErr
+	}
+	// An entry that is acknowledged for a copy would leave its blob in the current directory for good.
+	if err := c.advanceGeneration(ctx, collectorAccount); err != nil {
+		return err
+	}
 	return cmp.Or(firstErr, c.metadata.AckGarbage(ctx, ack))
 }

@@ -84,6 +84,9 @@ func (k keyspace) writeBlob(ctx context.Context, key string, content Content) (i
 	}
 	digest := md5.New()
 	size, err := k.catalog.blobs.Write(pending.blobID, io.TeeReader(content.Body, digest))
+	if err == nil {
+		err = k.catalog.advanceGeneration(ctx, k.account)
+	}
 	if err != nil {
 		pending.abandon(ctx)
 	}

@@ -161,10 +161,13 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
 	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
-	// All directories of the shared cluster need the same owner.
+	// All directories of the shared cluster need the same owner, and each starts without a generation.
 	owner, err := blobstore.Create(f.directory, "shared")
 	require.NoError(t, err)
-	_, err = f.dialZephyr().Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", Location: []byte(owner)})
+	zephyr := f.dialZephyr()
+	_, err = zephyr.Put(t.Context(), client.PutRequest{Bucket: "_s3gateway_settings", Key: "owner", Location: []byte(owner)})
+	require.NoError(t, err)
+	_, err = zephyr.Delete(t.Context(), client.DeleteRequest{Bucket: "_s3gateway_settings", Key: "generation"})
 	require.NoError(t, err)
 	f.startGateways()
 	_, err = f.first.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: f.bucket})

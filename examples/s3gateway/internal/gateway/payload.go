@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"reflect"
 	"strings"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 )
@@ -91,6 +94,23 @@ func (r *rawBodyReader) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	}
 	return 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
+}
+
+// reportTruncatedBodies answers IncompleteBody to a body that ends within the 8 KiB that fasthttp reads before
+// any handler runs. versitygw answers InternalError, and exports neither its error handler nor its server.
+func reportTruncatedBodies(server *s3api.S3ApiServer) {
+	httpServer := (*fiber.App)(reflect.ValueOf(server).Elem().FieldByName("app").UnsafePointer()).Server()
+	handleOtherError := httpServer.ErrorHandler
+	httpServer.ErrorHandler = func(ctx *fasthttp.RequestCtx, err error) {
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			handleOtherError(ctx, err)
+			return
+		}
+		failure := s3err.GetAPIError(s3err.ErrIncompleteBody)
+		ctx.SetStatusCode(failure.StatusCode())
+		ctx.SetContentType(fiber.MIMEApplicationXML)
+		ctx.SetBody(failure.XMLBody(utils.NewS3RequestID(), utils.NewS3HostID()))
+	}
 }
 
 // exactLengthReader fails unless the decoded body has the length that its request declares.

@@ -114,7 +114,11 @@ func TestUploadWithMissingOrUnmetContentLengthChangesNothing(t *testing.T) {
 			require.Equal(t, http.StatusLengthRequired, f.sendRawRequest(request, "Transfer-Encoding: chunked", "3\r\nnew\r\n0\r\n\r\n"))
 			require.Equal(t, http.StatusBadRequest, f.sendRawRequest(request, "Content-Length: 20000", strings.Repeat("n", 19999)))
 			// fasthttp reads the first 8 KiB before any handler runs.
-			require.Equal(t, http.StatusInternalServerError, f.sendRawRequest(request, "Content-Length: 4", "new"))
+			for _, body := range []string{"", "new"} {
+				status, responseBody := f.exchangeRawRequest(request, "Content-Length: 4", body, true)
+				require.Equal(t, http.StatusBadRequest, status)
+				require.Contains(t, responseBody, "<Code>IncompleteBody</Code>")
+			}
 		}
 	}
 	require.Empty(t, getErrorCode(f.first.CompleteMultipartUpload(t.Context(), completion)))

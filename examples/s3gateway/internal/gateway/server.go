@@ -64,6 +64,7 @@ func Serve(ctx context.Context, objects *catalog.Catalog, config Config) error {
 	if err != nil {
 		return err
 	}
+	reportTruncatedBodies(server)
 	result := make(chan error, 1)
 	go func() { result <- server.ServeMultiPort([]string{config.Address}) }()
 	// ShutDown has no effect before the server listens.

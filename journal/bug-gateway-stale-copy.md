@@ -1,0 +1,41 @@
+# A gateway on an outdated copy of its directory lost acknowledged bytes
+
+Found by reading, in an independent model-run test of the gateway's fixes, and first taken for harmless.
+
+## How it showed
+
+On real processes, a gateway started on a copy from before the last PUT, as it would on a snapshot that is mounted by mistake. It acknowledged a PUT. With the real directory back, that object's GET got 500, and its previous bytes were in the garbage queue. Neither directory had all objects.
+
+On such a copy, the blob of a crashed completion was missing too, which ended the upload and freed its parts. The collector acknowledged entries whose blobs stayed in the real directory.
+
+## Cause
+
+The links `OWNER` and `CLUSTER` never change, so every copy has them.
+
+## Fix
+
+The directory has a generation: a link with a random name, which one record names. Between a blob's fsync and its record, a gateway checks that its directory has the current link, creates a new one, and replaces the record with `if_version`. The collector does the same before it acknowledges entries. A gateway without the current link does not start, and a running one stores no blob. Of two equal copies, the first to be written stays current, so one directory always has every acknowledged object.
+
+Concurrent PUTs need no lock. One that loses the conditional write twice is done, because the second winner created its link after this PUT's blob.
+
+`s3gateway --adopt` makes a stale copy current, after its usual check of every record.
+
+## Rejected on paper
+
+| Option | Why not |
+| --- | --- |
+| Advance the generation at each start, or on a timer | A copy from after the last advance passes, and then fences the real directory. |
+| Compare the directory's inode number | A snapshot keeps it, and some file systems change it with each mount. |
+| Check all blobs at each start | The start takes as long as a listing of all objects, one damaged blob prevents it, and running gateways are not covered. |
+
+## What remains
+
+An interrupted copy can have the link without all blobs. It counts as [a damaged directory](bug-gateway-damaged-directory.md). Gateways of earlier releases do not advance the generation.
+
+## Cost
+
+Each PUT, part, copy and complete takes one more fsync, read and write, or up to two fsyncs, three reads and two writes beside concurrent ones. Those writes go to one key, so no upload succeeds while its range is unavailable. On a busy host, with 4 CPUs for everything, 32 concurrent writers of 1 KB objects made 505 to 722 PUTs per second, against 994 to 1,155 before, in three alternating runs. One writer made 114 to 135, against 115 to 178.
+
+## Tests
+
+`TestStaleCopyOfDirectoryIsRefusedUntilItIsAdopted`, `TestRunningGatewayChangesNothingOnceItsDirectoryIsStale`, `TestCopyWithMarkerOfConcurrentPutIsStale`, `TestConcurrentPutsKeepTheirDirectoryCurrent`.
