@@ -20,6 +20,7 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
 		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
+		RecordDurablePosition: s.peers.RecordDurablePosition,
 	})
 }
 
@@ -52,6 +53,9 @@ func (s *Store) handleEvidenceRequest(c call, request *wire.EvidenceRequest) {
 	response := &wire.EvidenceResponse{
 		StoreId: s.loop.GetIdentity().NodeID, BootEpoch: s.log.durablePosition.BootEpoch,
 		DurablePosition: s.peers.GetDurablePosition(request.From.GetId()), IsDiskVerified: s.recovery.IsDiskVerified(),
+	}
+	if request.NeedsAllDurablePositions {
+		response.AllDurablePositions = s.peers.ListDurablePositions()
 	}
 	s.replicas.dropDeadLogs()
 	for _, rangeID := range request.RangeIds {

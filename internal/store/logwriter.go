@@ -38,6 +38,8 @@ type logWriter struct {
 	// durablePosition is what the store advertises. It moves only with entries and votes: otherwise two
 	// stores would keep syncing each other's durable positions for ever.
 	durablePosition *wire.DurableLogPosition
+	// onDurablePosition is called when durablePosition has moved, before anything that waits for the sync.
+	onDurablePosition func()
 	// stateGeneration is the newest generation of the state that a batch has recorded.
 	stateGeneration uint64
 	// bytesSinceCheckpoint counts what was written after the last checkpoint header.
@@ -144,6 +146,7 @@ func (w *logWriter) finishWrite(batch *logBatch, durablePosition *wire.DurableLo
 	if batch.advancesDurablePosition {
 		w.durablePosition = durablePosition
 		w.bytesSinceCheckpoint += batch.Len()
+		w.onDurablePosition()
 	}
 	if batch.startsSegment {
 		w.bytesSinceCheckpoint = 0

@@ -17,6 +17,7 @@ func (s *Store) newPeerTracker(durablePositions map[uint32]*wire.DurableLogPosit
 		GetReachableWitnessIDs: func() []uint32 { return s.announcer.GetReachableIDs() },
 		IsHealthy:              s.isHealthy,
 		IsCorrupt:              s.isCorrupt,
+		IsDiskVerified:         func() bool { return s.recovery.IsDiskVerified() },
 		CheckDurablePosition:   s.checkDurablePosition,
 		OnLivenessChange:       s.handleLivenessChange,
 		TakeBacklogFlag:        func() bool { return s.applier.takeBacklogFlag() },

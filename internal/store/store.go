@@ -119,6 +119,7 @@ func (s *Store) createComponents(data *datadir.Data) {
 
 	// Background work.
 	s.recovery = s.newEvidenceCollector()
+	s.log.onDurablePosition = s.recovery.PublishDurablePosition
 	s.sender, s.receiver = s.newSnapshotSender(), s.newSnapshotReceiver()
 	s.checkpoints = &checkpointer{resources: s.resources, disk: s.disk, log: s.log, applier: s.applier, sender: s.sender, retire: s.retire}
 	s.checkpoints.loader = &entryLoader{resources: s.resources, log: data.Log}

@@ -2,8 +2,6 @@ package witness
 
 import (
 	"log/slog"
-	"maps"
-	"slices"
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
@@ -24,6 +22,8 @@ type durablePositionRegistry struct {
 	positions map[uint32]*wire.DurableLogPosition
 	saver     *event.Trigger
 	isSaving  bool
+	// onSaved, if set, is called after the next save that starts.
+	onSaved func()
 }
 
 func newDurablePositionRegistry(loop event.Loop, identity *member.IdentityFile, logger *slog.Logger) *durablePositionRegistry {
@@ -50,12 +50,10 @@ func (k *durablePositionRegistry) save() {
 		k.saver.ScheduleAfter(positionSaveInterval)
 		return
 	}
-	var positions []*wire.StoreDurablePosition
-	for _, storeID := range slices.Sorted(maps.Keys(k.positions)) {
-		positions = append(positions, &wire.StoreDurablePosition{StoreId: storeID, DurablePosition: k.positions[storeID]})
-	}
+	positions := routing.SortDurablePositions(k.positions)
 	var err error
-	k.isSaving = true
+	onSaved := k.onSaved
+	k.isSaving, k.onSaved = true, nil
 	k.loop.Go(func() {
 		err = k.identity.Update(func(identity *wire.Identity) *wire.Identity {
 			identity.StoreDurablePositions = positions
@@ -65,5 +63,15 @@ func (k *durablePositionRegistry) save() {
 		if k.isSaving = false; err != nil {
 			k.logger.Warn("cannot save the stores' durable positions", "error", err)
 		}
+		if onSaved != nil {
+			onSaved()
+		}
 	})
+}
+
+// SaveDurablePositions calls done once the durable positions that the witness has received are on its disk, or
+// the save has failed. It follows Close.
+func (n *Node) SaveDurablePositions(done func()) {
+	n.durablePositions.onSaved = done
+	n.durablePositions.save()
 }

@@ -38,6 +38,9 @@ func (n *Node) HandleMessage(conn event.Conn, message *wire.Message) {
 func (n *Node) collectEvidence(request *wire.EvidenceRequest) *wire.EvidenceResponse {
 	storeID := request.From.GetId()
 	response := &wire.EvidenceResponse{DurablePosition: n.durablePositions.exchange(storeID, request.DurablePosition)}
+	if request.NeedsAllDurablePositions {
+		response.AllDurablePositions = routing.SortDurablePositions(n.durablePositions.positions)
+	}
 	if len(request.RangeIds) == 0 {
 		return response
 	}

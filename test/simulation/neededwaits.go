@@ -104,7 +104,7 @@ func (e clusterEvidence) explainWait(waiting *Node, destroyed *wire.Member) stri
 func (e clusterEvidence) explainWitnessWait(waiting *Node) string {
 	addresses, positionCount := waiting.identity.Get().WitnessAddresses, 0
 	for _, answer := range e {
-		if answer.IsDiskVerified && slices.ContainsFunc(answer.Replicas, func(replica *wire.ReplicaEvidence) bool {
+		if answer.IsDiskVerified && answer.node.Cell == waiting.Cell && slices.ContainsFunc(answer.Replicas, func(replica *wire.ReplicaEvidence) bool {
 			return replica.Committed != nil && routing.IsVoter(routing.FindReplicaOnStore(replica.Committed, waiting.GetID()))
 		}) {
 			return ""

@@ -11,6 +11,9 @@ import (
 
 // networkFaults loses, delays and duplicates single messages, which is more than TCP would do.
 type networkFaults struct {
+	// unpublishedAddress is the store whose published durable positions are lost, or "".
+	unpublishedAddress string
+
 	world *simloop.World
 	// percent is the share of the messages that is disturbed.
 	percent  int
@@ -55,6 +58,9 @@ var otherMessageKinds = []messageKind{
 }
 
 func (f *networkFaults) filterPacket(packet *simloop.Packet) (isDelivered bool) {
+	if packet.From == f.unpublishedAddress && isPublishedPosition(packet.Message) {
+		return false
+	}
 	random := f.world.Rand()
 	for _, rule := range f.rules {
 		isAddressed := slices.Contains(rule.addresses, packet.From) || slices.Contains(rule.addresses, packet.To)

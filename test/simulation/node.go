@@ -133,7 +133,7 @@ func (n *Node) RestoreDisk(image *vfs.MemFS) {
 	n.isDiskAltered = true
 }
 
-// DrainAndStop makes a running store or cache hand off its work and then exit.
+// DrainAndStop makes a running node hand off its work and then exit.
 func (n *Node) DrainAndStop() {
 	process := n.Process
 	n.drain(func() {
@@ -210,6 +210,10 @@ func (n *Node) startWitness() {
 	w := witness.New(n.Process, config)
 	n.Process.Listen(rpc.Serve(w))
 	n.isReady = w.IsReady
+	n.drain = func(done func()) {
+		w.Close()
+		w.SaveDurablePositions(done)
+	}
 }
 
 func (n *Node) startCache() error {

@@ -112,6 +112,7 @@ func TestRandomFaultsWithAHiddenRollback(t *testing.T) {
 	runOutageSeeds(t, Options{}, func(c *Cluster, clients *workload, _ *changer) error {
 		random := c.Rand()
 		stores, client, key := sample(random, c.GetNodes(1, RoleStore), 3), c.NewPinnedClient(c.GetNodes(1, RoleCache)[0]), clients.keys[0]
+		c.Filter = func(packet *simloop.Packet) bool { return !isPublishedPosition(packet.Message) }
 		stores[0].Kill()
 		err := client.PutAndWait(key)
 		image := stores[1].SaveDisk()

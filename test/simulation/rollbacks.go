@@ -16,7 +16,7 @@ const (
 
 // rollBackStore saves an image of a store, and restores it after anything from one write to most of
 // the run. Often one peer misses the writes in between, and the others are away when the store returns.
-// The witnesses may forget what would reveal the rollback.
+// The witnesses may miss or forget what would reveal the rollback.
 func (i *injector) rollBackStore() {
 	random := i.Rand()
 	node := pick(random, i.pickLeader(), i.pickNodeWithRole(RoleStore))
@@ -36,8 +36,10 @@ func (i *injector) rollBackStore() {
 		setLagging(true)
 	}
 	id, image := node.GetID(), node.SaveDisk()
+	i.network.unpublishedAddress = pick(random, node.Address, node.Address, "")
 	age := i.Draw(simloop.Interval{Max: pick(random, 20*time.Millisecond, 200*time.Millisecond, time.Second, 3*time.Second)})
 	i.scheduleRepairAfter(age, func() {
+		i.network.unpublishedAddress = ""
 		if isLagging {
 			setLagging(false)
 		}
@@ -66,6 +68,12 @@ func (i *injector) rollBackStore() {
 			i.crash(lagging)
 		}
 	})
+}
+
+// isPublishedPosition reports whether message is the durable position that a store sends after each sync.
+// Only its loss lets a short rollback pass a running witness.
+func isPublishedPosition(message *wire.Message) bool {
+	return message.GetEvidenceRequest() != nil && message.CallId == 0
 }
 
 // DeclareLost tells every running store that the one with storeID never returns.

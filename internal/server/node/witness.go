@@ -30,6 +30,8 @@ func (s witnessService) Drain(done func()) { done() }
 
 func (s witnessService) Close(done func()) {
 	s.Node.Close()
-	s.identity.Close()
-	done()
+	s.SaveDurablePositions(func() {
+		s.identity.Close()
+		done()
+	})
 }

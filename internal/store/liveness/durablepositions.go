@@ -8,7 +8,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
-// durablePositionTable holds the newest durable position of each store that this one has heard from.
+// durablePositionTable holds the newest durable position of each store that this one has heard from, or has
+// been told of while it verified its disk.
 type durablePositionTable struct {
 	positions map[uint32]*wire.DurableLogPosition
 	// unsavedIDs has the stores whose durable positions have changed since the last SaveDurablePositions.
@@ -26,6 +27,11 @@ func (t *durablePositionTable) GetDurablePosition(storeID uint32) *wire.DurableL
 	return t.positions[storeID]
 }
 
+// ListDurablePositions returns all durable positions by ascending store ID.
+func (t *durablePositionTable) ListDurablePositions() []*wire.StoreDurablePosition {
+	return routing.SortDurablePositions(t.positions)
+}
+
 // HasUnsavedDurablePositions reports whether SaveDurablePositions would save any.
 func (t *durablePositionTable) HasUnsavedDurablePositions() bool { return len(t.unsavedIDs) > 0 }
 
@@ -37,7 +43,8 @@ func (t *durablePositionTable) SaveDurablePositions(save func(storeID uint32, po
 	clear(t.unsavedIDs)
 }
 
-func (t *durablePositionTable) recordDurablePosition(storeID uint32, position *wire.DurableLogPosition) {
+// RecordDurablePosition keeps position if it is the newest of storeID.
+func (t *durablePositionTable) RecordDurablePosition(storeID uint32, position *wire.DurableLogPosition) {
 	if routing.IsDurablePositionAfter(position, t.positions[storeID]) {
 		t.positions[storeID], t.unsavedIDs[storeID] = position, true
 	}

@@ -33,7 +33,7 @@ func (t *Tracker) HandleBatch(conn event.Conn, batch *wire.StoreBatch) []*wire.R
 		p.unneededTicks = 0
 	}
 	if batch.DurablePosition != nil {
-		t.recordDurablePosition(p.member.Id, batch.DurablePosition)
+		t.RecordDurablePosition(p.member.Id, batch.DurablePosition)
 	}
 	if batch.Heartbeat != nil {
 		t.handleHeartbeat(p, batch.Heartbeat)

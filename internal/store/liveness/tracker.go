@@ -42,6 +42,8 @@ type Config struct {
 	GetReachableWitnessIDs func() []uint32
 	// IsHealthy reports whether the store's disk makes progress, and IsCorrupt whether it has a damaged file.
 	IsHealthy, IsCorrupt func() bool
+	// IsDiskVerified reports whether the store has ruled out that its cell was rolled back.
+	IsDiskVerified func() bool
 	// TakeBacklogFlag reports whether any replica has been far behind its commit index since the last call.
 	TakeBacklogFlag func() bool
 

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// pollTicks separates two rounds of requests, and two durable positions to a witness.
+	// pollTicks separates two rounds of requests, and two calls with a durable position to a witness.
 	pollTicks = 5
 	// positionRepeatTicks separates two copies of an unchanged durable position, for a witness that has lost it.
 	positionRepeatTicks = 10 * pollTicks
@@ -31,6 +31,8 @@ type Config struct {
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool
+	// RecordDurablePosition receives a durable position of another store, with which that store's disk is later compared.
+	RecordDurablePosition func(storeID uint32, durablePosition *wire.DurableLogPosition)
 }
 
 // Collector gathers evidence for the replicas of one store. It belongs to one loop.
@@ -171,10 +173,10 @@ func (c *Collector) sendCall(s *source) {
 	}
 	request := &wire.EvidenceRequest{
 		From: &wire.Member{Id: identity.NodeId, Address: identity.Address}, RangeIds: s.rangeIDs.Pop(maxRangesPerCall),
-		BootEpoch: c.config.GetDurablePosition().BootEpoch,
+		BootEpoch: c.config.GetDurablePosition().BootEpoch, NeedsAllDurablePositions: !c.isDiskVerified,
 	}
-	if s.storeID == 0 && s.hasAnswered && !s.isFailing && c.isDiskVerified {
-		request.DurablePosition = c.config.GetDurablePosition() // Sent any earlier, it would replace the proof of a rollback.
+	if c.canSendDurablePosition(s) {
+		request.DurablePosition = c.config.GetDurablePosition()
 	}
 	s.isCalling, s.isDue = true, false
 	round := c.round
@@ -209,11 +211,7 @@ func (c *Collector) handleReply(s *source, round int, request *wire.EvidenceRequ
 		return
 	}
 	s.isDue = s.isDue || s.storeID == 0 && request.DurablePosition == nil && c.isDiskVerified
-	if s.storeID != 0 {
-		s.hasVerifiedDisk = response.StoreId == s.storeID && response.IsDiskVerified && response.DurablePosition != nil
-	} else if !s.hasAnswered {
-		s.hasVerifiedDisk = response.DurablePosition != nil
-	}
+	c.recordDurablePositions(s, response)
 	s.hasAnswered, s.isLost, s.answeredAt = true, response.StoreId != s.storeID, c.tickCount
 	if !s.isLost && response.BootEpoch != s.bootEpoch {
 		s.bootEpoch = response.BootEpoch

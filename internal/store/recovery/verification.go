@@ -4,17 +4,38 @@ import (
 	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 )
 
 // Stores that were rolled back together agree with each other. So no replica is admitted before the
 // store's disk has been compared with durable positions that cannot have been rolled back with it.
+//
+// A store that was down during the lost writes passes that comparison, and its own record of its peers is
+// as old as their disks. So it takes over the positions of all stores from the nodes that verify it, and
+// only then verifies others. No store advertises a position before it is verified.
 
 // IsDiskVerified reports whether that comparison has happened since the boot.
 func (c *Collector) IsDiskVerified() bool { return c.isDiskVerified }
 
+// recordDurablePositions takes an answer of s whose durable position the disk has reached.
+func (c *Collector) recordDurablePositions(s *source, response *wire.EvidenceResponse) {
+	selfID := c.config.GetIdentity().NodeId
+	for _, other := range response.AllDurablePositions {
+		if other.StoreId != selfID {
+			c.config.RecordDurablePosition(other.StoreId, other.DurablePosition)
+		}
+	}
+	if s.storeID != 0 {
+		isSameCell := routing.GetIssuingCell(s.storeID) == routing.GetIssuingCell(selfID) // Other cells have other witnesses.
+		s.hasVerifiedDisk = response.StoreId == s.storeID && isSameCell && response.IsDiskVerified && response.DurablePosition != nil
+	} else if !s.hasAnswered {
+		s.hasVerifiedDisk = response.DurablePosition != nil
+	}
+}
+
 // updateVerification lets the inquiries conclude once a majority of the witnesses has shown a durable
 // position. Fewer may all have been down, or have been rolled back, together with the stores. Without that
-// majority it takes a verified store, or an answer from every witness.
+// majority it takes a verified store of the cell, or an answer from every witness.
 func (c *Collector) updateVerification() {
 	if c.isDiskVerified {
 		return
@@ -54,4 +75,22 @@ func (c *Collector) listWitnessWaits() (waits []Wait) {
 		}
 	}
 	return waits
+}
+
+// canSendDurablePosition reports whether s is a witness that may keep the store's durable position. Sent any
+// earlier, that would replace the proof of a rollback.
+func (c *Collector) canSendDurablePosition(s *source) bool {
+	return s.storeID == 0 && s.hasAnswered && !s.isFailing && c.isDiskVerified
+}
+
+// PublishDurablePosition sends the position of a sync to the witnesses. It must precede every message that
+// depends on the sync, so that the position is on its way before a write can commit. A poll repeats a lost one.
+func (c *Collector) PublishDurablePosition() {
+	request := &wire.EvidenceRequest{From: &wire.Member{Id: c.config.GetIdentity().NodeId}, DurablePosition: c.config.GetDurablePosition()}
+	message := &wire.Message{Body: &wire.Message_EvidenceRequest{EvidenceRequest: request}}
+	for _, s := range c.sources {
+		if !c.isClosed && c.canSendDurablePosition(s) {
+			s.peer.Send(message)
+		}
+	}
 }

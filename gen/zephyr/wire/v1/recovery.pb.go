@@ -74,6 +74,58 @@ func (x *DurableLogPosition) GetSequence() uint64 {
 	return 0
 }
 
+type StoreDurablePosition struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoreId         uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	DurablePosition *DurableLogPosition    `protobuf:"bytes,2,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StoreDurablePosition) Reset() {
+	*x = StoreDurablePosition{}
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreDurablePosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreDurablePosition) ProtoMessage() {}
+
+func (x *StoreDurablePosition) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreDurablePosition.ProtoReflect.Descriptor instead.
+func (*StoreDurablePosition) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreDurablePosition) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreDurablePosition) GetDurablePosition() *DurableLogPosition {
+	if x != nil {
+		return x.DurablePosition
+	}
+	return nil
+}
+
 // EvidenceRequest goes from a store to another store or to a witness, whichever ID that has.
 type EvidenceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -82,13 +134,15 @@ type EvidenceRequest struct {
 	// For a witness to keep. Absent until the sender has seen the durable position that the witness holds.
 	DurablePosition *DurableLogPosition `protobuf:"bytes,3,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	BootEpoch       uint64              `protobuf:"varint,4,opt,name=boot_epoch,json=bootEpoch,proto3" json:"boot_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set until the sender's disk is verified.
+	NeedsAllDurablePositions bool `protobuf:"varint,5,opt,name=needs_all_durable_positions,json=needsAllDurablePositions,proto3" json:"needs_all_durable_positions,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *EvidenceRequest) Reset() {
 	*x = EvidenceRequest{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +154,7 @@ func (x *EvidenceRequest) String() string {
 func (*EvidenceRequest) ProtoMessage() {}
 
 func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[1]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +167,7 @@ func (x *EvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRequest.ProtoReflect.Descriptor instead.
 func (*EvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EvidenceRequest) GetFrom() *Member {
@@ -144,6 +198,13 @@ func (x *EvidenceRequest) GetBootEpoch() uint64 {
 	return 0
 }
 
+func (x *EvidenceRequest) GetNeedsAllDurablePositions() bool {
+	if x != nil {
+		return x.NeedsAllDurablePositions
+	}
+	return false
+}
+
 type EvidenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 from a witness, and from a store whose directory is empty or quarantined.
@@ -160,13 +221,15 @@ type EvidenceResponse struct {
 	ConfirmedWitnessId uint32 `protobuf:"varint,6,opt,name=confirmed_witness_id,json=confirmedWitnessId,proto3" json:"confirmed_witness_id,omitempty"`
 	// Of a store: the ranges of which it has only the log. It answers about them once it has received a snapshot.
 	MissingRangeIds []uint64 `protobuf:"fixed64,7,rep,packed,name=missing_range_ids,json=missingRangeIds,proto3" json:"missing_range_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On request: the newest durable position of every store that the receiver knows, by ascending ID.
+	AllDurablePositions []*StoreDurablePosition `protobuf:"bytes,8,rep,name=all_durable_positions,json=allDurablePositions,proto3" json:"all_durable_positions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *EvidenceResponse) Reset() {
 	*x = EvidenceResponse{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +241,7 @@ func (x *EvidenceResponse) String() string {
 func (*EvidenceResponse) ProtoMessage() {}
 
 func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[2]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +254,7 @@ func (x *EvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceResponse.ProtoReflect.Descriptor instead.
 func (*EvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EvidenceResponse) GetStoreId() uint32 {
@@ -243,6 +306,13 @@ func (x *EvidenceResponse) GetMissingRangeIds() []uint64 {
 	return nil
 }
 
+func (x *EvidenceResponse) GetAllDurablePositions() []*StoreDurablePosition {
+	if x != nil {
+		return x.AllDurablePositions
+	}
+	return nil
+}
+
 // ReplicaEvidence is what a node knows about a range. A witness sets only last_position and
 // is_complete, and a store without a replica only tombstone.
 type ReplicaEvidence struct {
@@ -264,7 +334,7 @@ type ReplicaEvidence struct {
 
 func (x *ReplicaEvidence) Reset() {
 	*x = ReplicaEvidence{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +346,7 @@ func (x *ReplicaEvidence) String() string {
 func (*ReplicaEvidence) ProtoMessage() {}
 
 func (x *ReplicaEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[3]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +359,7 @@ func (x *ReplicaEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaEvidence.ProtoReflect.Descriptor instead.
 func (*ReplicaEvidence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaEvidence) GetRangeId() uint64 {
@@ -354,7 +424,7 @@ type DeclareLost struct {
 
 func (x *DeclareLost) Reset() {
 	*x = DeclareLost{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +436,7 @@ func (x *DeclareLost) String() string {
 func (*DeclareLost) ProtoMessage() {}
 
 func (x *DeclareLost) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[4]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +449,7 @@ func (x *DeclareLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLost.ProtoReflect.Descriptor instead.
 func (*DeclareLost) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeclareLost) GetStoreId() uint32 {
@@ -405,7 +475,7 @@ type GetRecoveryStatus struct {
 
 func (x *GetRecoveryStatus) Reset() {
 	*x = GetRecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +487,7 @@ func (x *GetRecoveryStatus) String() string {
 func (*GetRecoveryStatus) ProtoMessage() {}
 
 func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[5]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +500,7 @@ func (x *GetRecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecoveryStatus.ProtoReflect.Descriptor instead.
 func (*GetRecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 type RecoveryStatus struct {
@@ -443,7 +513,7 @@ type RecoveryStatus struct {
 
 func (x *RecoveryStatus) Reset() {
 	*x = RecoveryStatus{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +525,7 @@ func (x *RecoveryStatus) String() string {
 func (*RecoveryStatus) ProtoMessage() {}
 
 func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[6]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +538,7 @@ func (x *RecoveryStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStatus.ProtoReflect.Descriptor instead.
 func (*RecoveryStatus) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryStatus) GetWaits() []*RecoveryWait {
@@ -494,7 +564,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +576,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[7]
+	mi := &file_zephyr_wire_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +589,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_zephyr_wire_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryWait) GetStore() *Member {
@@ -558,13 +628,17 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x12DurableLogPosition\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\x01 \x01(\x04R\tbootEpoch\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xc8\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x80\x01\n" +
+	"\x14StoreDurablePosition\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
+	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\"\x87\x02\n" +
 	"\x0fEvidenceRequest\x12*\n" +
 	"\x04from\x18\x01 \x01(\v2\x16.zephyr.wire.v1.MemberR\x04from\x12\x1b\n" +
 	"\trange_ids\x18\x02 \x03(\x06R\brangeIds\x12M\n" +
 	"\x10durable_position\x18\x03 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12\x1d\n" +
 	"\n" +
-	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\"\xe0\x02\n" +
+	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12=\n" +
+	"\x1bneeds_all_durable_positions\x18\x05 \x01(\bR\x18needsAllDurablePositions\"\xba\x03\n" +
 	"\x10EvidenceResponse\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12M\n" +
 	"\x10durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x0fdurablePosition\x12;\n" +
@@ -573,7 +647,8 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"boot_epoch\x18\x04 \x01(\x04R\tbootEpoch\x12(\n" +
 	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
-	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\"\x9c\x02\n" +
+	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
+	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\x9c\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -608,33 +683,36 @@ func file_zephyr_wire_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_zephyr_wire_v1_recovery_proto_rawDescData
 }
 
-var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_zephyr_wire_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_zephyr_wire_v1_recovery_proto_goTypes = []any{
-	(*DurableLogPosition)(nil), // 0: zephyr.wire.v1.DurableLogPosition
-	(*EvidenceRequest)(nil),    // 1: zephyr.wire.v1.EvidenceRequest
-	(*EvidenceResponse)(nil),   // 2: zephyr.wire.v1.EvidenceResponse
-	(*ReplicaEvidence)(nil),    // 3: zephyr.wire.v1.ReplicaEvidence
-	(*DeclareLost)(nil),        // 4: zephyr.wire.v1.DeclareLost
-	(*GetRecoveryStatus)(nil),  // 5: zephyr.wire.v1.GetRecoveryStatus
-	(*RecoveryStatus)(nil),     // 6: zephyr.wire.v1.RecoveryStatus
-	(*RecoveryWait)(nil),       // 7: zephyr.wire.v1.RecoveryWait
-	(*Member)(nil),             // 8: zephyr.wire.v1.Member
-	(*Descriptor)(nil),         // 9: zephyr.wire.v1.Descriptor
+	(*DurableLogPosition)(nil),   // 0: zephyr.wire.v1.DurableLogPosition
+	(*StoreDurablePosition)(nil), // 1: zephyr.wire.v1.StoreDurablePosition
+	(*EvidenceRequest)(nil),      // 2: zephyr.wire.v1.EvidenceRequest
+	(*EvidenceResponse)(nil),     // 3: zephyr.wire.v1.EvidenceResponse
+	(*ReplicaEvidence)(nil),      // 4: zephyr.wire.v1.ReplicaEvidence
+	(*DeclareLost)(nil),          // 5: zephyr.wire.v1.DeclareLost
+	(*GetRecoveryStatus)(nil),    // 6: zephyr.wire.v1.GetRecoveryStatus
+	(*RecoveryStatus)(nil),       // 7: zephyr.wire.v1.RecoveryStatus
+	(*RecoveryWait)(nil),         // 8: zephyr.wire.v1.RecoveryWait
+	(*Member)(nil),               // 9: zephyr.wire.v1.Member
+	(*Descriptor)(nil),           // 10: zephyr.wire.v1.Descriptor
 }
 var file_zephyr_wire_v1_recovery_proto_depIdxs = []int32{
-	8, // 0: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
-	0, // 1: zephyr.wire.v1.EvidenceRequest.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	0, // 2: zephyr.wire.v1.EvidenceResponse.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
-	3, // 3: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
-	9, // 4: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
-	9, // 5: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
-	7, // 6: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
-	8, // 7: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: zephyr.wire.v1.StoreDurablePosition.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	9,  // 1: zephyr.wire.v1.EvidenceRequest.from:type_name -> zephyr.wire.v1.Member
+	0,  // 2: zephyr.wire.v1.EvidenceRequest.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	0,  // 3: zephyr.wire.v1.EvidenceResponse.durable_position:type_name -> zephyr.wire.v1.DurableLogPosition
+	4,  // 4: zephyr.wire.v1.EvidenceResponse.replicas:type_name -> zephyr.wire.v1.ReplicaEvidence
+	1,  // 5: zephyr.wire.v1.EvidenceResponse.all_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	10, // 6: zephyr.wire.v1.ReplicaEvidence.committed:type_name -> zephyr.wire.v1.Descriptor
+	10, // 7: zephyr.wire.v1.ReplicaEvidence.uncommitted:type_name -> zephyr.wire.v1.Descriptor
+	8,  // 8: zephyr.wire.v1.RecoveryStatus.waits:type_name -> zephyr.wire.v1.RecoveryWait
+	9,  // 9: zephyr.wire.v1.RecoveryWait.store:type_name -> zephyr.wire.v1.Member
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_recovery_proto_init() }
@@ -649,7 +727,7 @@ func file_zephyr_wire_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_recovery_proto_rawDesc), len(file_zephyr_wire_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,46 @@
+# A short rollback of all stores went unnoticed
+
+**Found by** an independent model-run test of [the fix for outdated witnesses](bug-outdated-witness.md).
+
+**How it showed.** All stores were killed right after a Put, and restored from images taken right before it. The witnesses ran
+throughout, and the cell served the old value.
+
+**Cause.** A store sent its durable position to the witnesses every 250 ms, and a witness saved it up to 250 ms later, even if it
+was stopped gracefully in between.
+
+## Fix
+
+A store sends its position to the witnesses after every sync of entries, before any acknowledgement that depends on that sync. The
+position has one hop to go, and the write's acknowledgement at least two. A witness that stops gracefully saves what it has.
+
+## Why the announcements cannot do it
+
+The witnesses of a user range record each write before its commit, so comparing their positions with the logs looks like the fix. But a
+write is announced while it is being synced. These two cases leave the same disks and the same announcements:
+
+1. The write is acknowledged, and all stores are rolled back to just before it.
+2. All stores lose power before any has synced it.
+
+The second is an ordinary crash under load, after which the cell must serve. `TestAnnouncedWriteThatNoStoreHasSyncedIsNoRollback` has it.
+Only a message that is sent after the sync tells the two apart.
+
+## What remains
+
+No write waits for that message. So a rollback of all stores goes unnoticed if the messages about the lost syncs were lost too, or if
+most witnesses crash within 250 ms and one save of them. `TestKnownBugCrashedWitnessesMissARollbackOfTheLastWrite` shows the second.
+
+| Option | Verdict |
+| --- | --- |
+| Announce an entry only once a majority has synced it, with their positions | Closes the first gap only. It adds a round trip to every write. Not built. |
+| Announce after the leader's own sync | Exposes only the leader, which then counts as one lost disk, and its peers serve. Not built. |
+| Save at once instead of after 250 ms | Leaves a shorter gap. Under load a witness would replace its file without a pause, often on a store's disk. Not built. |
+| Commit only once a majority of the witnesses has synced the stores' positions | Closes both. Every write waits for two fsyncs in series, and a cell without a majority of its witnesses cannot commit their revocation. Not built. |
+
+The last option is the only complete one: a witness that has synced nothing between the stores' sync and the acknowledgement has the
+same disk in both cases above. It would stop cells under faults that the guarantees cover, for a fault of every disk at once.
+
+**Cost.** One message without a reply per sync and witness of the cell. A disk that loses its last milliseconds while a witness runs
+is now quarantined and rebuilt, as after any longer rollback, where it often caught up unnoticed.
+
+**Tests.** `TestWitnessesRevealARollbackOfTheLastWrite`. The random runs drop these messages in most rollbacks of one store, so that
+they still cover a rollback which nobody notices.
