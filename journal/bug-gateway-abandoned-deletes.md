@@ -14,11 +14,11 @@ The keys were deleted one after another, each with a new timeout of 20 s and a n
 
 All keys share one timeout and one `first_sent_at`, so no leader accepts any of them more than 30 s after the start. Up to 64 are in flight at once, or a healthy cluster with slow disks could not finish 1,000 in time.
 
-A PUT, copy or complete had the same fault behind a long copy, a slow disk or a pause of the gateway. Each write of an object or part now takes its `first_sent_at`, and then asks the kernel whether the client has closed the connection. The first version allowed a second after the client's last byte. A test of that fix showed that a closed socket delivers the rest of a large body when a paused gateway resumes, so the second now counts from the gateway's last output.
+A PUT, copy or complete had the same fault behind a long copy, a slow disk or a pause of the gateway. Each write of an object or part now takes its `first_sent_at`, and then asks the kernel whether the client has closed the connection. The first version allowed a second after the client's last byte. A test of that fix showed that a closed socket delivers the rest of a large body when a paused gateway resumes, so the second then counted from the gateway's last output. That had [a gap of its own](bug-gateway-expect-continue.md).
 
 ## Cost
 
-The keys of one request are no longer deleted in order. A client that ends its half of the connection gets `RequestTimeout` unless the write starts within a second of the connection's start or its previous response.
+The keys of one request are no longer deleted in order. A client that ends its half of the connection gets `RequestTimeout` unless the write starts within a second of the connection's start.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/utils"
@@ -25,7 +26,7 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := &evictableConn{Conn: socket, listener: l}
+	conn := &evictableConn{Conn: socket, listener: l, startedAt: getStartTime(socket)}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	conn.element = l.evictable.PushBack(conn)
@@ -49,7 +50,8 @@ const (
 
 type evictableConn struct {
 	net.Conn
-	listener *evictingListener
+	listener  *evictingListener
+	startedAt time.Time
 	// state and element are guarded by listener.mutex. element is in listener.evictable during connIdle.
 	state   connState
 	element *list.Element

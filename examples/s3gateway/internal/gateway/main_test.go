@@ -160,7 +160,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, endpoint: zephyrEndpoint, directory: t.TempDir()}
-	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.ToLower(t.Name()), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
+	f.bucket = new(fmt.Sprintf("%.40s-%s", strings.NewReplacer("/", "-", "_", "-").Replace(strings.ToLower(t.Name())), regexp.MustCompile(`\d+$`).FindString(filepath.Dir(f.directory))))
 	// All directories of the shared cluster need the same owner, and each starts without a generation.
 	owner, err := blobstore.Create(f.directory, "shared")
 	require.NoError(t, err)

@@ -239,6 +239,26 @@ func TestTruncatedBlobIsNeitherServedNorCopied(t *testing.T) {
 
 // The kernel of a client that has gone delivers the rest of a large body when the gateway reads again.
 func TestAbandonedPutWhoseBodyEndsLateStartsNoWrite(t *testing.T) {
+	testAbandonedPut(t, func(request string) (early, late string) { return request[:len(request)-1], request[len(request)-1:] })
+}
+
+// A gateway that resumes after a pause sends these to a client that has gone long before.
+func TestOutputOfGatewayRevivesNoAbandonedPut(t *testing.T) {
+	t.Run("100 Continue", func(t *testing.T) {
+		testAbandonedPut(t, func(request string) (early, late string) {
+			return "", strings.Replace(request, "\r\n", "\r\nExpect: 100-continue\r\n", 1)
+		})
+	})
+	t.Run("pipelined response", func(t *testing.T) {
+		testAbandonedPut(t, func(request string) (early, late string) {
+			// The responses must overflow the server's output buffer.
+			return "", strings.Repeat("GET / HTTP/1.1\r\nHost: gateway\r\n\r\n", 30) + request
+		})
+	})
+}
+
+// testAbandonedPut sends what splitRequest makes of a PUT, with over a second in between, and half-closes.
+func testAbandonedPut(t *testing.T, splitRequest func(request string) (early, late string)) {
 	const halfCloseTimeout = time.Second
 	f := newFixture(t)
 	f.putObject("key", "later")
@@ -254,10 +274,11 @@ func TestAbandonedPutWhoseBodyEndsLateStartsNoWrite(t *testing.T) {
 	conn, err := net.Dial("tcp", request.Host)
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = conn.Write(encoded.Next(encoded.Len() - 1))
+	early, late := splitRequest(encoded.String())
+	_, err = io.WriteString(conn, early)
 	require.NoError(t, err)
 	time.Sleep(halfCloseTimeout + 100*time.Millisecond)
-	_, err = encoded.WriteTo(conn)
+	_, err = io.WriteString(conn, late)
 	require.NoError(t, errors.Join(err, conn.(*net.TCPConn).CloseWrite()))
 	close(isClosed)
 	response, err := io.ReadAll(conn)
