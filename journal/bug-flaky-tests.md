@@ -8,6 +8,7 @@ on an unchanged commit, and 17 of 86 seeds failed a scenario. Each test below as
 | `TestCertificateRoles` | The poll for new certificates does not fire between two lines. | The signal must cause a reload of unchanged files, which the poll never does. |
 | `TestRangesSplitBySizeAndAbsentStoreCatchesUp` | 24,000 puts take under 90 s. | Each put has that timeout. |
 | `TestBackupRestoresIntoAClusterOfAnotherShape` | An import of 64 MB takes under 90 s beside all other clusters. | It ran alone, until [a review](bug-import-tests-assumed-speed.md) found that weaker. |
+| `TestEachDefectIsDetected` | Some key has no write in flight during a listing. On a starved machine all requests overlap, and an omitted prefix was not provable. | One more tenant lists keys that nobody writes. With 400 ms added to every hop, the detections rose from 18 to 560. |
 | `TestDamagedFileRebuildsOnlyItsRange` | Two ranges' keys are in different files. | It writes both until they are. One separate flush was not enough in 4 of 100 seeds, because of compactions. |
 | `TestLossOfFileIsFoundAtBoot` | A power loss leaves one manifest. | It loses all files of the pattern. |
 | `TestMergeAbortsAndOnlyThenUnfreezes` | Two timeouts of 1 s end before one of 2 s. | The two overlap. |
