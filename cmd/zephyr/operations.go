@@ -87,9 +87,8 @@ Acknowledged writes that had not reached that replica are lost, and objects that
 were deleted may return. If the missing stores can come back with their disks,
 restart them instead.
 
-The lost stores must stay down. The command refuses while two dead stores may be
-running behind a partition: switch their machines off, and run "zephyr remove"
-for each.
+The lost stores must be stopped. The command refuses while a dead store may be
+running behind a partition: switch its machine off, and run "zephyr remove".
 
 The command prints its plan, and then asks for the range ID as confirmation.
 Once confirmed, the recovery finishes even if the command is interrupted.`,

@@ -20,7 +20,8 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 	return recovery.NewCollector(s.loop, recovery.Config{
 		SkipTicks: countTicks(min(skipDelay, s.config.DeadTimeout)), GetIdentity: s.config.Identity.Get,
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
-		RecordDurablePosition: s.peers.RecordDurablePosition,
+		RecordDurablePosition:  s.peers.RecordDurablePosition,
+		GetControllerAddresses: s.link.GetControllerAddresses,
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
-	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
@@ -89,13 +88,15 @@ func TestUnflushedSplitAndMergeAreReplayed(t *testing.T) {
 	}
 }
 
-// freezeWithoutController freezes the range of rightKey, after which no controller is elected.
+// freezeWithoutController freezes the range of rightKey and restarts all stores. From then on a controller
+// receives only their requests for the list of recoveries, so it knows no range.
 func (s *scenario) freezeWithoutController() {
 	s.splitRange(splitKey)
 	s.putValue(rightKey)
-	s.holdRaftMessages(func(m raftMessage) bool { return routing.IsSystem(s.Ranges.FindByID(m.RangeId).GetRange()) })
 	s.freezeRightRange()
-	s.holdMessages(func(p *simloop.Packet) bool { return p.Message.GetControl() != nil })
+	s.holdMessages(func(p *simloop.Packet) bool {
+		return p.Message.GetControl() != nil && p.Message.GetControl().GetListRecoveries() == nil
+	})
 	for _, store := range s.GetNodes(1, simulation.RoleStore) {
 		store.Kill()
 	}

@@ -6,6 +6,8 @@ func init() { mutants = append(mutants, controlMutants...) }
 
 // controlMutants remove the evidence that the controller needs before data is deleted.
 var controlMutants = []mutant{
+	{"booted-store-needs-no-controller", cellControllerPackage, replace("store/recovery/supersession.go", "return !routing.HasQuorum(", "return false && !routing.HasQuorum(")},
+	{"superseded-replica-is-admitted", cellControllerPackage, replace("store/recovery/supersession.go", "return slices.ContainsFunc(", "return false && slices.ContainsFunc(")},
 	{"outdated-descriptor-covers-its-keys", cellControllerPackage, replace("base/routing/table.go", "|| !isWhole {", "|| !isWhole && false {")},
 	{"one-report-confirms-a-descriptor", cellControllerPackage, replace("control/controller/liveness.go", "c.coverage.isConfirmed()", "c.coverage.isComplete()")},
 	{"drain-ends-at-a-count-of-zero", cellControllerPackage, replace("control/controller/drain.go", "response.Obstacle = t.findObstacle()", "")},

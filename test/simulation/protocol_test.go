@@ -249,12 +249,16 @@ func TestScriptCandidateSyncsBeforeRequestingVotes(t *testing.T) {
 }
 
 func TestScriptReplicaWithOutdatedDescriptorVotes(t *testing.T) {
-	s := newScript(t, Options{StoreCount: 4})
+	s := newScript(t, Options{StoreCount: 7})
+	stores := s.GetNodes(1, RoleStore)[3:] // The restart below needs the system range, which is on the others.
+	initial := &wire.Reconfigure{Stores: []*wire.Member{stores[0].GetMember(), stores[1].GetMember(), stores[2].GetMember()}}
+	require.Nil(t, s.Call(func(done func(*wire.Message)) { s.Operator.Reconfigure(s.getRoute(), initial, done) }).GetError())
+	s.RunFor(100 * time.Millisecond)
 	s.putValue(s.writer)
 	leader, followers := s.getLeader(), s.getFollowers()
 	lagging, replaced := followers[0], followers[1]
 	placement := &wire.Reconfigure{}
-	for _, store := range s.GetNodes(1, RoleStore) {
+	for _, store := range stores {
 		if store != replaced {
 			placement.Stores = append(placement.Stores, store.GetMember())
 		}

@@ -45,6 +45,11 @@ func IsOverlapping(a, b *wire.Descriptor) bool {
 	return bytes.Compare(a.StartKey, b.EndKey) < 0 && bytes.Compare(b.StartKey, a.EndKey) < 0
 }
 
+// IsSupersededBy reports whether span shares a key with d, and has a higher generation.
+func IsSupersededBy(d *wire.Descriptor, span *wire.Span) bool {
+	return d.Generation < span.Generation && IsOverlapping(d, &wire.Descriptor{StartKey: span.StartKey, EndKey: span.EndKey})
+}
+
 // FirstUserRangeID is that of the range that has all user keys in a new cluster. A system range has the
 // ID of its cell plus 1. IDs from a split are at least 2^32.
 const FirstUserRangeID = MaxCell + 2

@@ -107,6 +107,8 @@ func (c *cellController) handleRequest(r request, control *wire.Control) {
 		r.send(&wire.Message{})
 	case *wire.Control_ListCells:
 		c.directory.handleListCells(r, body.ListCells)
+	case *wire.Control_ListRecoveries:
+		c.recoveries.handleList(r, body.ListRecoveries.GetStoreId())
 	case *wire.Control_LookupSpans:
 		c.directory.handleLookupSpans(r, body.LookupSpans)
 	case *wire.Control_LookupRange:

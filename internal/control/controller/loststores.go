@@ -8,17 +8,12 @@ import (
 	"github.com/zephyrline/zephyr/internal/control/placement"
 )
 
-// minLostMajority is the number of lost stores that can form a majority without the survivor.
-const minLostMajority = 2
-
-// checkLostStores calls done if too few dead stores can be running to serve a range, or fails r. No fence
-// reaches a majority behind a complete partition, so each store has to refuse connections, send
-// heartbeats, or be removed by an operator. All dead stores count, because the range may have moved among them.
+// checkLostStores calls done if no dead store can be running, or fails r. No fence reaches a store behind a
+// complete partition, so each has to refuse connections, or be removed by an operator. All dead stores
+// count, because the range may have moved among them.
 func checkLostStores(c *cellController, r request, done func()) {
-	silentStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool {
-		return !n.isStore() || n.state != placement.Dead || c.members.isSendingHeartbeats(n)
-	})
-	pendingCount := len(silentStores)
+	deadStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(n *node) bool { return !n.isStore() || n.state != placement.Dead })
+	pendingCount := len(deadStores)
 	if pendingCount == 0 {
 		done()
 	}
@@ -27,14 +22,14 @@ func checkLostStores(c *cellController, r request, done func()) {
 	hasOtherCell := slices.ContainsFunc(c.directory.listCells(), func(cell *wire.Cell) bool { return cell.Id != c.term.Cell })
 	isRefusalProof := !hasOtherCell && !c.members.registry.hasMissingCache()
 	var names []string
-	for _, store := range silentStores {
+	for _, store := range deadStores {
 		probeExit(c.stores.peers.GetMember(store.getMember()), func(hasExited bool) {
-			if !hasExited || !isRefusalProof {
+			if !hasExited || !isRefusalProof || c.members.isSendingHeartbeats(store) {
 				names = append(names, store.getName())
 			}
 			switch pendingCount--; {
 			case pendingCount > 0:
-			case len(names) >= minLostMajority:
+			case len(names) > 0:
 				slices.Sort(names)
 				r.fail(wire.Code_CODE_FAILED_PRECONDITION, `%s may still be running behind a partition, and would keep serving the old range; `+
 					`switch them off, and run "zephyr remove" for each`, strings.Join(names, ", "))

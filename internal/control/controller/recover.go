@@ -75,7 +75,13 @@ func planRecovery(c *cellController, r request, record *rangeRecord, done func(p
 			d.RangeId, c.operator.formatDifference(request.Stores, nil), c.members.getName(survivor), position)}
 		checkWitnesses(c, r, func() {
 			c.migrations.checkTargets(r, d, func() {
-				checkLostStores(c, r, func() { done(&wire.RecoveryRecord{Range: d, Request: request, Response: response}) })
+				checkLostStores(c, r, func() {
+					if failure := checkRecoverable(c, d, earlier != nil); failure != nil { // A store has returned meanwhile.
+						r.send(failure)
+					} else {
+						done(&wire.RecoveryRecord{Range: d, Request: request, Response: response})
+					}
+				})
 			})
 		})
 	})

@@ -229,6 +229,7 @@ func TestRepeatedRecoveryOutranksAnInterruptedOne(t *testing.T) {
 	}
 	f.sendRecover(request)
 	f.waitUntilDead(first)
+	f.removeNodes(first)
 	request.PlanId = ""
 	rangeID := f.sendRecover(request).GetControlResponse().GetRecover().GetNewRangeId()
 	f.requireService("key")

@@ -14,7 +14,8 @@ import (
 )
 
 // recoverySet carries out confirmed recoveries. The replicas that a recovery gives up may be running
-// despite checkLostStores, or return later, and may have split into ranges that nobody here knows.
+// despite checkLostStores, and may have split into ranges that nobody here knows. Those that boot later
+// wait for handleList.
 //
 //  1. The controller commits the plan, and a fence against the range and every store that is down.
 //  2. It waits until no quorum of witnesses lacks the fence. The old replicas then commit nothing, and no
@@ -52,6 +53,22 @@ func (s *recoverySet) find(rangeID uint64) *recoveryAttempt {
 		return s.attempts[index]
 	}
 	return nil
+}
+
+// handleList confirms the leadership first, because a deposed controller may not know of a recovery.
+func (s *recoverySet) handleList(r request, storeID uint32) {
+	c := s.cell
+	if c.members.find(storeID) == nil { // checkLostStores takes a removed store for stopped.
+		r.fail(wire.Code_CODE_UNAVAILABLE, "store %d is not a member of cell %d", storeID, c.term.Cell)
+		return
+	}
+	list := &wire.RecoveryList{}
+	for _, attempt := range s.attempts {
+		list.Spans = append(list.Spans, attempt.getSpan())
+	}
+	c.term.Range.ConfirmLeadership(func() {
+		r.reply(&wire.ControlResponse{Body: &wire.ControlResponse_ListRecoveries{ListRecoveries: list}})
+	})
 }
 
 // start commits plan, unless it is that of the range's last attempt.
@@ -157,7 +174,11 @@ func (a *recoveryAttempt) getGeneration() uint64 {
 }
 
 func (a *recoveryAttempt) supersedes(d *wire.Descriptor) bool {
-	return d.Generation < a.getGeneration() && routing.IsOverlapping(a.Range, d)
+	return routing.IsSupersededBy(d, a.getSpan())
+}
+
+func (a *recoveryAttempt) getSpan() *wire.Span {
+	return &wire.Span{StartKey: a.Range.StartKey, EndKey: a.Range.EndKey, Generation: a.getGeneration()}
 }
 
 func (a *recoveryAttempt) encodeRecord() systemrange.Record {

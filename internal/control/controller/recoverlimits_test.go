@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -29,31 +32,152 @@ func TestRefusedConnectionsProveNothingInAClusterWithSeveralCells(t *testing.T) 
 	f.requireService("key")
 }
 
-// No message of the recovery crosses the partition, so the restart looks like one with the controller down.
-func TestKnownBugRemovedStoreThatRestartsBehindAPartitionServesTheOldRange(t *testing.T) {
-	options := simulation.Options{StoreCount: 5, WitnessCount: 6}
-	options.Controller.DeadTimeout = shortDeadTimeout
-	f := newFixture(t, options)
-	stores, caches := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)
-	near, far, lost := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1]), stores[3:]
-	f.moveRange("key", stores[2:]...)
-	require.NoError(t, far.PutAndWait("key"))
+// No message of the recovery crosses the partition, so each restart looks like one with the controller down.
+func TestLostStoreThatRestartsBehindAPartitionServesNothing(t *testing.T) {
+	t.Parallel()
+	for name, prepareLoss := range map[string]func(f *fixture, survivor *simulation.Node){
+		"the witnesses vouch for the survivor": func(*fixture, *simulation.Node) {},
+		"the survivor is recorded as absent": func(f *fixture, survivor *simulation.Node) {
+			survivor.Kill()
+			f.waitUntil("the absence", func() bool { return routing.FindReplicaOnStore(f.findRoute("key").Range, survivor.GetID()).IsAbsent })
+		},
+	} {
+		for stoppedCount := 1; stoppedCount <= 2; stoppedCount++ {
+			t.Run(fmt.Sprintf("%s/%d restart", name, stoppedCount), func(t *testing.T) {
+				f := newFixture(t, simulation.Options{StoreCount: 6, WitnessCount: 7})
+				stores := f.GetNodes(1, simulation.RoleStore)
+				f.blockPlannedMoves()
+				f.moveRange("key", stores[3:]...)
+				f.requireRestartsServeNothing(stores[3], stores[4:], stoppedCount, func() { prepareLoss(f, stores[3]) })
+			})
+		}
+	}
+}
+
+// The survivor has missed a move, so the lost stores need evidence only from each other.
+func TestLostRangeThatRestartsWithAllItsVotersServesNothing(t *testing.T) {
+	f := newFixture(t, simulation.Options{StoreCount: 7, WitnessCount: 7})
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:6]...)
+	f.requireRestartsServeNothing(stores[3], stores[4:], 3, func() {
+		stores[3].Kill()
+		f.moveRange("key", stores[4:]...)
+	})
+}
+
+// requireRestartsServeNothing cuts lost off with a cache and four of seven witnesses, stops stoppedCount of them,
+// recovers the range of "key" on survivor, and starts them again.
+func (f *fixture) requireRestartsServeNothing(survivor *simulation.Node, lost []*simulation.Node, stoppedCount int, beforeLoss func()) {
+	caches := f.GetNodes(1, simulation.RoleCache)
+	near, far := f.NewPinnedClient(caches[0]), f.NewPinnedClient(caches[1])
+	f.requireService("key")
+	f.RunFor(time.Second)
+	beforeLoss()
+	f.waitUntil("a write to the old range", func() bool { return far.PutAndWait("key") == nil })
 	f.RunFor(time.Second)
 	rangeID, witnesses := f.findRoute("key").Range.RangeId, f.listWitnesses("key")
+	others := slices.DeleteFunc(f.GetNodes(1, simulation.RoleWitness), func(n *simulation.Node) bool { return slices.Contains(witnesses, n) })
+	witnesses = append(witnesses, others[0]) // A majority of the witnesses verifies the restarted disks.
 	farNodes := slices.Concat(lost, witnesses, caches[1:2])
 	f.partitionNodes(slices.DeleteFunc(slices.Clone(f.Nodes), func(n *simulation.Node) bool { return slices.Contains(farNodes, n) }), farNodes)
-	lost[0].Kill() // lost[1] keeps running, and is no majority by itself.
+	for _, store := range lost[:stoppedCount] {
+		store.Kill()
+	}
+	f.transferController(1)
+	survivor.Kill()
+	survivor.Start()
 	f.waitUntilDead(lost...)
-	f.removeNodes(slices.Concat(lost[:1], witnesses)...)
+	f.removeNodes(slices.Concat(lost, witnesses)...)
 	f.RunFor(30 * time.Second)
-	require.Nil(t, f.recoverRange(rangeID))
+	require.Nil(f.t, f.recoverRange(rangeID))
 	f.waitUntil("a write to the new range", func() bool { return near.PutAndWait("key") == nil })
-	require.NoError(t, f.History.Check())
 
-	lost[0].Start()
-	f.waitUntil("a read of the old range", func() bool { return far.GetAndWait("key") == nil })
-	require.Error(t, f.History.Check(), "the read is stale")
-	require.NoError(t, far.PutAndWait("key"), "the old range acknowledges writes")
+	f.StartAll()
+	f.RunFor(10 * time.Second)
+	require.Error(f.t, far.GetAndWait("key"))
+	require.Error(f.t, far.PutAndWait("key"))
+	f.Heal()
+	f.waitUntil("a read of the new range", func() bool { return far.GetAndWait("key") == nil })
+	require.NoError(f.t, f.History.Check())
+}
+
+func TestSupersededReplicasThatReachTheControllerElectNoLeader(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.moveRange("key", stores[2:]...)
+	rangeID := f.findRoute("key").Range.RangeId
+	stores[2].Kill()
+	f.waitUntil("the absence", func() bool {
+		return routing.FindReplicaOnStore(f.findRoute("key").Range, stores[2].GetID()).GetIsAbsent()
+	})
+	f.killUntilDead(stores[3:]...)
+	stores[2].Start()
+	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+
+	messageCount := 0
+	f.Filter = func(packet *simloop.Packet) bool {
+		for _, message := range packet.Message.GetStoreBatch().GetMessages() {
+			if message.RangeId == rangeID {
+				messageCount++
+			}
+		}
+		return packet.Message.GetStoreRequest().GetRemoveReplica() == nil && packet.Message.GetStoreRequest().GetReconfigure() == nil
+	}
+	f.StartAll()
+	f.RunFor(10 * time.Second)
+	require.Zero(t, messageCount)
+}
+
+func TestOnlyACurrentControllerListsTheRecoveriesToAMember(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	listRecoveries := func(storeID uint32) *wire.RecoveryList {
+		request := &wire.Control_ListRecoveries{ListRecoveries: &wire.ListRecoveries{StoreId: storeID}}
+		return f.call(&wire.Control{Cell: 1, Body: request}).GetControlResponse().GetListRecoveries()
+	}
+	f.killUntilDead(stores[4])
+	removedID := stores[4].GetID()
+	f.removeNodes(stores[4])
+	require.Nil(t, listRecoveries(removedID))
+	require.NotNil(t, listRecoveries(stores[3].GetID()))
+
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetStoreBatch() == nil }
+	require.Nil(t, listRecoveries(stores[3].GetID()))
+}
+
+// The store that is still running is no majority, but could vouch for one that restarts.
+func TestRecoverRefusesWhileOneLostStoreMayBeRunning(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 5)
+	f.moveRange("key", stores[2:]...)
+	f.SetIsolated(stores[4], true)
+	f.killUntilDead(stores[3])
+	f.waitUntilDead(stores[4])
+	require.Contains(t, f.recoverRange(f.findRoute("key").Range.RangeId).GetMessage(), stores[4].Name+" may still be running")
+}
+
+func TestWithoutAControllerARestartedStoreJoinsAQuorumButCompletesNone(t *testing.T) {
+	f, stores := newFixtureWithStores(t, 6)
+	f.blockPlannedMoves()
+	f.moveRange("key", stores[3:]...)
+	f.requireService("key")
+	f.RunFor(time.Second)
+	for _, store := range stores[:3] {
+		store.Kill()
+	}
+	for _, store := range stores[3:] {
+		store.Kill()
+		f.requireService("key")
+		store.Start()
+		f.RunFor(5 * time.Second)
+	}
+
+	for _, store := range stores[4:] {
+		store.Kill()
+		store.Start()
+	}
+	f.RunFor(10 * time.Second)
+	require.Error(t, f.client.PutAndWait("key"))
+	f.StartAll()
+	f.requireService("key")
 }
 
 // Only the target knows whether the migration has finished, and no command declares a cell lost.

@@ -24,6 +24,8 @@ type Config struct {
 	// SkipTicks calls of Tick without an answer let the witnesses be asked in place of a voter.
 	SkipTicks   int
 	GetIdentity func() *wire.Identity
+	// GetControllerAddresses returns the last known stores of the cell's system range.
+	GetControllerAddresses func() []string
 	// GetDurablePosition returns how far the store has synced its log.
 	GetDurablePosition func() *wire.DurableLogPosition
 	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
@@ -56,11 +58,16 @@ type Collector struct {
 
 	sentPosition   *wire.DurableLogPosition
 	isDiskVerified bool
+	// recoveryList is nil until a controller has sent it.
+	recoveryList *wire.RecoveryList
+	controllers  *rpc.Pool
+	// isAskingController has the addresses with a request for recoveryList in flight.
+	isAskingController map[string]bool
 }
 
 // NewCollector returns a collector without inquiries.
 func NewCollector(loop event.Loop, config Config) *Collector {
-	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}}
+	c := &Collector{loop: loop, config: config, inquiries: map[uint64]*Inquiry{}, controllers: rpc.NewPool(loop), isAskingController: map[string]bool{}}
 	c.sender = event.NewTrigger(loop, c.sendCalls)
 	c.offerDurablePosition()
 	return c
@@ -69,6 +76,7 @@ func NewCollector(loop event.Loop, config Config) *Collector {
 // Close closes all connections. No callback runs afterwards.
 func (c *Collector) Close() {
 	c.isClosed = true
+	c.controllers.Close()
 	for _, s := range c.sources {
 		s.peer.Close()
 	}
@@ -87,6 +95,7 @@ func (c *Collector) Tick() {
 			i.advance(true)
 		}
 	}
+	c.requestRecoveryList()
 	if isPoll {
 		c.offerDurablePosition()
 	}

@@ -23,7 +23,8 @@
 //   - A lost one, whose address now has another data directory, or which an operator has removed.
 //   - A silent one, if the witnesses prove that the reachable logs have every committed entry.
 //
-// Otherwise the replica waits. No length of silence proves anything.
+// Otherwise the replica waits. No length of silence proves anything. A replica of a user range also
+// waits until it is known that no recovery by an operator has superseded it; see supersession.go.
 //
 // # The proof
 //

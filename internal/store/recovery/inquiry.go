@@ -158,6 +158,8 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	if previous := i.replica.GetFence(); previous.IsAdmitted {
 		previous.Floor = min(previous.Floor, v.fence.Floor) // Every complete set of answers is valid.
 		v.fence = previous
+	} else if c.mayBeSuperseded(v.newest, i.answers) {
+		return
 	} else if v.isTermUnknown {
 		v.fence.Term += SkippedTermCount
 	}

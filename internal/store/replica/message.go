@@ -54,6 +54,9 @@ func (r *Replica) Receive(fromStoreID uint32, message *wire.RaftMessage) Actions
 	case message.RemovedBy != nil:
 		r.Remove(rpc.IncomingCall{}, message.RemovedBy)
 	case !r.IsServing():
+		if raft.MessageType(message.Type) == raft.MsgPreVote {
+			r.deferredPreVote = message.CloneVT()
+		}
 	case message.IsMissing:
 		r.handleMissing(routing.FindReplica(r.GetDescriptor(), message.From))
 	case message.IsDestroyed:

@@ -61,6 +61,9 @@ type Replica struct {
 	// fence covers what the replica may have forgotten, if the store's disk is an old one.
 	fence     recovery.Fence
 	createdAt time.Duration
+	// deferredPreVote is the last request that arrived before the admission, or nil. Its sender may
+	// have a backoff of several seconds by then.
+	deferredPreVote *wire.RaftMessage
 	// skipPositions are those of the entries that have followed the skip of a voter. The descriptor may lack them.
 	skipPositions []uint64
 	// unlistedSenders maps the senders that are not in the applied descriptor yet to their stores.
@@ -103,6 +106,10 @@ func (r *Replica) SetFence(fence recovery.Fence) Actions {
 	}
 	if fence.Term < r.log.Term+recovery.SkippedTermCount || r.HasLiveQuorum() {
 		r.adoptFenceTerm()
+	}
+	if request := r.deferredPreVote; request != nil && r.IsServing() {
+		r.deferredPreVote = nil
+		return r.Receive(r.getStoreID(request.From), request)
 	}
 	return r.getActions()
 }
@@ -190,7 +197,7 @@ func (r *Replica) GetRoute() *wire.Route {
 
 // GetEvidence returns what the replica tells a recovering voter.
 func (r *Replica) GetEvidence() *wire.ReplicaEvidence {
-	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition())}
+	evidence := &wire.ReplicaEvidence{RangeId: r.GetRangeID(), Term: r.log.Term, LastPosition: uint64(r.log.GetLastPosition()), IsAdmitted: r.fence.IsAdmitted}
 	for d, isCommitted := range r.log.listDescriptors(r.GetDescriptor()) {
 		if isCommitted {
 			evidence.Committed = d

@@ -96,6 +96,7 @@ type Control struct {
 	//	*Control_RetireNode
 	//	*Control_LookupSpans
 	//	*Control_AnnounceRoot
+	//	*Control_ListRecoveries
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -271,6 +272,15 @@ func (x *Control) GetAnnounceRoot() *AnnounceRoot {
 	return nil
 }
 
+func (x *Control) GetListRecoveries() *ListRecoveries {
+	if x != nil {
+		if x, ok := x.Body.(*Control_ListRecoveries); ok {
+			return x.ListRecoveries
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -334,6 +344,10 @@ type Control_AnnounceRoot struct {
 	AnnounceRoot *AnnounceRoot `protobuf:"bytes,15,opt,name=announce_root,json=announceRoot,proto3,oneof"`
 }
 
+type Control_ListRecoveries struct {
+	ListRecoveries *ListRecoveries `protobuf:"bytes,16,opt,name=list_recoveries,json=listRecoveries,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -361,6 +375,8 @@ func (*Control_RetireNode) isControl_Body() {}
 func (*Control_LookupSpans) isControl_Body() {}
 
 func (*Control_AnnounceRoot) isControl_Body() {}
+
+func (*Control_ListRecoveries) isControl_Body() {}
 
 // AnnounceRoot tells a cell that does not report where the root controller runs.
 type AnnounceRoot struct {
@@ -424,6 +440,7 @@ type ControlResponse struct {
 	//	*ControlResponse_LookupRange
 	//	*ControlResponse_RosterChange
 	//	*ControlResponse_LookupSpans
+	//	*ControlResponse_ListRecoveries
 	Body          isControlResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -583,6 +600,15 @@ func (x *ControlResponse) GetLookupSpans() *RoutingUpdate {
 	return nil
 }
 
+func (x *ControlResponse) GetListRecoveries() *RecoveryList {
+	if x != nil {
+		if x, ok := x.Body.(*ControlResponse_ListRecoveries); ok {
+			return x.ListRecoveries
+		}
+	}
+	return nil
+}
+
 type isControlResponse_Body interface {
 	isControlResponse_Body()
 }
@@ -640,6 +666,10 @@ type ControlResponse_LookupSpans struct {
 	LookupSpans *RoutingUpdate `protobuf:"bytes,14,opt,name=lookup_spans,json=lookupSpans,proto3,oneof"`
 }
 
+type ControlResponse_ListRecoveries struct {
+	ListRecoveries *RecoveryList `protobuf:"bytes,16,opt,name=list_recoveries,json=listRecoveries,proto3,oneof"`
+}
+
 func (*ControlResponse_Heartbeat) isControlResponse_Body() {}
 
 func (*ControlResponse_GetStatus) isControlResponse_Body() {}
@@ -665,6 +695,8 @@ func (*ControlResponse_LookupRange) isControlResponse_Body() {}
 func (*ControlResponse_RosterChange) isControlResponse_Body() {}
 
 func (*ControlResponse_LookupSpans) isControlResponse_Body() {}
+
+func (*ControlResponse_ListRecoveries) isControlResponse_Body() {}
 
 // Node is what an operator configures about a node.
 type Node struct {
@@ -1281,6 +1313,97 @@ func (x *HeartbeatResponse) GetRecoveryWitnesses() []*Member {
 	return nil
 }
 
+// ListRecoveries is sent by a store that has booted. Only a member of the cell gets an answer.
+type ListRecoveries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint32                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecoveries) Reset() {
+	*x = ListRecoveries{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecoveries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecoveries) ProtoMessage() {}
+
+func (x *ListRecoveries) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecoveries.ProtoReflect.Descriptor instead.
+func (*ListRecoveries) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRecoveries) GetStoreId() uint32 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+// RecoveryList has every recovery that the cell had committed when ListRecoveries was sent.
+type RecoveryList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The keys of each recovered range, and the lowest generation that is not superseded.
+	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryList) Reset() {
+	*x = RecoveryList{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryList) ProtoMessage() {}
+
+func (x *RecoveryList) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryList.ProtoReflect.Descriptor instead.
+func (*RecoveryList) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecoveryList) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // RegistrationList tells which registrations of caches have ended: those up to last_issued_id
 // that are absent from ids.
 type RegistrationList struct {
@@ -1295,7 +1418,7 @@ type RegistrationList struct {
 
 func (x *RegistrationList) Reset() {
 	*x = RegistrationList{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1430,7 @@ func (x *RegistrationList) String() string {
 func (*RegistrationList) ProtoMessage() {}
 
 func (x *RegistrationList) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[8]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1443,7 @@ func (x *RegistrationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationList.ProtoReflect.Descriptor instead.
 func (*RegistrationList) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistrationList) GetLastIssuedId() uint64 {
@@ -1390,7 +1513,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1525,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[9]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1538,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreReport) GetIsFirst() bool {
@@ -1580,7 +1703,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1715,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[10]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1728,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1664,7 +1787,7 @@ type CacheReport struct {
 
 func (x *CacheReport) Reset() {
 	*x = CacheReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1799,7 @@ func (x *CacheReport) String() string {
 func (*CacheReport) ProtoMessage() {}
 
 func (x *CacheReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[11]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1812,7 @@ func (x *CacheReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheReport.ProtoReflect.Descriptor instead.
 func (*CacheReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CacheReport) GetIsServing() bool {
@@ -1773,7 +1896,7 @@ type ListCells struct {
 
 func (x *ListCells) Reset() {
 	*x = ListCells{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1908,7 @@ func (x *ListCells) String() string {
 func (*ListCells) ProtoMessage() {}
 
 func (x *ListCells) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[12]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1921,7 @@ func (x *ListCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCells.ProtoReflect.Descriptor instead.
 func (*ListCells) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListCells) GetKey() []byte {
@@ -1821,7 +1944,7 @@ type ListCellsResponse struct {
 
 func (x *ListCellsResponse) Reset() {
 	*x = ListCellsResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1956,7 @@ func (x *ListCellsResponse) String() string {
 func (*ListCellsResponse) ProtoMessage() {}
 
 func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[13]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1969,7 @@ func (x *ListCellsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCellsResponse.ProtoReflect.Descriptor instead.
 func (*ListCellsResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListCellsResponse) GetCells() []uint32 {
@@ -1882,7 +2005,7 @@ type ListRanges struct {
 
 func (x *ListRanges) Reset() {
 	*x = ListRanges{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2017,7 @@ func (x *ListRanges) String() string {
 func (*ListRanges) ProtoMessage() {}
 
 func (x *ListRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[14]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2030,7 @@ func (x *ListRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRanges.ProtoReflect.Descriptor instead.
 func (*ListRanges) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRanges) GetStartKey() []byte {
@@ -1935,7 +2058,7 @@ type ListRangesResponse struct {
 
 func (x *ListRangesResponse) Reset() {
 	*x = ListRangesResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2070,7 @@ func (x *ListRangesResponse) String() string {
 func (*ListRangesResponse) ProtoMessage() {}
 
 func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[15]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2083,7 @@ func (x *ListRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRangesResponse.ProtoReflect.Descriptor instead.
 func (*ListRangesResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListRangesResponse) GetRanges() []*v1.RangeStatus {
@@ -1988,7 +2111,7 @@ type RetireNode struct {
 
 func (x *RetireNode) Reset() {
 	*x = RetireNode{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2123,7 @@ func (x *RetireNode) String() string {
 func (*RetireNode) ProtoMessage() {}
 
 func (x *RetireNode) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[16]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2136,7 @@ func (x *RetireNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireNode.ProtoReflect.Descriptor instead.
 func (*RetireNode) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetireNode) GetNodeId() uint32 {
@@ -2035,7 +2158,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2170,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[17]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2183,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{17}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -2087,7 +2210,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2222,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[18]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2235,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{18}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -2145,7 +2268,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2280,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2293,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -2240,7 +2363,7 @@ type LoadChange struct {
 
 func (x *LoadChange) Reset() {
 	*x = LoadChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2375,7 @@ func (x *LoadChange) String() string {
 func (*LoadChange) ProtoMessage() {}
 
 func (x *LoadChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2388,7 @@ func (x *LoadChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadChange.ProtoReflect.Descriptor instead.
 func (*LoadChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LoadChange) GetReadsPerSecond() float64 {
@@ -2310,7 +2433,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2445,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2458,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2407,7 +2530,7 @@ type MigrationBaseline struct {
 
 func (x *MigrationBaseline) Reset() {
 	*x = MigrationBaseline{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2542,7 @@ func (x *MigrationBaseline) String() string {
 func (*MigrationBaseline) ProtoMessage() {}
 
 func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2555,7 @@ func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationBaseline.ProtoReflect.Descriptor instead.
 func (*MigrationBaseline) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MigrationBaseline) GetSource() *CellUsage {
@@ -2470,7 +2593,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2605,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2618,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2571,7 +2694,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2706,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2719,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -2664,7 +2787,7 @@ type MembershipRecord struct {
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2799,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2812,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2807,7 +2930,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2819,7 +2942,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2832,7 +2955,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -2882,7 +3005,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3017,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3030,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -2961,7 +3084,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2973,7 +3096,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2986,7 +3109,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -3033,7 +3156,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3168,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3181,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3112,7 +3235,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3247,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3260,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -3193,7 +3316,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3328,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3341,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3239,7 +3362,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xec\x06\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xb7\a\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3262,10 +3385,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\vretire_node\x18\r \x01(\v2\x1a.zephyr.wire.v1.RetireNodeH\x00R\n" +
 	"retireNode\x12@\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpans\x12C\n" +
-	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRootB\x06\n" +
+	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRoot\x12I\n" +
+	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveriesB\x06\n" +
 	"\x04body\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xc3\x06\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
 	"\x0fControlResponse\x12A\n" +
 	"\theartbeat\x18\x01 \x01(\v2!.zephyr.wire.v1.HeartbeatResponseH\x00R\theartbeat\x12=\n" +
 	"\n" +
@@ -3285,7 +3409,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"offerRange\x12:\n" +
 	"\flookup_range\x18\v \x01(\v2\x15.zephyr.wire.v1.RouteH\x00R\vlookupRange\x12C\n" +
 	"\rroster_change\x18\x14 \x01(\v2\x1c.zephyr.wire.v1.RosterChangeH\x00R\frosterChange\x12B\n" +
-	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpansB\x06\n" +
+	"\flookup_spans\x18\x0e \x01(\v2\x1d.zephyr.wire.v1.RoutingUpdateH\x00R\vlookupSpans\x12G\n" +
+	"\x0flist_recoveries\x18\x10 \x01(\v2\x1c.zephyr.wire.v1.RecoveryListH\x00R\x0elistRecoveriesB\x06\n" +
 	"\x04body\"\xc7\x01\n" +
 	"\x04Node\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.zephyr.wire.v1.NodeRoleR\x04role\x12\x12\n" +
@@ -3348,7 +3473,11 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\amembers\x18, \x03(\v2\x14.zephyr.wire.v1.NodeR\amembers\x12D\n" +
 	"\x0erecovery_fence\x18+ \x01(\v2\x1d.zephyr.wire.v1.RecoveryFenceR\rrecoveryFence\x12+\n" +
 	"\x11witness_addresses\x18\f \x03(\tR\x10witnessAddresses\x12E\n" +
-	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"d\n" +
+	"\x12recovery_witnesses\x18< \x03(\v2\x16.zephyr.wire.v1.MemberR\x11recoveryWitnesses\"+\n" +
+	"\x0eListRecoveries\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\rR\astoreId\":\n" +
+	"\fRecoveryList\x12*\n" +
+	"\x05spans\x18\x01 \x03(\v2\x14.zephyr.wire.v1.SpanR\x05spans\"d\n" +
 	"\x10RegistrationList\x12$\n" +
 	"\x0elast_issued_id\x18\x01 \x01(\x04R\flastIssuedId\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12\x18\n" +
@@ -3547,7 +3676,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -3558,134 +3687,139 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*Heartbeat)(nil),            // 6: zephyr.wire.v1.Heartbeat
 	(*RosterChange)(nil),         // 7: zephyr.wire.v1.RosterChange
 	(*HeartbeatResponse)(nil),    // 8: zephyr.wire.v1.HeartbeatResponse
-	(*RegistrationList)(nil),     // 9: zephyr.wire.v1.RegistrationList
-	(*StoreReport)(nil),          // 10: zephyr.wire.v1.StoreReport
-	(*RangeLoad)(nil),            // 11: zephyr.wire.v1.RangeLoad
-	(*CacheReport)(nil),          // 12: zephyr.wire.v1.CacheReport
-	(*ListCells)(nil),            // 13: zephyr.wire.v1.ListCells
-	(*ListCellsResponse)(nil),    // 14: zephyr.wire.v1.ListCellsResponse
-	(*ListRanges)(nil),           // 15: zephyr.wire.v1.ListRanges
-	(*ListRangesResponse)(nil),   // 16: zephyr.wire.v1.ListRangesResponse
-	(*RetireNode)(nil),           // 17: zephyr.wire.v1.RetireNode
-	(*LookupRange)(nil),          // 18: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),          // 19: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),           // 20: zephyr.wire.v1.CellReport
-	(*LoadChange)(nil),           // 21: zephyr.wire.v1.LoadChange
-	(*CellReportResponse)(nil),   // 22: zephyr.wire.v1.CellReportResponse
-	(*MigrationBaseline)(nil),    // 23: zephyr.wire.v1.MigrationBaseline
-	(*CellUsage)(nil),            // 24: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),           // 25: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),     // 26: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),        // 27: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),       // 28: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),           // 29: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 30: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 31: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 32: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 33: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 34: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 35: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 36: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 37: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 38: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 39: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 40: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 41: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 42: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 43: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 44: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 45: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 46: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil), // 47: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),               // 48: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 49: zephyr.wire.v1.Member
-	(*v1.NamedLoad)(nil),         // 50: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 51: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 52: zephyr.v1.RangeStatus
-	(*Span)(nil),                 // 53: zephyr.wire.v1.Span
-	(*Descriptor)(nil),           // 54: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 55: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 56: zephyr.wire.v1.Recover
+	(*ListRecoveries)(nil),       // 9: zephyr.wire.v1.ListRecoveries
+	(*RecoveryList)(nil),         // 10: zephyr.wire.v1.RecoveryList
+	(*RegistrationList)(nil),     // 11: zephyr.wire.v1.RegistrationList
+	(*StoreReport)(nil),          // 12: zephyr.wire.v1.StoreReport
+	(*RangeLoad)(nil),            // 13: zephyr.wire.v1.RangeLoad
+	(*CacheReport)(nil),          // 14: zephyr.wire.v1.CacheReport
+	(*ListCells)(nil),            // 15: zephyr.wire.v1.ListCells
+	(*ListCellsResponse)(nil),    // 16: zephyr.wire.v1.ListCellsResponse
+	(*ListRanges)(nil),           // 17: zephyr.wire.v1.ListRanges
+	(*ListRangesResponse)(nil),   // 18: zephyr.wire.v1.ListRangesResponse
+	(*RetireNode)(nil),           // 19: zephyr.wire.v1.RetireNode
+	(*LookupRange)(nil),          // 20: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),          // 21: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),           // 22: zephyr.wire.v1.CellReport
+	(*LoadChange)(nil),           // 23: zephyr.wire.v1.LoadChange
+	(*CellReportResponse)(nil),   // 24: zephyr.wire.v1.CellReportResponse
+	(*MigrationBaseline)(nil),    // 25: zephyr.wire.v1.MigrationBaseline
+	(*CellUsage)(nil),            // 26: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),           // 27: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),     // 28: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),        // 29: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),       // 30: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),           // 31: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 32: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 33: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 34: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 35: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 36: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 37: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 38: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 39: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 40: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 41: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 42: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 43: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 44: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 45: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 46: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 47: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 48: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil), // 49: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),               // 50: zephyr.wire.v1.Roster
+	(*Member)(nil),               // 51: zephyr.wire.v1.Member
+	(*Span)(nil),                 // 52: zephyr.wire.v1.Span
+	(*v1.NamedLoad)(nil),         // 53: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 54: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 55: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),           // 56: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 57: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 58: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	33, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
-	13, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
-	15, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	34, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	35, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	36, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	37, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	20, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	25, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	18, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
-	17, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	19, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	35, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	15, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
+	17, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
+	36, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	37, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	38, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	39, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	22, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	27, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	20, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	19, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
+	21, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	2,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
-	8,  // 14: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	38, // 15: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	14, // 16: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	16, // 17: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	39, // 18: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	40, // 19: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	41, // 20: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	42, // 21: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	22, // 22: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	43, // 23: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	44, // 24: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 25: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	45, // 26: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	0,  // 27: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 28: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	46, // 29: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	47, // 30: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	27, // 31: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	4,  // 32: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	10, // 33: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	12, // 34: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	48, // 35: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	24, // 36: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	9,  // 37: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	4,  // 38: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	27, // 39: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	49, // 40: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	44, // 41: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	11, // 42: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	50, // 43: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	50, // 44: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	51, // 45: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	52, // 46: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	51, // 47: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	24, // 48: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	53, // 49: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	21, // 50: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	45, // 51: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	24, // 52: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	24, // 53: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	54, // 54: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	23, // 55: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	24, // 56: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	24, // 57: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	11, // 58: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	24, // 59: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	24, // 60: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	31, // 61: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	30, // 62: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	29, // 63: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	55, // 64: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	27, // 65: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	31, // 66: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	54, // 67: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	56, // 68: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	42, // 69: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	54, // 70: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	49, // 71: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 72: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	9,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
+	8,  // 15: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	40, // 16: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	16, // 17: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	18, // 18: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	41, // 19: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	42, // 20: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	43, // 21: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	44, // 22: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	24, // 23: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	45, // 24: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	46, // 25: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 26: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	47, // 27: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	10, // 28: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	0,  // 29: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 30: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	48, // 31: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	49, // 32: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	29, // 33: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	4,  // 34: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	12, // 35: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	14, // 36: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	50, // 37: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	26, // 38: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 39: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	4,  // 40: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	29, // 41: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	51, // 42: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	52, // 43: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	46, // 44: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	13, // 45: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	53, // 46: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	53, // 47: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	54, // 48: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	55, // 49: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	54, // 50: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	26, // 51: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	52, // 52: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	23, // 53: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	47, // 54: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	26, // 55: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	26, // 56: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	56, // 57: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	25, // 58: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	26, // 59: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	26, // 60: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 61: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	26, // 62: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	26, // 63: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	33, // 64: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	32, // 65: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	31, // 66: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	57, // 67: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	29, // 68: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	33, // 69: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	56, // 70: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	58, // 71: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	44, // 72: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	56, // 73: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	51, // 74: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 75: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3711,6 +3845,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_RetireNode)(nil),
 		(*Control_LookupSpans)(nil),
 		(*Control_AnnounceRoot)(nil),
+		(*Control_ListRecoveries)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -3726,6 +3861,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*ControlResponse_LookupRange)(nil),
 		(*ControlResponse_RosterChange)(nil),
 		(*ControlResponse_LookupSpans)(nil),
+		(*ControlResponse_ListRecoveries)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3733,7 +3869,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -327,7 +327,9 @@ type ReplicaEvidence struct {
 	// The highest replica ID of the range that the store has destroyed.
 	Tombstone uint32 `protobuf:"varint,6,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
 	// No entry that the witness has ever acknowledged, and that can commit, is above last_position.
-	IsComplete    bool `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,7,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The replica has had its evidence since the store's boot, and takes part in Raft.
+	IsAdmitted    bool `protobuf:"varint,20,opt,name=is_admitted,json=isAdmitted,proto3" json:"is_admitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *ReplicaEvidence) GetTombstone() uint32 {
 func (x *ReplicaEvidence) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *ReplicaEvidence) GetIsAdmitted() bool {
+	if x != nil {
+		return x.IsAdmitted
 	}
 	return false
 }
@@ -648,7 +657,7 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\x10is_disk_verified\x18\x05 \x01(\bR\x0eisDiskVerified\x120\n" +
 	"\x14confirmed_witness_id\x18\x06 \x01(\rR\x12confirmedWitnessId\x12*\n" +
 	"\x11missing_range_ids\x18\a \x03(\x06R\x0fmissingRangeIds\x12X\n" +
-	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\x9c\x02\n" +
+	"\x15all_durable_positions\x18\b \x03(\v2$.zephyr.wire.v1.StoreDurablePositionR\x13allDurablePositions\"\xbd\x02\n" +
 	"\x0fReplicaEvidence\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -657,7 +666,9 @@ const file_zephyr_wire_v1_recovery_proto_rawDesc = "" +
 	"\vuncommitted\x18\x05 \x03(\v2\x1a.zephyr.wire.v1.DescriptorR\vuncommitted\x12\x1c\n" +
 	"\ttombstone\x18\x06 \x01(\rR\ttombstone\x12\x1f\n" +
 	"\vis_complete\x18\a \x01(\bR\n" +
-	"isComplete\"Q\n" +
+	"isComplete\x12\x1f\n" +
+	"\vis_admitted\x18\x14 \x01(\bR\n" +
+	"isAdmitted\"Q\n" +
 	"\vDeclareLost\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12'\n" +
 	"\x0fwitness_address\x18\x02 \x01(\tR\x0ewitnessAddress\"\x13\n" +

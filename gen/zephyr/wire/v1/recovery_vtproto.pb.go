@@ -133,6 +133,7 @@ func (m *ReplicaEvidence) CloneVT() *ReplicaEvidence {
 	r.Committed = m.Committed.CloneVT()
 	r.Tombstone = m.Tombstone
 	r.IsComplete = m.IsComplete
+	r.IsAdmitted = m.IsAdmitted
 	if rhs := m.Uncommitted; rhs != nil {
 		tmpContainer := make([]*Descriptor, len(rhs))
 		for k, v := range rhs {
@@ -422,6 +423,9 @@ func (this *ReplicaEvidence) EqualVT(that *ReplicaEvidence) bool {
 		return false
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.IsAdmitted != that.IsAdmitted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -832,6 +836,18 @@ func (m *ReplicaEvidence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAdmitted {
+		i--
+		if m.IsAdmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -1202,6 +1218,9 @@ func (m *ReplicaEvidence) SizeVT() (n int) {
 	}
 	if m.IsComplete {
 		n += 2
+	}
+	if m.IsAdmitted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2153,6 +2172,26 @@ func (m *ReplicaEvidence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3449,6 +3488,26 @@ func (m *ReplicaEvidence) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAdmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAdmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
