@@ -41,8 +41,8 @@ type Config struct {
 	// by up to 250 ms while gets take over 20 ms longer than usual, or at first over 40 ms. A negative
 	// value disables both waits.
 	MaxBatchDelay time.Duration
-	// MaxOutstanding is the number of unfinished calls at which new ones fail with
-	// ErrResourceExhausted. The default is 65,536.
+	// MaxOutstanding is the number of unfinished calls at which new ones of the accounts with the most
+	// fail with ErrResourceExhausted. Other accounts can exceed it by a quarter. The default is 65,536.
 	MaxOutstanding int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -63,7 +63,9 @@ type Client struct {
 	closeOnce       sync.Once
 }
 
-// Dial connects to a cluster and loads its routing map. ctx limits only the call itself.
+// Dial connects to a cluster and loads its routing map. It waits for a slow or busy cluster until the
+// deadline of ctx. Without one, it waits 5 seconds for an endpoint and 5 for the map. It fails at once if
+// every endpoint refuses the connection. ctx limits only the call itself.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.MaxOutstanding < 0 {
 		return nil, fmt.Errorf("zephyr: MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)

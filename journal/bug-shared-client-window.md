@@ -8,8 +8,10 @@
 
 **Fix.** A window is a `FairLimiter`. A lone account gets as much of it as before, and others pass its queue.
 
-**Still open.** The limit on outstanding calls, 65,536 by default, is shared too. A flood that reaches it is refused together with the other accounts' calls. `clientcore.TestKnownBugOneAccountCanFillTheLimitOnOutstandingOperations` shows it.
+The limit on outstanding calls, 65,536 by default, was shared too: a flood that reached it was refused together with the other accounts' calls. It is now a `FairLimiter` as well. No call is refused below `MaxOutstanding`. Beyond it, accounts with few calls can use another quarter.
 
-**Cost.** Each write and page hashes its account twice.
+**Rejected on paper.** Taking that reserve out of `MaxOutstanding` would refuse a program that has set it to its number of goroutines.
 
-**Test.** `clientcore.TestWriteOfAQuietAccountPassesThoseThatWaitForTheWindow`.
+**Cost.** Each call hashes its account. A client with several accounts can hold 1.25 times `MaxOutstanding` calls.
+
+**Tests.** `clientcore.TestWriteOfAQuietAccountPassesThoseThatWaitForTheWindow`, `clientcore.TestAccountAtTheLimitOnOutstandingOperationsLeavesSpaceForOthers`.

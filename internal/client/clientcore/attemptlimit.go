@@ -72,7 +72,7 @@ func (c *cacheConn) countPendingAttempts() int {
 // at most half of its remaining time.
 func (c *Client) tryAdmitAttempt(cache *cacheConn, o *Operation) bool {
 	l := &cache.limit
-	if (len(l.waiting) == 0 || l.waiting[0].hashAccount() != o.hashAccount()) && cache.tryAcquireAttempt(o) {
+	if (len(l.waiting) == 0 || l.waiting[0].account != o.account) && cache.tryAcquireAttempt(o) {
 		return true
 	}
 	o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
@@ -85,7 +85,7 @@ func (c *cacheConn) tryAcquireAttempt(o *Operation) bool {
 	if c.loop.Now() >= l.expiresAt {
 		return true
 	}
-	account, limit := o.hashAccount(), int(l.limit)
+	account, limit := o.account, int(l.limit)
 	if l.accounts.IsIdle(account) {
 		limit *= idleAccountFactor
 	}
@@ -121,7 +121,7 @@ func (c *Client) resumeWaitingAttempts(cache *cacheConn) {
 
 func (o *Operation) releaseAdmission() {
 	if o.admittedBy != nil {
-		o.admittedBy.Release(o.hashAccount(), 1)
+		o.admittedBy.Release(o.account, 1)
 		o.admittedBy = nil
 	}
 }

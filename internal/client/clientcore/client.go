@@ -10,6 +10,7 @@ import (
 	"time"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/admission"
 	"github.com/zephyrline/zephyr/internal/base/event"
 	"github.com/zephyrline/zephyr/internal/net/rpc"
 )
@@ -43,8 +44,8 @@ type Config struct {
 	// MaxBatchDelay is the longest that a request waits for others to share a write with.
 	// Congestion can add up to rpc.MaxSendInterval. A negative value disables both waits.
 	MaxBatchDelay time.Duration
-	// MaxOutstanding is the number of unfinished operations at which new ones fail with
-	// RESOURCE_EXHAUSTED.
+	// MaxOutstanding is the number of unfinished operations at which those of the accounts with the most fail
+	// with RESOURCE_EXHAUSTED. Other accounts can exceed it by a quarter.
 	MaxOutstanding int
 	// MaxDirectCells is the number of cells to whose caches the client connects. One of them forwards
 	// its requests for the other cells.
@@ -67,8 +68,8 @@ type Client struct {
 	getRank        int
 	// outstandingCount counts the operations that are held, in flight, or waiting for a window or a retry.
 	outstandingCount int
-	// canceledCount counts those of them that are canceled, and only wait for the end of an attempt or a delay.
-	canceledCount  int
+	// accounts counts those of them that are not canceled.
+	accounts       *admission.FairLimiter
 	longestAttempt time.Duration
 	isClosed       bool
 	// freeGets holds zeroed allocations, at most as many as were once outstanding.
@@ -96,6 +97,7 @@ func New(loop event.Loop, config Config) *Client {
 		batcher:        batcher{loop: loop, maxDelay: cmp.Or(config.MaxBatchDelay, DefaultMaxBatchDelay)},
 		retryBudgets:   map[uint32]*retryBudget{},
 	}
+	c.accounts = admission.NewFairLimiter(admission.GetFilledCapacity(c.maxOutstanding))
 	c.hedgeCheck = event.NewTrigger(loop, c.hedgeOverdueAttempts)
 	c.router = newRouter(loop, seeds, cmp.Or(config.MaxDirectCells, DefaultMaxDirectCells), func(address string) *cacheConn {
 		return newCacheConn(loop, address, config.MaxBatchDelay >= 0, c.handleReply)
@@ -138,17 +140,17 @@ func (c *Client) Close() {
 
 // startOperation sends the first attempt of o, whose message and keyHash are set.
 func (c *Client) startOperation(o *Operation, timeout time.Duration) *Operation {
-	switch {
-	case c.isClosed:
+	if c.isClosed {
 		return c.rejectOperation(o, newClosedError())
-	case c.outstandingCount-c.canceledCount >= c.maxOutstanding:
-		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
-			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
 	cache := c.router.pickCache(&o.cacheOrder)
 	if cache.isBackedUp() {
 		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
 			"more than %d bytes are waiting to be sent to %s", maxUnsentBytes, cache.peer.Address()))
+	}
+	if o.account = o.hashAccount(); !c.accounts.TryAcquire(o.account, 1) {
+		return c.rejectOperation(o, newError(wire.Code_CODE_RESOURCE_EXHAUSTED,
+			"the client has reached its limit of %d outstanding operations", c.maxOutstanding))
 	}
 	o.deadline = c.loop.Now() + cmp.Or(timeout, rpc.DefaultTimeout)
 	o.client = c
@@ -177,8 +179,8 @@ func (c *Client) rejectOperation(o *Operation, failure *wire.Error) *Operation {
 // removeOutstanding stops counting o.
 func (c *Client) removeOutstanding(o *Operation) {
 	o.client = nil
-	if c.outstandingCount--; o.isCanceled {
-		c.canceledCount--
+	if c.outstandingCount--; !o.isCanceled {
+		c.accounts.Release(o.account, 1)
 	}
 }
 

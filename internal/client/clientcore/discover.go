@@ -7,10 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"time"
 
 	"github.com/zephyrline/zephyr/internal/base/event"
@@ -20,17 +24,15 @@ import (
 
 const (
 	discoveryPath = "/discovery"
-	// discoveryGracePeriod is how long discovery waits for the other endpoints once one has answered.
+	// discoveryGracePeriod is how long discovery waits for the other endpoints once one has a usable answer.
 	discoveryGracePeriod = 500 * time.Millisecond
-	// discoveryRetryDelay is the pause before a cache that has not found its cluster is asked again.
-	discoveryRetryDelay = 50 * time.Millisecond
-	maxDiscoveryBytes   = 4 << 10
+	maxDiscoveryBytes    = 4 << 10
 )
 
 var errEndpointUnavailable = errors.New("the cache is unavailable")
 
-// Endpoints turns the HTTP addresses of some caches into native ones. Its methods block, for at most
-// rpc.DefaultTimeout, and are not part of the event loop code.
+// Endpoints turns the HTTP addresses of some caches into native ones. Its methods block, and are not
+// part of the event loop code.
 type Endpoints struct {
 	// Addresses have the form HOST:PORT.
 	Addresses []string
@@ -40,8 +42,9 @@ type Endpoints struct {
 	ClusterID uint64
 }
 
-// Discover returns a Config with ClusterID, CacheAddresses and Rediscover set. ctx limits the call,
-// and the end of lifetime aborts the calls of Rediscover.
+// Discover returns a Config with ClusterID, CacheAddresses and Rediscover set. It waits for slow and busy
+// caches until the deadline of ctx, or for rpc.DefaultTimeout without one. The end of lifetime aborts the calls
+// of Rediscover.
 func (e Endpoints) Discover(ctx, lifetime context.Context) (Config, error) {
 	if len(e.Addresses) == 0 {
 		return Config{}, errors.New("no endpoint is configured")
@@ -57,7 +60,9 @@ func (e Endpoints) Discover(ctx, lifetime context.Context) (Config, error) {
 	}
 	e.ClusterID = clusterID
 	return Config{ClusterID: clusterID, CacheAddresses: addresses, Rediscover: func() ([]string, error) {
-		_, addresses, err := e.findCaches(lifetime)
+		ctx, cancel := context.WithTimeout(lifetime, rpc.DefaultTimeout)
+		defer cancel()
+		_, addresses, err := e.findCaches(ctx)
 		return addresses, err
 	}}, nil
 }
@@ -79,8 +84,13 @@ func (e Endpoints) findCaches(ctx context.Context) (clusterID uint64, addresses 
 
 // queryAllEndpoints returns the native addresses by cluster, and the failures of the other endpoints.
 func (e Endpoints) queryAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVotes, failures error) {
-	ctx, cancel := context.WithTimeout(ctx, rpc.DefaultTimeout)
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = time.Now().Add(rpc.DefaultTimeout)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	startGracePeriod := sync.OnceFunc(func() { time.AfterFunc(discoveryGracePeriod, cancel) })
 	type result struct {
 		cache discoveredCache
 		err   error
@@ -102,8 +112,8 @@ func (e Endpoints) queryAllEndpoints(ctx context.Context) (votes rpc.ClusterIDVo
 			failures = errors.Join(failures, result.err)
 			continue
 		}
-		if len(votes) == 0 {
-			time.AfterFunc(discoveryGracePeriod, cancel)
+		if e.ClusterID == 0 || e.ClusterID == result.cache.clusterID {
+			startGracePeriod()
 		}
 		votes.Add(result.cache.clusterID, result.cache.address)
 	}
@@ -115,7 +125,7 @@ type discoveredCache struct {
 	clusterID uint64
 }
 
-// queryEndpoint waits for a cache that is starting, until ctx ends.
+// queryEndpoint waits for a cache that is starting or busy, until ctx ends.
 func (e Endpoints) queryEndpoint(ctx context.Context, endpoint string) (discoveredCache, error) {
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: e.Credentials.ClientConfig(), DisableKeepAlives: true}}
 	location := url.URL{Scheme: "http", Host: endpoint, Path: discoveryPath}
@@ -123,14 +133,27 @@ func (e Endpoints) queryEndpoint(ctx context.Context, endpoint string) (discover
 		location.Scheme = "https"
 	}
 	cache, err := fetchDiscovery(ctx, httpClient, location)
-	for errors.Is(err, errEndpointUnavailable) {
-		time.Sleep(discoveryRetryDelay)
-		lastError := err
-		if cache, err = fetchDiscovery(ctx, httpClient, location); err != nil && ctx.Err() != nil {
+	for failureCount := 1; isTransient(err) && ctx.Err() == nil; failureCount++ {
+		backoff, lastError := getBackoff(failureCount), err
+		select {
+		case <-time.After(backoff + rand.N(backoff)):
+			cache, err = fetchDiscovery(ctx, httpClient, location)
+		case <-ctx.Done():
+		}
+		if err != nil && ctx.Err() != nil {
 			return cache, errors.Join(lastError, ctx.Err())
 		}
 	}
 	return cache, err
+}
+
+// isTransient reports whether a running cache can cause err by being busy. It refuses requests beyond its
+// limits, closes slow handshakes, and lets its accept queue overflow.
+func isTransient(err error) bool {
+	causes := []error{errEndpointUnavailable, io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, syscall.ECONNRESET, syscall.EPIPE, syscall.ETIMEDOUT}
+	// net/http reports a close that precedes the request with an unexported error.
+	isClosedEarly := err != nil && strings.HasSuffix(err.Error(), "http: server closed idle connection")
+	return isClosedEarly || slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func fetchDiscovery(ctx context.Context, httpClient *http.Client, location url.URL) (cache discoveredCache, err error) {
@@ -147,7 +170,7 @@ func fetchDiscovery(ctx context.Context, httpClient *http.Client, location url.U
 	switch {
 	case err != nil:
 		return cache, err
-	case response.StatusCode == http.StatusServiceUnavailable:
+	case response.StatusCode == http.StatusServiceUnavailable, response.StatusCode == http.StatusTooManyRequests:
 		return cache, fmt.Errorf("%w: %.200q", errEndpointUnavailable, body)
 	case response.StatusCode != http.StatusOK:
 		return cache, fmt.Errorf("GET %s returned %s: %.200q", discoveryPath, response.Status, body)

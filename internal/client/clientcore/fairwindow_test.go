@@ -27,14 +27,21 @@ func TestWriteOfAQuietAccountPassesThoseThatWaitForTheWindow(t *testing.T) {
 	require.LessOrEqual(t, quietIndex, writeWindowBytes/valueBytes)
 }
 
-func TestKnownBugOneAccountCanFillTheLimitOnOutstandingOperations(t *testing.T) {
-	const maxOutstanding = 10
+func TestAccountAtTheLimitOnOutstandingOperationsLeavesSpaceForOthers(t *testing.T) {
+	const maxOutstanding = 100
 	f := newFixture(t, Config{MaxOutstanding: maxOutstanding})
-	for index := range maxOutstanding {
-		f.startGet("heavy", index)
+	// startGets returns how many of the gets are accepted.
+	startGets := func(count int, getBucket func(index int) string) int {
+		initialCount := f.client.outstandingCount
+		for index := range count {
+			f.startGet(getBucket(index), index)
+		}
+		return f.client.outstandingCount - initialCount
 	}
-	f.startGet("quiet", 0)
-	f.waitForResults(maxOutstanding + 1)
-	require.Len(t, f.failures, 1)
-	require.Equal(t, wire.Code_CODE_RESOURCE_EXHAUSTED, f.failures[0].Code)
+	for round := 1; round <= 2; round++ {
+		require.Equal(t, maxOutstanding, startGets(2*maxOutstanding, func(int) string { return "heavy" }))
+		require.Equal(t, maxOutstanding/4, startGets(maxOutstanding, func(index int) string { return fmt.Sprint("quiet", index) }))
+		f.waitForResults(round * 3 * maxOutstanding)
+		require.Len(t, f.failures, round*(2*maxOutstanding-maxOutstanding/4))
+	}
 }

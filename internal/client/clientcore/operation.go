@@ -20,6 +20,8 @@ type Operation struct {
 	message  wire.Message
 	receiver receiver
 	deadline time.Duration
+	// account is the result of hashAccount.
+	account uint32
 	// sentAt is the start of the latest attempt.
 	sentAt time.Duration
 
@@ -53,7 +55,7 @@ type Operation struct {
 // has started, or twice, because the client reuses a finished operation.
 func (o *Operation) Cancel() {
 	if o.isCanceled = true; o.client != nil {
-		o.client.canceledCount++
+		o.client.accounts.Release(o.account, 1)
 	}
 }
 

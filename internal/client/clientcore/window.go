@@ -35,7 +35,7 @@ func newWindow(byteCount int) window {
 }
 
 func (w *window) tryAcquire(o *Operation) bool {
-	return w.accounts.TryAcquire(o.hashAccount(), o.windowBytes)
+	return w.accounts.TryAcquire(o.account, o.windowBytes)
 }
 
 // cellWindows has no window for gets, so that they never wait behind larger calls.
@@ -65,7 +65,7 @@ func (c *Client) startInWindow(o *Operation, timeout time.Duration, w *window, b
 func (c *Client) tryEnterWindow(o *Operation) bool {
 	switch w := o.window; {
 	case w == nil:
-	case (len(w.waiting) == 0 || w.waiting[0].hashAccount() != o.hashAccount()) && w.tryAcquire(o):
+	case (len(w.waiting) == 0 || w.waiting[0].account != o.account) && w.tryAcquire(o):
 	default:
 		// An operation that started later would probably time out after the cell has done its work.
 		o.latestStart = c.loop.Now() + (o.deadline-c.loop.Now())/2
@@ -82,7 +82,7 @@ func (c *Client) leaveWindow(o *Operation) {
 		return
 	}
 	o.window = nil
-	for w.accounts.Release(o.hashAccount(), o.windowBytes); len(w.waiting) > 0; {
+	for w.accounts.Release(o.account, o.windowBytes); len(w.waiting) > 0; {
 		next := w.waiting[0]
 		hasEnded := c.tryEndWait(next)
 		if !hasEnded && !w.tryAcquire(next) {
