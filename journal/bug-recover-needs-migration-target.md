@@ -1,21 +1,29 @@
-# `recover` is refused after the loss of a migration target
-
-This bug is open. It costs availability, and no data or answers.
+# `recover` was refused after the loss of a migration target
 
 ## How it showed
 
-An independent model-run review suspected it, and the simulation confirmed it. A range starts to migrate. All stores of the target cell are then destroyed, and so are two stores of the range. `recover` is refused from then on.
+An independent model-run review suspected it, and the simulation confirmed it. A range starts to migrate. All stores of the target cell are then destroyed, and so are two stores of the range. `recover` was refused from then on, on real processes too.
 
 ## Cause
 
-Only the target knows whether the migration has finished. A recovery would destroy the migrated range, so [it asks the target](bug-recover-misses-merges-and-migrations.md). A destroyed cell is as silent as one that is down, and no command declares a cell lost.
+Only the target knows whether the migration has finished. A recovery would destroy the migrated range, so [it asks the target](bug-recover-misses-merges-and-migrations.md). A destroyed cell is as silent as one that is down, and no command declared a cell lost.
 
-## What was done
+## Fix
 
-The refusal had the code `unavailable`, so the caller retried it and ended with a timeout that named no cause. It is now `failed_precondition`, and names the cell. It also precedes the advice to remove stores, which would not help.
+`zephyr remove --cell N` declares it, unless one of its stores answers. Each other controller commits that, and `recover` then goes on if the cell is silent. It still heeds an answer, and a later migration to the cell withdraws the declaration. The refusal names the command.
 
-A timeout on the target would bring back the loss of migrated ranges. The loss of a cell already requires a salvage or a restore of the cluster.
+The question to the target had two more gaps, which the simulation showed while the root was down. The target may have passed some of the keys on to a third cell, and its controller does not list a range whose stores are all down. So `recover` now asks every cell about all keys of a range that was migrating, and refuses while one of them has a store that is down.
 
-## Test
+Without `--cell`, `recover` also failed whenever any cell was down, because it listed all ranges to find the cell. It now accepts a partial list.
 
-`TestKnownBugRecoverIsRefusedAfterTheLossOfAMigrationTarget`.
+## Wrong guesses
+
+A timeout on the target would bring back the loss of migrated ranges. The removal of the migration's target stores is no proof either, because the range may have moved on within that cell.
+
+## Cost
+
+A range that was lost during a migration can be recovered only while every other cell answers or is removed, and each of their stores works or is removed. A cell that runs again after its removal can serve the migrated range until it reaches the root, like [a falsely removed majority](bug-recover-beside-running-majority.md#what-no-design-can-do).
+
+## Tests
+
+`TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost`, `TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn`, `TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown` and `TestRemoveAcceptsOnlyACellWithoutARunningStore`.

@@ -34,18 +34,15 @@ Interrupting the command does not stop the drain; --cancel does.`,
 	command.Flags().BoolVar(&request.Cancel, "cancel", false, "return the node or cell to service")
 	skipsWait := command.Flags().Bool("no-wait", false, "start the drain and return")
 
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if len(arguments) == 1 {
-			request.Node = arguments[0]
-		}
-		if (len(arguments) == 0) == (request.Cell == 0) {
-			return newUsageError("expected either NODE or --cell with a positive number")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.Node, err = parseNodeOrCell(arguments, request.Cell); err != nil {
+			return err
 		}
 		response, err := sendDrainOrder(command, endpoint, request)
 		if err == nil && !request.Cancel && !*skipsWait {
 			response, err = waitUntilDrained(command, endpoint, request, response)
 		}
-		writer, name := command.OutOrStdout(), formatDrainTarget(request)
+		writer, name := command.OutOrStdout(), formatNodeOrCell(request.Node, request.Cell)
 		switch {
 		case err != nil:
 			return err
@@ -86,7 +83,7 @@ func waitUntilDrained(
 ) (*zephyrv1.DrainResponse, error) {
 	for printed := ""; !latest.IsFinished; {
 		if !latest.IsDraining {
-			return nil, fmt.Errorf("the drain was cancelled, and %s is back in service", formatDrainTarget(request))
+			return nil, fmt.Errorf("the drain was cancelled, and %s is back in service", formatNodeOrCell(request.Node, request.Cell))
 		}
 		if progress := formatDrainProgress(latest); progress != printed {
 			printed = progress
@@ -108,11 +105,22 @@ func waitUntilDrained(
 	return latest, nil
 }
 
-func formatDrainTarget(request *zephyrv1.DrainRequest) string {
-	if request.Cell != 0 {
-		return fmt.Sprintf("cell %d", request.Cell)
+// parseNodeOrCell returns the node among arguments, or "" if --cell is set in its place.
+func parseNodeOrCell(arguments []string, cell uint32) (node string, err error) {
+	if (len(arguments) == 0) == (cell == 0) {
+		return "", newUsageError("expected either NODE or --cell with a positive number")
 	}
-	return quoteIfUnsafe(request.Node)
+	if len(arguments) == 1 {
+		node = arguments[0]
+	}
+	return node, nil
+}
+
+func formatNodeOrCell(node string, cell uint32) string {
+	if cell != 0 {
+		return fmt.Sprintf("cell %d", cell)
+	}
+	return quoteIfUnsafe(node)
 }
 
 func formatDrainProgress(response *zephyrv1.DrainResponse) string {

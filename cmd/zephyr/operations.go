@@ -43,23 +43,32 @@ func newSplitCommand() *cobra.Command {
 
 func newRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "remove NODE",
-		Short: "Declare a store or witness lost for good",
+		Use:   "remove (NODE | --cell N)",
+		Short: "Declare a store, a witness or a cell lost for good",
 		Long: `Declare a store or witness lost for good. NODE is a name or a native address.
 
 Restarted replicas stop waiting for the store, so writes that only it had are lost.
 The node's ranges are repaired at once. The command works without a controller, and
-refuses a node that is alive: use "zephyr drain" for that.`,
-		Args: cobra.ExactArgs(1),
+refuses a node that is alive: use "zephyr drain" for that.
+
+With --cell, declare that no store of that cell ever runs again. "zephyr recover"
+then accepts the ranges that were migrating to it. The cell's own keys stay
+unavailable.`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	endpoint := addEndpointFlags(command, 30*time.Second, certs.RoleAdmin)
+	request := &zephyrv1.RemoveRequest{}
+	command.Flags().Uint32Var(&request.Cell, "cell", 0, "declare this cell lost")
 
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Remove, &zephyrv1.RemoveRequest{Node: arguments[0]})
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if request.Node, err = parseNodeOrCell(arguments, request.Cell); err != nil {
+			return err
+		}
+		response, err := callEndpoint(command.Context(), endpoint, endpoint.admin.Remove, request)
 		if err != nil {
 			return err
 		}
-		writer, name := command.OutOrStdout(), quoteIfUnsafe(arguments[0])
+		writer, name := command.OutOrStdout(), formatNodeOrCell(request.Node, request.Cell)
 		if endpoint.isJSON {
 			return printJSON(writer, response)
 		}
@@ -131,11 +140,15 @@ Once confirmed, the recovery finishes even if the command is interrupted.`,
 }
 
 func findCell(ctx context.Context, endpoint *endpointFlags, rangeID uint64) (uint32, error) {
-	response, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true})
+	response, err := callEndpoint(ctx, endpoint, endpoint.admin.ListRanges, &zephyrv1.ListRangesRequest{IncludeSystem: true, AllowPartial: true})
 	if err != nil {
 		return 0, err
 	}
 	index := slices.IndexFunc(response.Ranges, func(r *zephyrv1.RangeStatus) bool { return r.Id == rangeID })
+	if index < 0 && len(response.IncompleteCells) > 0 {
+		cell := response.IncompleteCells[0]
+		return 0, connect.NewError(connect.CodeUnavailable, fmt.Errorf("range %d may be in cell %d: %s", rangeID, cell.Cell, cell.Error))
+	}
 	if index < 0 {
 		return 0, connect.NewError(connect.CodeNotFound, fmt.Errorf("no range has ID %d", rangeID))
 	}

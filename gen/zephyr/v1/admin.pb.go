@@ -1379,7 +1379,9 @@ func (x *DrainResponse) GetObstacle() string {
 type RemoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A node's name or address.
-	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// In place of node: a cell whose stores are all lost. Recover then no longer needs its answer.
+	Cell          uint32 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,13 +1423,21 @@ func (x *RemoveRequest) GetNode() string {
 	return ""
 }
 
+func (x *RemoveRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type RemoveResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Names of the stores that no longer wait for the node, and of the running ones that did not
 	// acknowledge the declaration. Both are empty for a witness.
 	InformedStores   []string `protobuf:"bytes,1,rep,name=informed_stores,json=informedStores,proto3" json:"informed_stores,omitempty"`
 	UninformedStores []string `protobuf:"bytes,2,rep,name=uninformed_stores,json=uninformedStores,proto3" json:"uninformed_stores,omitempty"`
-	// Why the cell's controller has not retired the node, or empty if it has.
+	// Why the cell's controller has not retired the node, or empty if it has. For a cell: why other
+	// cells have not recorded its loss.
 	RetirementError string `protobuf:"bytes,3,opt,name=retirement_error,json=retirementError,proto3" json:"retirement_error,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2035,9 +2045,10 @@ const file_zephyr_v1_admin_proto_rawDesc = "" +
 	"isFinished\x12\x1f\n" +
 	"\vorder_count\x18\x04 \x01(\x04R\n" +
 	"orderCount\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"#\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"7\n" +
 	"\rRemoveRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\x91\x01\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\"\x91\x01\n" +
 	"\x0eRemoveResponse\x12'\n" +
 	"\x0finformed_stores\x18\x01 \x03(\tR\x0einformedStores\x12+\n" +
 	"\x11uninformed_stores\x18\x02 \x03(\tR\x10uninformedStores\x12)\n" +

@@ -137,6 +137,8 @@ func (c *cellController) handleOperation(r request, control *wire.Control) {
 		handleDrain(c, r, body.Drain)
 	case *wire.Control_RetireNode:
 		handleRetireNode(c, r, body.RetireNode.GetNodeId())
+	case *wire.Control_DeclareCellLost:
+		c.migrations.handleDeclareCellLost(r, body.DeclareCellLost.GetCell())
 	case *wire.Control_Verify:
 		c.verifier.handleVerify(r, body.Verify)
 	case *wire.Control_Recover:

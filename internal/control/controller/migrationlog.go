@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/control/systemrange"
@@ -24,6 +25,10 @@ func (l *migrationLog) add(d *wire.Descriptor, targetCell uint32) {
 	span.Cell = targetCell
 	l.spans[d.RangeId] = span
 	l.cell.storage.commit(newRecord(newNumberKey(migrationPrefix, d.RangeId), span))
+	if m := l.cell.members; slices.Contains(m.record.LostCells, targetCell) { // It has returned after all.
+		m.record.LostCells = slices.DeleteFunc(m.record.LostCells, func(cell uint32) bool { return cell == targetCell })
+		m.save()
+	}
 }
 
 func (l *migrationLog) listRangeIDs() []uint64 { return slices.Sorted(maps.Keys(l.spans)) }
@@ -51,33 +56,51 @@ func (l *migrationLog) hasFailed(span *wire.Span) bool {
 	return d.GetGeneration() > span.Generation && d.Cell == c.term.Cell && routing.IsSettled(d) && c.members.isHeldByQuorum(d)
 }
 
-// checkTargets calls done if no cell to which keys of d were migrating has a newer range for them, or fails r.
-func (l *migrationLog) checkTargets(r request, d *wire.Descriptor, done func()) {
-	var spans []*wire.Span
-	for _, rangeID := range l.listRangeIDs() {
-		span := l.spans[rangeID]
-		if isSpanOverlapping(span, d) && l.cell.directory.GetCell(span.Cell).GetState() != wire.CellState_CELL_STATE_REMOVED {
-			spans = append(spans, span)
-		}
+// handleDeclareCellLost takes an operator's word that cell never returns.
+func (l *migrationLog) handleDeclareCellLost(r request, cell uint32) {
+	if m := l.cell.members; !slices.Contains(m.record.LostCells, cell) {
+		m.record.LostCells = append(m.record.LostCells, cell)
+		m.save()
+		l.cell.events.add("retire", 0, "an operator has declared cell %d lost", cell)
 	}
-	l.askTargets(r, d, spans, done)
+	l.cell.storage.runAfterCommits(func() { r.send(&wire.Message{}) })
 }
 
-func (l *migrationLog) askTargets(r request, d *wire.Descriptor, spans []*wire.Span, done func()) {
-	if len(spans) == 0 {
+// checkTargets calls done if no other cell can have a newer range for keys of d, or fails r. If they were
+// migrating, all cells are asked, because the target may have passed them on.
+func (l *migrationLog) checkTargets(r request, d *wire.Descriptor, done func()) {
+	var cells []*wire.Cell
+	if slices.ContainsFunc(l.listRangeIDs(), func(rangeID uint64) bool { return isSpanOverlapping(l.spans[rangeID], d) }) {
+		cells = slices.DeleteFunc(l.cell.directory.listCells(), func(cell *wire.Cell) bool { return cell.Id == l.cell.term.Cell })
+	}
+	l.askCells(r, d, cells, d.StartKey, done)
+}
+
+// askCells continues the listing of the first of cells at startKey.
+func (l *migrationLog) askCells(r request, d *wire.Descriptor, cells []*wire.Cell, startKey []byte, done func()) {
+	if len(cells) == 0 {
 		done()
 		return
 	}
-	cell := spans[0].Cell
-	query := &wire.ListRanges{IsLookup: true, StartKey: slices.MaxFunc([][]byte{d.StartKey, spans[0].StartKey}, bytes.Compare)}
+	cell, query := cells[0].Id, &wire.ListRanges{StartKey: startKey}
 	l.cell.uplink.caller.Call(&wire.Control{Cell: cell, Body: &wire.Control_ListRanges{ListRanges: query}}, offerTimeout, func(reply *wire.Message) {
-		switch ranges := reply.GetControlResponse().GetListRanges().GetRanges(); {
-		case reply.GetError() != nil:
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "range %d may have migrated to cell %d, which does not answer: %s", d.RangeId, cell, reply.GetError().Message)
-		case len(ranges) > 0 && ranges[0].Generation > d.Generation:
-			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the keys of range %d have migrated to range %d of cell %d", d.RangeId, ranges[0].Id, cell)
+		page := reply.GetControlResponse().GetListRanges()
+		newerIndex := slices.IndexFunc(page.GetRanges(), func(other *zephyrv1.RangeStatus) bool {
+			return routing.IsSupersededBy(d, &wire.Span{StartKey: other.StartKey, EndKey: other.EndKey, Generation: other.Generation})
+		})
+		switch {
+		case reply.GetError() != nil && !slices.Contains(l.cell.members.record.LostCells, cell):
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `range %d may have migrated to cell %d, which does not answer; `+
+				`start that cell, or run "zephyr remove --cell %[2]d" if all its stores are lost: %s`, d.RangeId, cell, reply.GetError().Message)
+		case newerIndex >= 0:
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, "the keys of range %d have migrated to range %d of cell %d", d.RangeId, page.Ranges[newerIndex].Id, cell)
+		case page.GetDownStore() != "":
+			r.fail(wire.Code_CODE_FAILED_PRECONDITION, `range %d may have migrated to %s of cell %d, which is down; start it or run "zephyr remove %[2]s"`,
+				d.RangeId, page.DownStore, cell)
+		case len(page.GetNextKey()) > 0 && bytes.Compare(page.NextKey, d.EndKey) < 0:
+			l.askCells(r, d, cells, page.NextKey, done)
 		default:
-			l.askTargets(r, d, spans[1:], done)
+			l.askCells(r, d, cells[1:], d.StartKey, done)
 		}
 	})
 }

@@ -180,24 +180,91 @@ func TestWithoutAControllerARestartedStoreJoinsAQuorumButCompletesNone(t *testin
 	f.requireService("key")
 }
 
-// Only the target knows whether the migration has finished, and no command declares a cell lost.
-func TestKnownBugRecoverIsRefusedAfterTheLossOfAMigrationTarget(t *testing.T) {
+// startMigration returns once the range of rightKey has a learner in cell.
+func (f *fixture) startMigration(cell uint32) {
+	migration := &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "000", Cell: cell}
+	f.caller.Call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: migration}}, time.Second, func(*wire.Message) {})
+	require.True(f.t, f.RunUntil(func() bool { return len(f.findRoute(rightKey).Range.Replicas) > 3 }, time.Minute))
+}
+
+func (f *fixture) declareCellLost(cell uint32) {
+	f.requireCall(&wire.Control{Cell: 1, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: cell}}})
+}
+
+func TestRecoverAcceptsARangeWhoseMigrationTargetIsDeclaredLost(t *testing.T) {
 	options := simulation.Options{CellCount: 2, StoreCount: 5}
 	options.Controller.DeadTimeout = shortDeadTimeout
 	f := newFixture(t, options)
 	stores := f.GetNodes(1, simulation.RoleStore)
+	f.client = f.NewPinnedClient(f.GetNodes(1, simulation.RoleCache)[0])
 	f.split(1, 1)
 	f.moveRange(rightKey, stores[2:]...)
+	f.requireService(rightKey)
 	rangeID := f.findRoute(rightKey).Range.RangeId
 	f.RunFor(5 * time.Second)
-	migration := &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "000", Cell: 2}
-	f.caller.Call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: migration}}, time.Second, func(*wire.Message) {})
-	require.True(t, f.RunUntil(func() bool { return len(f.findRoute(rightKey).Range.Replicas) > 3 }, time.Minute))
+	f.startMigration(2)
 	for _, store := range slices.Concat(stores[3:], f.GetNodes(2, simulation.RoleStore)) {
 		store.Destroy()
 	}
 	f.waitUntilDead(stores[3:]...)
 	f.removeNodes(stores[3:]...)
 	f.RunFor(2 * time.Minute)
-	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "may have migrated to cell 2")
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), `"zephyr remove --cell 2"`)
+
+	f.declareCellLost(2)
+	f.transferController(1)
+	f.waitUntil("the recovery", func() bool { return f.recoverRange(rangeID) == nil })
+	f.waitUntil("a read", func() bool { return f.client.GetAndWait(rightKey) == nil })
+	f.requireService(rightKey)
+}
+
+// newFixtureWithUnrecordedMigration migrates the range of rightKey to cell 2 while the root is down, and runs
+// afterMigration. The next controller of cell 1 then knows the range only from an outdated replica.
+func newFixtureWithUnrecordedMigration(t *testing.T, afterMigration func(f *fixture)) (f *fixture, rangeID uint64) {
+	options := simulation.Options{CellCount: 3, StoreCount: 6}
+	options.Controller.DeadTimeout = shortDeadTimeout
+	f = newFixture(t, options)
+	stores := f.GetNodes(1, simulation.RoleStore)
+	f.split(1, 1)
+	f.moveRange(rightKey, stores[3:]...)
+	rangeID = f.findRoute(rightKey).Range.RangeId
+	f.RunFor(5 * time.Second)
+	f.Filter = func(packet *simloop.Packet) bool { return packet.Message.GetControl().GetCellReport() == nil }
+	stores[3].Kill()
+	f.call(&wire.Control{Cell: 1, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "000", Cell: 2}}})
+	require.EqualValues(t, 2, f.findRoute(rightKey).Range.Cell)
+	afterMigration(f)
+	stores[4].Destroy()
+	stores[5].Destroy()
+	f.transferController(1)
+	stores[3].Start()
+	f.waitUntilDead(stores[4:]...)
+	f.removeNodes(stores[4:]...)
+	return f, rangeID
+}
+
+func TestRecoverRefusesARangeThatItsLostTargetHasPartlyPassedOn(t *testing.T) {
+	f, rangeID := newFixtureWithUnrecordedMigration(t, func(f *fixture) {
+		f.call(&wire.Control{Cell: 2, Body: &wire.Control_Split{Split: &zephyrv1.SplitRequest{Bucket: simulation.Bucket, Key: "a", Cell: 3}}})
+		require.EqualValues(t, 3, f.findRoute(rightKey).Range.Cell)
+		for _, store := range f.GetNodes(2, simulation.RoleStore) {
+			store.Destroy()
+		}
+	})
+	f.declareCellLost(2)
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "of cell 3")
+}
+
+func TestRecoverRefusesARangeWhoseStoresInTheTargetAreDown(t *testing.T) {
+	f, rangeID := newFixtureWithUnrecordedMigration(t, func(f *fixture) {
+		targets := f.GetNodes(2, simulation.RoleStore)[3:]
+		f.moveRange(rightKey, targets...)
+		f.RunFor(time.Second)
+		f.moveRange(rightKey, targets...)
+		for _, store := range targets {
+			store.Kill()
+		}
+		f.transferController(2)
+	})
+	require.Contains(t, f.recoverRange(rangeID).GetMessage(), "of cell 2, which is down")
 }

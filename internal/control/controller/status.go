@@ -82,6 +82,9 @@ func newNodeStatus(n *wire.Node, state placement.State, isDrained bool) *zephyrv
 func handleListRanges(c *cellController, r request, query *wire.ListRanges) {
 	routes, nextKey := selectRoutes(c.ranges.routes, query)
 	response := &wire.ListRangesResponse{NextKey: nextKey}
+	if index := slices.IndexFunc(c.members.nodes, func(n *node) bool { return n.isStore() && !n.isWorking() }); index >= 0 {
+		response.DownStore = c.members.nodes[index].getName()
+	}
 	for _, route := range routes {
 		// The table also has other cells' ranges, and for a moment what a split has left over.
 		if record := c.ranges.find(route.Range.RangeId); record != nil && record.route == route {

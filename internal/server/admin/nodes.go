@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,7 +18,13 @@ import (
 func (s *service) Remove(
 	ctx context.Context, request *connect.Request[zephyrv1.RemoveRequest],
 ) (*connect.Response[zephyrv1.RemoveResponse], error) {
+	if request.Msg.Cell != 0 && request.Msg.Node != "" {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("node and cell are both set, expected one"))
+	}
 	statuses := s.getCellStatuses(ctx)
+	if request.Msg.Cell != 0 {
+		return s.removeCell(ctx, statuses, request.Msg.Cell)
+	}
 	target, err := findNode(statuses, request.Msg.Node, func(n *zephyrv1.NodeStatus) bool { return !n.IsUp })
 	if connect.CodeOf(err) == connect.CodeNotFound && findDepartedNode(statuses, request.Msg.Node).NodeStatus != nil {
 		return connect.NewResponse(&zephyrv1.RemoveResponse{}), nil
@@ -41,6 +49,33 @@ func (s *service) Remove(
 		if len(response.InformedStores) == 0 {
 			return nil, err
 		}
+		response.RetirementError = getMessage(err)
+	}
+	return connect.NewResponse(response), nil
+}
+
+// removeCell tells the controllers of the other cells that cell is lost.
+func (s *service) removeCell(ctx context.Context, statuses []*zephyrv1.CellStatus, cell uint32) (*connect.Response[zephyrv1.RemoveResponse], error) {
+	index := slices.IndexFunc(statuses, func(status *zephyrv1.CellStatus) bool { return status.Cell == cell })
+	switch {
+	case index < 0:
+		return nil, newUnknownCellError(cell)
+	case len(listRunningStores(statuses[index].Nodes)) > 0:
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(`%s of cell %d is alive; use "zephyr drain --cell" to take a cell out of service`,
+			listRunningStores(statuses[index].Nodes)[0].Name, cell))
+	case len(statuses) == 1:
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("no cell but %d is known", cell))
+	}
+	failures := mapConcurrently(slices.Delete(statuses, index, index+1), func(other *zephyrv1.CellStatus) error {
+		control := &wire.Control{Cell: other.Cell, Body: &wire.Control_DeclareCellLost{DeclareCellLost: &wire.DeclareCellLost{Cell: cell}}}
+		_, err := s.callController(ctx, control, probeTimeout+electionTimeout)
+		return err
+	})
+	if !slices.Contains(failures, nil) {
+		return nil, failures[0]
+	}
+	response := &zephyrv1.RemoveResponse{}
+	if err := cmp.Or(failures...); err != nil {
 		response.RetirementError = getMessage(err)
 	}
 	return connect.NewResponse(response), nil

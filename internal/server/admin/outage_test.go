@@ -240,3 +240,29 @@ func TestDrainOfANodeThatHasBeenRetiredIsFinished(t *testing.T) {
 		require.True(t, response.Msg.IsFinished)
 	})
 }
+
+func TestRemoveAcceptsOnlyACellWithoutARunningStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		killed       []string
+		request      *zephyrv1.RemoveRequest
+		expectedCode connect.Code
+	}{
+		"lost":          {[]string{"store-2a", "store-2b", "store-2c"}, &zephyrv1.RemoveRequest{Cell: 2}, 0},
+		"running store": {[]string{"store-2a", "store-2b"}, &zephyrv1.RemoveRequest{Cell: 2}, connect.CodeFailedPrecondition},
+		"unknown":       {nil, &zephyrv1.RemoveRequest{Cell: 3}, connect.CodeNotFound},
+		"with a node":   {nil, &zephyrv1.RemoveRequest{Cell: 2, Node: "store-2a"}, connect.CodeInvalidArgument},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				service := startService(t, func(cluster *simulation.Cluster) { killNodes(cluster, test.killed...) })
+				_, err := service.Remove(t.Context(), connect.NewRequest(test.request))
+				if test.expectedCode != 0 {
+					require.Equal(t, test.expectedCode, connect.CodeOf(err))
+					return
+				}
+				require.NoError(t, err)
+				require.Contains(t, getStatuses(t, service)[0].String(), "declared cell 2 lost")
+			})
+		})
+	}
+}

@@ -61,8 +61,8 @@ type AdminServiceClient interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
-	// refuses a node that is alive.
+	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
+	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)
@@ -208,8 +208,8 @@ type AdminServiceHandler interface {
 	Split(context.Context, *connect.Request[v1.SplitRequest]) (*connect.Response[v1.SplitResponse], error)
 	// Drain marks a node or cell as draining and reports what it still holds. It is idempotent.
 	Drain(context.Context, *connect.Request[v1.DrainRequest]) (*connect.Response[v1.DrainResponse], error)
-	// Remove declares a store or witness lost for good. It needs no controller, is idempotent, and
-	// refuses a node that is alive.
+	// Remove declares a store, a witness or a cell lost for good. It is idempotent, and refuses what
+	// is alive. For a store it needs no controller.
 	Remove(context.Context, *connect.Request[v1.RemoveRequest]) (*connect.Response[v1.RemoveResponse], error)
 	// Verify compares the checksums of one range's replicas.
 	Verify(context.Context, *connect.Request[v1.VerifyRequest]) (*connect.Response[v1.VerifyResponse], error)

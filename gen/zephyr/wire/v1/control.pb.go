@@ -97,6 +97,7 @@ type Control struct {
 	//	*Control_LookupSpans
 	//	*Control_AnnounceRoot
 	//	*Control_ListRecoveries
+	//	*Control_DeclareCellLost
 	Body          isControl_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -281,6 +282,15 @@ func (x *Control) GetListRecoveries() *ListRecoveries {
 	return nil
 }
 
+func (x *Control) GetDeclareCellLost() *DeclareCellLost {
+	if x != nil {
+		if x, ok := x.Body.(*Control_DeclareCellLost); ok {
+			return x.DeclareCellLost
+		}
+	}
+	return nil
+}
+
 type isControl_Body interface {
 	isControl_Body()
 }
@@ -348,6 +358,11 @@ type Control_ListRecoveries struct {
 	ListRecoveries *ListRecoveries `protobuf:"bytes,16,opt,name=list_recoveries,json=listRecoveries,proto3,oneof"`
 }
 
+type Control_DeclareCellLost struct {
+	// Answered with a plain acknowledgement.
+	DeclareCellLost *DeclareCellLost `protobuf:"bytes,17,opt,name=declare_cell_lost,json=declareCellLost,proto3,oneof"`
+}
+
 func (*Control_Heartbeat) isControl_Body() {}
 
 func (*Control_GetStatus) isControl_Body() {}
@@ -377,6 +392,8 @@ func (*Control_LookupSpans) isControl_Body() {}
 func (*Control_AnnounceRoot) isControl_Body() {}
 
 func (*Control_ListRecoveries) isControl_Body() {}
+
+func (*Control_DeclareCellLost) isControl_Body() {}
 
 // AnnounceRoot tells a cell that does not report where the root controller runs.
 type AnnounceRoot struct {
@@ -2051,7 +2068,9 @@ type ListRangesResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*v1.RangeStatus      `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The start_key of the next page. Empty at the end.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// From a controller: the name of a store that is down, and may have ranges that are not listed. Otherwise empty.
+	DownStore     string `protobuf:"bytes,10,opt,name=down_store,json=downStore,proto3" json:"down_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2100,6 +2119,13 @@ func (x *ListRangesResponse) GetNextKey() []byte {
 	return nil
 }
 
+func (x *ListRangesResponse) GetDownStore() string {
+	if x != nil {
+		return x.DownStore
+	}
+	return ""
+}
+
 // RetireNode ends the ID of a store or witness without waiting for a timeout. It is idempotent, and
 // is refused with FAILED_PRECONDITION while the node sends heartbeats.
 type RetireNode struct {
@@ -2146,6 +2172,51 @@ func (x *RetireNode) GetNodeId() uint32 {
 	return 0
 }
 
+// DeclareCellLost tells a cell that another one never returns.
+type DeclareCellLost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareCellLost) Reset() {
+	*x = DeclareCellLost{}
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareCellLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareCellLost) ProtoMessage() {}
+
+func (x *DeclareCellLost) ProtoReflect() protoreflect.Message {
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareCellLost.ProtoReflect.Descriptor instead.
+func (*DeclareCellLost) Descriptor() ([]byte, []int) {
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *DeclareCellLost) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 // LookupRange asks another cell for its newest route of a key.
 type LookupRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,7 +2229,7 @@ type LookupRange struct {
 
 func (x *LookupRange) Reset() {
 	*x = LookupRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2241,7 @@ func (x *LookupRange) String() string {
 func (*LookupRange) ProtoMessage() {}
 
 func (x *LookupRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[19]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2254,7 @@ func (x *LookupRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRange.ProtoReflect.Descriptor instead.
 func (*LookupRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{19}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupRange) GetKey() []byte {
@@ -2210,7 +2281,7 @@ type LookupSpans struct {
 
 func (x *LookupSpans) Reset() {
 	*x = LookupSpans{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2293,7 @@ func (x *LookupSpans) String() string {
 func (*LookupSpans) ProtoMessage() {}
 
 func (x *LookupSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[20]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2306,7 @@ func (x *LookupSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupSpans.ProtoReflect.Descriptor instead.
 func (*LookupSpans) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{20}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LookupSpans) GetKeys() [][]byte {
@@ -2268,7 +2339,7 @@ type CellReport struct {
 
 func (x *CellReport) Reset() {
 	*x = CellReport{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2351,7 @@ func (x *CellReport) String() string {
 func (*CellReport) ProtoMessage() {}
 
 func (x *CellReport) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[21]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2364,7 @@ func (x *CellReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReport.ProtoReflect.Descriptor instead.
 func (*CellReport) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{21}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CellReport) GetClusterId() uint64 {
@@ -2363,7 +2434,7 @@ type LoadChange struct {
 
 func (x *LoadChange) Reset() {
 	*x = LoadChange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2446,7 @@ func (x *LoadChange) String() string {
 func (*LoadChange) ProtoMessage() {}
 
 func (x *LoadChange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[22]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2459,7 @@ func (x *LoadChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadChange.ProtoReflect.Descriptor instead.
 func (*LoadChange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{22}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LoadChange) GetReadsPerSecond() float64 {
@@ -2433,7 +2504,7 @@ type CellReportResponse struct {
 
 func (x *CellReportResponse) Reset() {
 	*x = CellReportResponse{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2516,7 @@ func (x *CellReportResponse) String() string {
 func (*CellReportResponse) ProtoMessage() {}
 
 func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[23]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2529,7 @@ func (x *CellReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReportResponse.ProtoReflect.Descriptor instead.
 func (*CellReportResponse) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{23}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CellReportResponse) GetUpdate() *RoutingUpdate {
@@ -2530,7 +2601,7 @@ type MigrationBaseline struct {
 
 func (x *MigrationBaseline) Reset() {
 	*x = MigrationBaseline{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2613,7 @@ func (x *MigrationBaseline) String() string {
 func (*MigrationBaseline) ProtoMessage() {}
 
 func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[24]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2626,7 @@ func (x *MigrationBaseline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationBaseline.ProtoReflect.Descriptor instead.
 func (*MigrationBaseline) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{24}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MigrationBaseline) GetSource() *CellUsage {
@@ -2593,7 +2664,7 @@ type CellUsage struct {
 
 func (x *CellUsage) Reset() {
 	*x = CellUsage{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2676,7 @@ func (x *CellUsage) String() string {
 func (*CellUsage) ProtoMessage() {}
 
 func (x *CellUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[25]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2689,7 @@ func (x *CellUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellUsage.ProtoReflect.Descriptor instead.
 func (*CellUsage) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{25}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CellUsage) GetCell() uint32 {
@@ -2694,7 +2765,7 @@ type OfferRange struct {
 
 func (x *OfferRange) Reset() {
 	*x = OfferRange{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2777,7 @@ func (x *OfferRange) String() string {
 func (*OfferRange) ProtoMessage() {}
 
 func (x *OfferRange) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[26]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2790,7 @@ func (x *OfferRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRange.ProtoReflect.Descriptor instead.
 func (*OfferRange) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{26}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OfferRange) GetLoad() *RangeLoad {
@@ -2781,13 +2852,15 @@ type MembershipRecord struct {
 	MayHaveUnregisteredCaches bool `protobuf:"varint,53,opt,name=may_have_unregistered_caches,json=mayHaveUnregisteredCaches,proto3" json:"may_have_unregistered_caches,omitempty"`
 	// The last caches whose registrations have expired, unless their addresses have registered since.
 	LostCacheAddresses []string `protobuf:"bytes,54,rep,name=lost_cache_addresses,json=lostCacheAddresses,proto3" json:"lost_cache_addresses,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cells of DeclareCellLost, unless they have accepted a migration since.
+	LostCells     []uint32 `protobuf:"varint,55,rep,packed,name=lost_cells,json=lostCells,proto3" json:"lost_cells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipRecord) Reset() {
 	*x = MembershipRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2872,7 @@ func (x *MembershipRecord) String() string {
 func (*MembershipRecord) ProtoMessage() {}
 
 func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[27]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2885,7 @@ func (x *MembershipRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipRecord.ProtoReflect.Descriptor instead.
 func (*MembershipRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{27}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MembershipRecord) GetVersion() uint64 {
@@ -2913,6 +2986,13 @@ func (x *MembershipRecord) GetLostCacheAddresses() []string {
 	return nil
 }
 
+func (x *MembershipRecord) GetLostCells() []uint32 {
+	if x != nil {
+		return x.LostCells
+	}
+	return nil
+}
+
 // RecoveryFence lists the announcements that witnesses refuse, so that the replicas which a recovery
 // has given up cannot commit.
 type RecoveryFence struct {
@@ -2930,7 +3010,7 @@ type RecoveryFence struct {
 
 func (x *RecoveryFence) Reset() {
 	*x = RecoveryFence{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3022,7 @@ func (x *RecoveryFence) String() string {
 func (*RecoveryFence) ProtoMessage() {}
 
 func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[28]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3035,7 @@ func (x *RecoveryFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryFence.ProtoReflect.Descriptor instead.
 func (*RecoveryFence) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{28}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoveryFence) GetVersion() uint64 {
@@ -3005,7 +3085,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3097,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[29]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3110,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{29}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryRecord) GetRange() *Descriptor {
@@ -3084,7 +3164,7 @@ type DrainOrder struct {
 
 func (x *DrainOrder) Reset() {
 	*x = DrainOrder{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3176,7 @@ func (x *DrainOrder) String() string {
 func (*DrainOrder) ProtoMessage() {}
 
 func (x *DrainOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[30]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3189,7 @@ func (x *DrainOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainOrder.ProtoReflect.Descriptor instead.
 func (*DrainOrder) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{30}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainOrder) GetAddress() string {
@@ -3156,7 +3236,7 @@ type RegistrationRecord struct {
 
 func (x *RegistrationRecord) Reset() {
 	*x = RegistrationRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3248,7 @@ func (x *RegistrationRecord) String() string {
 func (*RegistrationRecord) ProtoMessage() {}
 
 func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[31]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3261,7 @@ func (x *RegistrationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRecord.ProtoReflect.Descriptor instead.
 func (*RegistrationRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{31}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RegistrationRecord) GetId() uint64 {
@@ -3235,7 +3315,7 @@ type MemberRecord struct {
 
 func (x *MemberRecord) Reset() {
 	*x = MemberRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3327,7 @@ func (x *MemberRecord) String() string {
 func (*MemberRecord) ProtoMessage() {}
 
 func (x *MemberRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[32]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3340,7 @@ func (x *MemberRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberRecord.ProtoReflect.Descriptor instead.
 func (*MemberRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{32}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MemberRecord) GetId() uint32 {
@@ -3316,7 +3396,7 @@ type DirectoryRecord struct {
 
 func (x *DirectoryRecord) Reset() {
 	*x = DirectoryRecord{}
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3408,7 @@ func (x *DirectoryRecord) String() string {
 func (*DirectoryRecord) ProtoMessage() {}
 
 func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_zephyr_wire_v1_control_proto_msgTypes[33]
+	mi := &file_zephyr_wire_v1_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3421,7 @@ func (x *DirectoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRecord.ProtoReflect.Descriptor instead.
 func (*DirectoryRecord) Descriptor() ([]byte, []int) {
-	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{33}
+	return file_zephyr_wire_v1_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DirectoryRecord) GetVersion() uint64 {
@@ -3362,7 +3442,7 @@ var File_zephyr_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\xb7\a\n" +
+	"\x1czephyr/wire/v1/control.proto\x12\x0ezephyr.wire.v1\x1a\x15zephyr/v1/admin.proto\x1a\x1fzephyr/wire/v1/descriptor.proto\x1a\x1dzephyr/wire/v1/recovery.proto\x1a\x1azephyr/wire/v1/store.proto\"\x86\b\n" +
 	"\aControl\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.zephyr.wire.v1.HeartbeatH\x00R\theartbeat\x12<\n" +
@@ -3386,7 +3466,8 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"retireNode\x12@\n" +
 	"\flookup_spans\x18\x0e \x01(\v2\x1b.zephyr.wire.v1.LookupSpansH\x00R\vlookupSpans\x12C\n" +
 	"\rannounce_root\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.AnnounceRootH\x00R\fannounceRoot\x12I\n" +
-	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveriesB\x06\n" +
+	"\x0flist_recoveries\x18\x10 \x01(\v2\x1e.zephyr.wire.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12M\n" +
+	"\x11declare_cell_lost\x18\x11 \x01(\v2\x1f.zephyr.wire.v1.DeclareCellLostH\x00R\x0fdeclareCellLostB\x06\n" +
 	"\x04body\",\n" +
 	"\fAnnounceRoot\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x8c\a\n" +
@@ -3538,13 +3619,18 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"ListRanges\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x1b\n" +
-	"\tis_lookup\x18\x02 \x01(\bR\bisLookup\"_\n" +
+	"\tis_lookup\x18\x02 \x01(\bR\bisLookup\"~\n" +
 	"\x12ListRangesResponse\x12.\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x16.zephyr.v1.RangeStatusR\x06ranges\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"%\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1d\n" +
+	"\n" +
+	"down_store\x18\n" +
+	" \x01(\tR\tdownStore\"%\n" +
 	"\n" +
 	"RetireNode\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"<\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"%\n" +
+	"\x0fDeclareCellLost\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\"<\n" +
 	"\vLookupRange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_before\x18\x02 \x01(\bR\bisBefore\"!\n" +
@@ -3601,7 +3687,7 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\v2\x19.zephyr.wire.v1.CellUsageR\x05total\x12\x1b\n" +
 	"\tis_manual\x18\x04 \x01(\bR\bisManual\x12\x1d\n" +
 	"\n" +
-	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xa5\x06\n" +
+	"pinned_key\x18\x05 \x01(\fR\tpinnedKey\"\xc4\x06\n" +
 	"\x10MembershipRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x0elast_issued_id\x18\x02 \x01(\rR\flastIssuedId\x126\n" +
@@ -3618,7 +3704,9 @@ const file_zephyr_wire_v1_control_proto_rawDesc = "" +
 	"\x16max_lease_milliseconds\x18( \x01(\rR\x14maxLeaseMilliseconds\x122\n" +
 	"\x15max_merged_generation\x184 \x01(\x04R\x13maxMergedGeneration\x12?\n" +
 	"\x1cmay_have_unregistered_caches\x185 \x01(\bR\x19mayHaveUnregisteredCaches\x120\n" +
-	"\x14lost_cache_addresses\x186 \x03(\tR\x12lostCacheAddresses\"\x8a\x01\n" +
+	"\x14lost_cache_addresses\x186 \x03(\tR\x12lostCacheAddresses\x12\x1d\n" +
+	"\n" +
+	"lost_cells\x187 \x03(\rR\tlostCells\"\x8a\x01\n" +
 	"\rRecoveryFence\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x0erecovery_count\x18\x02 \x01(\x04R\rrecoveryCount\x12\x1b\n" +
@@ -3676,7 +3764,7 @@ func file_zephyr_wire_v1_control_proto_rawDescGZIP() []byte {
 }
 
 var file_zephyr_wire_v1_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_zephyr_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(NodeRole)(0),                // 0: zephyr.wire.v1.NodeRole
 	(*Control)(nil),              // 1: zephyr.wire.v1.Control
@@ -3698,128 +3786,130 @@ var file_zephyr_wire_v1_control_proto_goTypes = []any{
 	(*ListRanges)(nil),           // 17: zephyr.wire.v1.ListRanges
 	(*ListRangesResponse)(nil),   // 18: zephyr.wire.v1.ListRangesResponse
 	(*RetireNode)(nil),           // 19: zephyr.wire.v1.RetireNode
-	(*LookupRange)(nil),          // 20: zephyr.wire.v1.LookupRange
-	(*LookupSpans)(nil),          // 21: zephyr.wire.v1.LookupSpans
-	(*CellReport)(nil),           // 22: zephyr.wire.v1.CellReport
-	(*LoadChange)(nil),           // 23: zephyr.wire.v1.LoadChange
-	(*CellReportResponse)(nil),   // 24: zephyr.wire.v1.CellReportResponse
-	(*MigrationBaseline)(nil),    // 25: zephyr.wire.v1.MigrationBaseline
-	(*CellUsage)(nil),            // 26: zephyr.wire.v1.CellUsage
-	(*OfferRange)(nil),           // 27: zephyr.wire.v1.OfferRange
-	(*MembershipRecord)(nil),     // 28: zephyr.wire.v1.MembershipRecord
-	(*RecoveryFence)(nil),        // 29: zephyr.wire.v1.RecoveryFence
-	(*RecoveryRecord)(nil),       // 30: zephyr.wire.v1.RecoveryRecord
-	(*DrainOrder)(nil),           // 31: zephyr.wire.v1.DrainOrder
-	(*RegistrationRecord)(nil),   // 32: zephyr.wire.v1.RegistrationRecord
-	(*MemberRecord)(nil),         // 33: zephyr.wire.v1.MemberRecord
-	(*DirectoryRecord)(nil),      // 34: zephyr.wire.v1.DirectoryRecord
-	(*v1.GetStatusRequest)(nil),  // 35: zephyr.v1.GetStatusRequest
-	(*v1.SplitRequest)(nil),      // 36: zephyr.v1.SplitRequest
-	(*v1.DrainRequest)(nil),      // 37: zephyr.v1.DrainRequest
-	(*v1.VerifyRequest)(nil),     // 38: zephyr.v1.VerifyRequest
-	(*v1.RecoverRequest)(nil),    // 39: zephyr.v1.RecoverRequest
-	(*v1.GetStatusResponse)(nil), // 40: zephyr.v1.GetStatusResponse
-	(*v1.SplitResponse)(nil),     // 41: zephyr.v1.SplitResponse
-	(*v1.DrainResponse)(nil),     // 42: zephyr.v1.DrainResponse
-	(*v1.VerifyResponse)(nil),    // 43: zephyr.v1.VerifyResponse
-	(*v1.RecoverResponse)(nil),   // 44: zephyr.v1.RecoverResponse
-	(*Reconfigure)(nil),          // 45: zephyr.wire.v1.Reconfigure
-	(*Route)(nil),                // 46: zephyr.wire.v1.Route
-	(*RoutingUpdate)(nil),        // 47: zephyr.wire.v1.RoutingUpdate
-	(*Bootstrap)(nil),            // 48: zephyr.wire.v1.Bootstrap
-	(*StoreDurablePosition)(nil), // 49: zephyr.wire.v1.StoreDurablePosition
-	(*Roster)(nil),               // 50: zephyr.wire.v1.Roster
-	(*Member)(nil),               // 51: zephyr.wire.v1.Member
-	(*Span)(nil),                 // 52: zephyr.wire.v1.Span
-	(*v1.NamedLoad)(nil),         // 53: zephyr.v1.NamedLoad
-	(*Cell)(nil),                 // 54: zephyr.wire.v1.Cell
-	(*v1.RangeStatus)(nil),       // 55: zephyr.v1.RangeStatus
-	(*Descriptor)(nil),           // 56: zephyr.wire.v1.Descriptor
-	(CellState)(0),               // 57: zephyr.wire.v1.CellState
-	(*Recover)(nil),              // 58: zephyr.wire.v1.Recover
+	(*DeclareCellLost)(nil),      // 20: zephyr.wire.v1.DeclareCellLost
+	(*LookupRange)(nil),          // 21: zephyr.wire.v1.LookupRange
+	(*LookupSpans)(nil),          // 22: zephyr.wire.v1.LookupSpans
+	(*CellReport)(nil),           // 23: zephyr.wire.v1.CellReport
+	(*LoadChange)(nil),           // 24: zephyr.wire.v1.LoadChange
+	(*CellReportResponse)(nil),   // 25: zephyr.wire.v1.CellReportResponse
+	(*MigrationBaseline)(nil),    // 26: zephyr.wire.v1.MigrationBaseline
+	(*CellUsage)(nil),            // 27: zephyr.wire.v1.CellUsage
+	(*OfferRange)(nil),           // 28: zephyr.wire.v1.OfferRange
+	(*MembershipRecord)(nil),     // 29: zephyr.wire.v1.MembershipRecord
+	(*RecoveryFence)(nil),        // 30: zephyr.wire.v1.RecoveryFence
+	(*RecoveryRecord)(nil),       // 31: zephyr.wire.v1.RecoveryRecord
+	(*DrainOrder)(nil),           // 32: zephyr.wire.v1.DrainOrder
+	(*RegistrationRecord)(nil),   // 33: zephyr.wire.v1.RegistrationRecord
+	(*MemberRecord)(nil),         // 34: zephyr.wire.v1.MemberRecord
+	(*DirectoryRecord)(nil),      // 35: zephyr.wire.v1.DirectoryRecord
+	(*v1.GetStatusRequest)(nil),  // 36: zephyr.v1.GetStatusRequest
+	(*v1.SplitRequest)(nil),      // 37: zephyr.v1.SplitRequest
+	(*v1.DrainRequest)(nil),      // 38: zephyr.v1.DrainRequest
+	(*v1.VerifyRequest)(nil),     // 39: zephyr.v1.VerifyRequest
+	(*v1.RecoverRequest)(nil),    // 40: zephyr.v1.RecoverRequest
+	(*v1.GetStatusResponse)(nil), // 41: zephyr.v1.GetStatusResponse
+	(*v1.SplitResponse)(nil),     // 42: zephyr.v1.SplitResponse
+	(*v1.DrainResponse)(nil),     // 43: zephyr.v1.DrainResponse
+	(*v1.VerifyResponse)(nil),    // 44: zephyr.v1.VerifyResponse
+	(*v1.RecoverResponse)(nil),   // 45: zephyr.v1.RecoverResponse
+	(*Reconfigure)(nil),          // 46: zephyr.wire.v1.Reconfigure
+	(*Route)(nil),                // 47: zephyr.wire.v1.Route
+	(*RoutingUpdate)(nil),        // 48: zephyr.wire.v1.RoutingUpdate
+	(*Bootstrap)(nil),            // 49: zephyr.wire.v1.Bootstrap
+	(*StoreDurablePosition)(nil), // 50: zephyr.wire.v1.StoreDurablePosition
+	(*Roster)(nil),               // 51: zephyr.wire.v1.Roster
+	(*Member)(nil),               // 52: zephyr.wire.v1.Member
+	(*Span)(nil),                 // 53: zephyr.wire.v1.Span
+	(*v1.NamedLoad)(nil),         // 54: zephyr.v1.NamedLoad
+	(*Cell)(nil),                 // 55: zephyr.wire.v1.Cell
+	(*v1.RangeStatus)(nil),       // 56: zephyr.v1.RangeStatus
+	(*Descriptor)(nil),           // 57: zephyr.wire.v1.Descriptor
+	(CellState)(0),               // 58: zephyr.wire.v1.CellState
+	(*Recover)(nil),              // 59: zephyr.wire.v1.Recover
 }
 var file_zephyr_wire_v1_control_proto_depIdxs = []int32{
 	6,  // 0: zephyr.wire.v1.Control.heartbeat:type_name -> zephyr.wire.v1.Heartbeat
-	35, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
+	36, // 1: zephyr.wire.v1.Control.get_status:type_name -> zephyr.v1.GetStatusRequest
 	15, // 2: zephyr.wire.v1.Control.list_cells:type_name -> zephyr.wire.v1.ListCells
 	17, // 3: zephyr.wire.v1.Control.list_ranges:type_name -> zephyr.wire.v1.ListRanges
-	36, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
-	37, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
-	38, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
-	39, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
-	22, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
-	27, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
-	20, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
+	37, // 4: zephyr.wire.v1.Control.split:type_name -> zephyr.v1.SplitRequest
+	38, // 5: zephyr.wire.v1.Control.drain:type_name -> zephyr.v1.DrainRequest
+	39, // 6: zephyr.wire.v1.Control.verify:type_name -> zephyr.v1.VerifyRequest
+	40, // 7: zephyr.wire.v1.Control.recover:type_name -> zephyr.v1.RecoverRequest
+	23, // 8: zephyr.wire.v1.Control.cell_report:type_name -> zephyr.wire.v1.CellReport
+	28, // 9: zephyr.wire.v1.Control.offer_range:type_name -> zephyr.wire.v1.OfferRange
+	21, // 10: zephyr.wire.v1.Control.lookup_range:type_name -> zephyr.wire.v1.LookupRange
 	19, // 11: zephyr.wire.v1.Control.retire_node:type_name -> zephyr.wire.v1.RetireNode
-	21, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
+	22, // 12: zephyr.wire.v1.Control.lookup_spans:type_name -> zephyr.wire.v1.LookupSpans
 	2,  // 13: zephyr.wire.v1.Control.announce_root:type_name -> zephyr.wire.v1.AnnounceRoot
 	9,  // 14: zephyr.wire.v1.Control.list_recoveries:type_name -> zephyr.wire.v1.ListRecoveries
-	8,  // 15: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
-	40, // 16: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
-	16, // 17: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
-	18, // 18: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
-	41, // 19: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
-	42, // 20: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
-	43, // 21: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
-	44, // 22: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
-	24, // 23: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
-	45, // 24: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
-	46, // 25: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
-	7,  // 26: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
-	47, // 27: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
-	10, // 28: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
-	0,  // 29: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
-	0,  // 30: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
-	48, // 31: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
-	49, // 32: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
-	29, // 33: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	4,  // 34: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
-	12, // 35: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
-	14, // 36: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
-	50, // 37: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
-	26, // 38: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	11, // 39: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
-	4,  // 40: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
-	29, // 41: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	51, // 42: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
-	52, // 43: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
-	46, // 44: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
-	13, // 45: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
-	53, // 46: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
-	53, // 47: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
-	54, // 48: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
-	55, // 49: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
-	54, // 50: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
-	26, // 51: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
-	52, // 52: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
-	23, // 53: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
-	47, // 54: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
-	26, // 55: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
-	26, // 56: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
-	56, // 57: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
-	25, // 58: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
-	26, // 59: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
-	26, // 60: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
-	13, // 61: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
-	26, // 62: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
-	26, // 63: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
-	33, // 64: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
-	32, // 65: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
-	31, // 66: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
-	57, // 67: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
-	29, // 68: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
-	33, // 69: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
-	56, // 70: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
-	58, // 71: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
-	44, // 72: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
-	56, // 73: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
-	51, // 74: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
-	4,  // 75: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	20, // 15: zephyr.wire.v1.Control.declare_cell_lost:type_name -> zephyr.wire.v1.DeclareCellLost
+	8,  // 16: zephyr.wire.v1.ControlResponse.heartbeat:type_name -> zephyr.wire.v1.HeartbeatResponse
+	41, // 17: zephyr.wire.v1.ControlResponse.get_status:type_name -> zephyr.v1.GetStatusResponse
+	16, // 18: zephyr.wire.v1.ControlResponse.list_cells:type_name -> zephyr.wire.v1.ListCellsResponse
+	18, // 19: zephyr.wire.v1.ControlResponse.list_ranges:type_name -> zephyr.wire.v1.ListRangesResponse
+	42, // 20: zephyr.wire.v1.ControlResponse.split:type_name -> zephyr.v1.SplitResponse
+	43, // 21: zephyr.wire.v1.ControlResponse.drain:type_name -> zephyr.v1.DrainResponse
+	44, // 22: zephyr.wire.v1.ControlResponse.verify:type_name -> zephyr.v1.VerifyResponse
+	45, // 23: zephyr.wire.v1.ControlResponse.recover:type_name -> zephyr.v1.RecoverResponse
+	25, // 24: zephyr.wire.v1.ControlResponse.cell_report:type_name -> zephyr.wire.v1.CellReportResponse
+	46, // 25: zephyr.wire.v1.ControlResponse.offer_range:type_name -> zephyr.wire.v1.Reconfigure
+	47, // 26: zephyr.wire.v1.ControlResponse.lookup_range:type_name -> zephyr.wire.v1.Route
+	7,  // 27: zephyr.wire.v1.ControlResponse.roster_change:type_name -> zephyr.wire.v1.RosterChange
+	48, // 28: zephyr.wire.v1.ControlResponse.lookup_spans:type_name -> zephyr.wire.v1.RoutingUpdate
+	10, // 29: zephyr.wire.v1.ControlResponse.list_recoveries:type_name -> zephyr.wire.v1.RecoveryList
+	0,  // 30: zephyr.wire.v1.Node.role:type_name -> zephyr.wire.v1.NodeRole
+	0,  // 31: zephyr.wire.v1.Identity.role:type_name -> zephyr.wire.v1.NodeRole
+	49, // 32: zephyr.wire.v1.Identity.bootstrap:type_name -> zephyr.wire.v1.Bootstrap
+	50, // 33: zephyr.wire.v1.Identity.store_durable_positions:type_name -> zephyr.wire.v1.StoreDurablePosition
+	30, // 34: zephyr.wire.v1.Identity.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	4,  // 35: zephyr.wire.v1.Heartbeat.node:type_name -> zephyr.wire.v1.Node
+	12, // 36: zephyr.wire.v1.Heartbeat.store:type_name -> zephyr.wire.v1.StoreReport
+	14, // 37: zephyr.wire.v1.Heartbeat.cache:type_name -> zephyr.wire.v1.CacheReport
+	51, // 38: zephyr.wire.v1.HeartbeatResponse.roster:type_name -> zephyr.wire.v1.Roster
+	27, // 39: zephyr.wire.v1.HeartbeatResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	11, // 40: zephyr.wire.v1.HeartbeatResponse.registrations:type_name -> zephyr.wire.v1.RegistrationList
+	4,  // 41: zephyr.wire.v1.HeartbeatResponse.members:type_name -> zephyr.wire.v1.Node
+	30, // 42: zephyr.wire.v1.HeartbeatResponse.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	52, // 43: zephyr.wire.v1.HeartbeatResponse.recovery_witnesses:type_name -> zephyr.wire.v1.Member
+	53, // 44: zephyr.wire.v1.RecoveryList.spans:type_name -> zephyr.wire.v1.Span
+	47, // 45: zephyr.wire.v1.StoreReport.replicas:type_name -> zephyr.wire.v1.Route
+	13, // 46: zephyr.wire.v1.StoreReport.loads:type_name -> zephyr.wire.v1.RangeLoad
+	54, // 47: zephyr.wire.v1.CacheReport.accounts:type_name -> zephyr.v1.NamedLoad
+	54, // 48: zephyr.wire.v1.CacheReport.buckets:type_name -> zephyr.v1.NamedLoad
+	55, // 49: zephyr.wire.v1.ListCellsResponse.records:type_name -> zephyr.wire.v1.Cell
+	56, // 50: zephyr.wire.v1.ListRangesResponse.ranges:type_name -> zephyr.v1.RangeStatus
+	55, // 51: zephyr.wire.v1.CellReport.cell:type_name -> zephyr.wire.v1.Cell
+	27, // 52: zephyr.wire.v1.CellReport.usage:type_name -> zephyr.wire.v1.CellUsage
+	53, // 53: zephyr.wire.v1.CellReport.spans:type_name -> zephyr.wire.v1.Span
+	24, // 54: zephyr.wire.v1.CellReport.migrated_load:type_name -> zephyr.wire.v1.LoadChange
+	48, // 55: zephyr.wire.v1.CellReportResponse.update:type_name -> zephyr.wire.v1.RoutingUpdate
+	27, // 56: zephyr.wire.v1.CellReportResponse.total:type_name -> zephyr.wire.v1.CellUsage
+	27, // 57: zephyr.wire.v1.CellReportResponse.migration_targets:type_name -> zephyr.wire.v1.CellUsage
+	57, // 58: zephyr.wire.v1.CellReportResponse.root_range:type_name -> zephyr.wire.v1.Descriptor
+	26, // 59: zephyr.wire.v1.CellReportResponse.migration_baseline:type_name -> zephyr.wire.v1.MigrationBaseline
+	27, // 60: zephyr.wire.v1.MigrationBaseline.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 61: zephyr.wire.v1.MigrationBaseline.total:type_name -> zephyr.wire.v1.CellUsage
+	13, // 62: zephyr.wire.v1.OfferRange.load:type_name -> zephyr.wire.v1.RangeLoad
+	27, // 63: zephyr.wire.v1.OfferRange.source:type_name -> zephyr.wire.v1.CellUsage
+	27, // 64: zephyr.wire.v1.OfferRange.total:type_name -> zephyr.wire.v1.CellUsage
+	34, // 65: zephyr.wire.v1.MembershipRecord.members:type_name -> zephyr.wire.v1.MemberRecord
+	33, // 66: zephyr.wire.v1.MembershipRecord.registrations:type_name -> zephyr.wire.v1.RegistrationRecord
+	32, // 67: zephyr.wire.v1.MembershipRecord.drain_orders:type_name -> zephyr.wire.v1.DrainOrder
+	58, // 68: zephyr.wire.v1.MembershipRecord.cell_state:type_name -> zephyr.wire.v1.CellState
+	30, // 69: zephyr.wire.v1.MembershipRecord.recovery_fence:type_name -> zephyr.wire.v1.RecoveryFence
+	34, // 70: zephyr.wire.v1.MembershipRecord.departed_members:type_name -> zephyr.wire.v1.MemberRecord
+	57, // 71: zephyr.wire.v1.RecoveryRecord.range:type_name -> zephyr.wire.v1.Descriptor
+	59, // 72: zephyr.wire.v1.RecoveryRecord.request:type_name -> zephyr.wire.v1.Recover
+	45, // 73: zephyr.wire.v1.RecoveryRecord.response:type_name -> zephyr.v1.RecoverResponse
+	57, // 74: zephyr.wire.v1.RecoveryRecord.new_range:type_name -> zephyr.wire.v1.Descriptor
+	52, // 75: zephyr.wire.v1.RegistrationRecord.unfenced_witness:type_name -> zephyr.wire.v1.Member
+	4,  // 76: zephyr.wire.v1.MemberRecord.node:type_name -> zephyr.wire.v1.Node
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_zephyr_wire_v1_control_proto_init() }
@@ -3846,6 +3936,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 		(*Control_LookupSpans)(nil),
 		(*Control_AnnounceRoot)(nil),
 		(*Control_ListRecoveries)(nil),
+		(*Control_DeclareCellLost)(nil),
 	}
 	file_zephyr_wire_v1_control_proto_msgTypes[2].OneofWrappers = []any{
 		(*ControlResponse_Heartbeat)(nil),
@@ -3869,7 +3960,7 @@ func file_zephyr_wire_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_zephyr_wire_v1_control_proto_rawDesc), len(file_zephyr_wire_v1_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
