@@ -1,11 +1,17 @@
-# The salvage of two disks without range records can regress keys (open)
+# The salvage of two disks without range records regressed keys
 
 **Found by** reading the code during the fix in [bug-salvage-keeps-one-copy.md](bug-salvage-keeps-one-copy.md).
 
-**Symptom.** Two disks have lost the table files with their range records. One has a later put in its state, and the other an earlier put of that key in its log. In either order the result has the earlier value, although the current disk alone gives the later one. The span is listed as incomplete, so `restore` needs `--allow-partial`.
+**Symptom.** Two disks had lost table files with range records. One had a later put in its state, and the other an earlier put of that key in its log. In either order the result had the earlier value. The span was listed as incomplete.
 
-**Cause.** Neither state has a log position. `compareWithoutPosition` orders the copies by their versions, but the first salvage has raised its counter by 2^36, so the second disk never counts as later. And every logged write counts as later than a state without a position, so it replaces the newer object.
+**Cause.** Neither state had a log position. They were ordered by their versions, but the first salvage had raised its counter by 2^36, so the second disk never counted as later. And every logged write counted as later than a state without a position.
 
-**No fix yet.** The replay gives logged writes new versions, so they cannot be compared with the other disk. A part would have to store the highest original version of its state, which changes the backup format. That was not attempted. Salvage each such disk to a URL of its own, and restore the more recent one.
+**Fix.** A disk with readable descriptors [now has positions](bug-salvage-repeats-stored-write.md). For the others, a part records how far its counter was raised, and each logged write the highest version that precedes it. Two states without a position are combined key by key. Versions decide, then positions in one range, and the leaders' clocks only where both leave the order open.
 
-**Test.** `TestKnownBugTwoDisksWithoutRangeRecordsRegressAKey`.
+**Wrong guesses.** A throwaway test salvaged two disks in both orders after 600 random sequences of writes, splits, merges and flushes, with 24 combinations of damage. It found lost puts in two drafts: one compared logged writes by generations that were only lower bounds, and one used clocks for a range whose split was in the log. The final code lost no put, and each disk alone gave the exact result.
+
+**What stays unknown.** A delete that a disk has flushed, and no longer has in its log, leaves only an absent key. Without descriptors, that looks the same as a key whose range was split off and moved to another store. Dropping the other disk's object could then lose its last copy, so salvage keeps it, unless a garbage record shows the delete, or a later object beside it does so against a copy with a position. Likewise, a disk with neither descriptors nor positions cannot always show that its logged put precedes such a delete on another disk. The span is listed as one that may lack writes.
+
+**Cost.** Four fields in backup format 3.
+
+**Tests.** `TestTwoDisksWithoutRangeRecordsRegressNoKey`, `TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne` and `TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted`.

@@ -29,6 +29,11 @@ var ErrConflict = errors.New("another backup to the same URL has finished meanwh
 // After a success, every later backup therefore builds on this one, and [Prune] is safe.
 func (j *Job) Commit(ctx context.Context) (*zephyrv1.BackupManifest, error) {
 	slices.SortFunc(j.manifest.Parts, func(a, b *zephyrv1.BackupPart) int { return bytes.Compare(a.StartBound, b.StartBound) })
+	for _, part := range j.narrowedParts {
+		if err := updateRecordCounts(ctx, j.files, part); err != nil {
+			return nil, j.ExplainFailure(ctx, err)
+		}
+	}
 	content, err := proto.Marshal(j.manifest)
 	if err := errors.Join(err, checkManifest(j.manifest)); err != nil {
 		return nil, err

@@ -56,6 +56,8 @@ type Job struct {
 	// previous has those parts of the previous backup whose files exist.
 	previous []*zephyrv1.BackupPart
 	manifest *zephyrv1.BackupManifest
+	// narrowedParts are the parts of manifest that still have the record counts of a wider previous part.
+	narrowedParts []*zephyrv1.BackupPart
 	// followsUnknownCluster is set if the previous backup has no cluster ID.
 	followsUnknownCluster bool
 }
@@ -204,6 +206,9 @@ func (j *Job) Skip(request *zephyrv1.ExportPartRequest, cause UnavailableError) 
 		part, span := proto.CloneOf(previous), GetBounds(previous).Intersect(skipped)
 		part.StartBound, part.EndBound, part.IncompleteUntil = span.Start, span.End, cmp.Or(cause.IncompleteUntil, part.IncompleteUntil)
 		j.manifest.Parts = append(j.manifest.Parts, part)
+		if !bytes.Equal(part.StartBound, previous.StartBound) || !bytes.Equal(part.EndBound, previous.EndBound) {
+			j.narrowedParts = append(j.narrowedParts, part)
+		}
 	}
 	return j.newRequest(storage.Span{Start: cause.EndBound, End: request.EndBound})
 }

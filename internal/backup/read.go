@@ -49,6 +49,19 @@ func VisitParts(ctx context.Context, files repository.Repository, parts []*zephy
 	return nil
 }
 
+// updateRecordCounts sets the counts of part to those of the records within its bounds.
+func updateRecordCounts(ctx context.Context, files repository.Repository, part *zephyrv1.BackupPart) error {
+	content, err := readPart(ctx, files, part)
+	if err != nil {
+		return err
+	}
+	objects, garbage := getEngineSpans(part)
+	if part.ObjectCount, err = content.countRecords(objects); err == nil {
+		part.GarbageCount, err = content.countRecords(garbage)
+	}
+	return err
+}
+
 // partContent is the verified content of a part's files.
 type partContent struct {
 	part                  *zephyrv1.BackupPart
@@ -75,6 +88,14 @@ func readPart(ctx context.Context, files repository.Repository, part *zephyrv1.B
 		}
 	}
 	return c, nil
+}
+
+func (c *partContent) countRecords(span storage.Span) (recordCount uint64, err error) {
+	err = c.visitRecords(span, func(_, _ []byte) error {
+		recordCount++
+		return nil
+	})
+	return recordCount, err
 }
 
 func (c *partContent) visitRecords(span storage.Span, visit func(key, value []byte) error) error {

@@ -1,12 +1,19 @@
 package scenarios
 
 import (
+	"context"
+	"fmt"
 	"path"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
+	"github.com/zephyrline/zephyr/internal/client/importer"
 	"github.com/zephyrline/zephyr/test/simulation"
 )
 
@@ -19,32 +26,218 @@ func rollBackTables(store *node, intact *vfs.MemFS) {
 	}
 }
 
-// The correct result has the latest value of leftKey. See journal/bug-salvage-of-two-disks-without-range-records.md.
-func TestKnownBugTwoDisksWithoutRangeRecordsRegressAKey(t *testing.T) {
-	s := newScenario(t, simulation.Options{})
-	_, current, lagging := s.getReplicas(leftKey)
-	s.putValue(leftKey)
-	s.waitForCheckpoints()
-	outdated := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
-	s.RunFor(settleDelay)
-	lagging.Kill()
-	latest := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
-	s.waitForCheckpoints()
-	current.Kill()
-	for _, store := range []*node{current, lagging} {
-		// The final checks of the scenario need a majority.
-		defer rollBackTables(store, store.SaveDisk())
-		s.damageTables(store, []byte("\x00a"))
+// recordKindSets are the kinds of range records that a test damages together: applied positions, descriptors and tombstones.
+var recordKindSets = []string{"a", "d", "ad", "adt"}
+
+// damageRangeRecords damages the records of store with one of kinds, and returns the function that repairs them.
+func (s *scenario) damageRangeRecords(store *node, kinds string) (repair func()) {
+	intact := store.SaveDisk()
+	for _, filePath := range store.ListFiles() {
+		if path.Ext(filePath) != ".table" {
+			continue
+		}
+		if prefix := readKeyPrefix(s.t, intact, filePath); prefix[0] == keys.LocalPrefix && strings.Contains(kinds, prefix[1:]) {
+			store.DamageFile(filePath, simulation.TruncateFile(0.1))
+		}
 	}
-	s.requireSalvaged(latest, current)
-	for _, stores := range [][]*node{{current, lagging}, {lagging, current}} {
-		s.requireSalvaged(outdated, stores...)
-		require.False(t, s.isSalvageComplete(stores...))
+	return func() { rollBackTables(store, intact) }
+}
+
+// flushByImport makes the stores flush their memtables and keep their logs. It adds the imported keys to expected.
+func (s *scenario) flushByImport(expected map[string]simulation.Value) {
+	s.RunFor(settleDelay)
+	s.waitForImport(s.startImport(asFiles))
+	for _, key := range importedKeys {
+		expected[key] = importedSize
 	}
 }
 
-// The correct count is 2. See journal/bug-summary-counts-cut-parts.md.
-func TestKnownBugPartThatALaggingDiskDividesIsCountedTwice(t *testing.T) {
+// mergeAfterAFastClock merges the right range, whose last write of rightKey has a later time than the next ones.
+func (s *scenario) mergeAfterAFastClock() {
+	left := s.getLeader(leftKey)
+	right := s.selectStores(func(store *node) bool { return store != left })[0]
+	if s.getLeader(rightKey) != right {
+		s.transferLeadership(s.getRoute(rightKey), right)
+	}
+	right.Process.JumpWallClock(10 * time.Second)
+	s.putValue(rightKey)
+	right.Process.JumpWallClock(-10 * time.Second)
+	s.commitMerge(s.freezeRightRange())
+}
+
+func TestSalvageWithoutRangeRecordsFollowsAKeyAcrossRanges(t *testing.T) {
+	for name, putAndChangeRange := range map[string]func(*scenario){
+		"split": func(s *scenario) {
+			s.putValue(rightKey)
+			s.splitRange(splitKey)
+		},
+		"merge": func(s *scenario) {
+			s.splitRange(splitKey)
+			s.putValue(rightKey)
+			s.commitMerge(s.freezeRightRange())
+		},
+		"merge after a fast clock": func(s *scenario) {
+			s.splitRange(splitKey)
+			s.mergeAfterAFastClock()
+		},
+	} {
+		for _, isFlushed := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, flushed: %t", name, isFlushed), func(t *testing.T) {
+				s := newScenario(t, simulation.Options{})
+				_, damaged, _ := s.getReplicas(leftKey)
+				expected := map[string]simulation.Value{"early": s.putValue("early")}
+				s.waitForCheckpoints()
+				putAndChangeRange(s)
+				if expected[rightKey] = s.putValue(rightKey); isFlushed {
+					s.flushByImport(expected)
+				}
+				s.RunFor(settleDelay)
+				damaged.Kill()
+				for _, kinds := range recordKindSets {
+					t.Log("damaging", kinds)
+					repair := s.damageRangeRecords(damaged, kinds)
+					s.requireSalvaged(expected, damaged)
+					require.False(t, s.isSalvageComplete(damaged))
+					repair()
+				}
+			})
+		}
+	}
+}
+
+func TestSalvageWithoutRangeRecordsKeepsAnObjectThatNoLoggedPutHasWritten(t *testing.T) {
+	for name, write := range map[string]func(s *scenario, damaged *node, expected map[string]simulation.Value){
+		"import after a delete": func(s *scenario, _ *node, expected map[string]simulation.Value) {
+			s.writeUnrecorded(firstImportedKey, true)
+			s.flushByImport(expected)
+		},
+		"import of records after a delete": func(s *scenario, _ *node, expected map[string]simulation.Value) {
+			s.writeUnrecorded(firstImportedKey, true)
+			i := s.startImport(throughLog)
+			s.waitForImport(i)
+			for _, key := range importedKeys {
+				expected[key] = importedSize
+			}
+			s.splitRange(splitKey)
+			i.Loader.MinUploadBytes = asFiles // That flushes the memtables.
+			i.Start(func(ctx context.Context) error {
+				return i.Loader.Load(ctx, importer.Stream{Source: newImportSource(1, encodeKey("unrecorded"))})
+			})
+			s.waitForImport(i)
+			expected["unrecorded"] = importedSize
+		},
+		"snapshot": func(s *scenario, damaged *node, expected map[string]simulation.Value) {
+			s.putValue(leftKey)
+			s.writeUnrecorded("deleted", false)
+			s.RunFor(settleDelay)
+			appends := s.holdAppends(leftKey, damaged)
+			s.writeUnrecorded("deleted", true)
+			s.overflowLogMemory(leftKey)
+			expected[leftKey] = s.getValue(leftKey)
+			appends.stop()
+			position := s.getAppliedPosition(s.getLeader(leftKey), leftKey)
+			s.waitUntil("the store catches up", func() bool { return s.getAppliedPosition(damaged, leftKey) >= position })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, withSmallLogMemory(simulation.Options{}))
+			_, damaged, _ := s.getReplicas(leftKey)
+			expected := map[string]simulation.Value{}
+			write(s, damaged, expected)
+			s.RunFor(settleDelay)
+			damaged.Kill()
+			for _, kinds := range recordKindSets {
+				t.Log("damaging", kinds)
+				repair := s.damageRangeRecords(damaged, kinds)
+				s.requireSalvaged(expected, damaged)
+				repair()
+			}
+		})
+	}
+}
+
+func TestTwoDisksWithoutRangeRecordsRegressNoKey(t *testing.T) {
+	const deletedKey, collectedKey = "deleted", "collected"
+	for _, isSplit := range []bool{false, true} {
+		t.Run(fmt.Sprint("split: ", isSplit), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			_, current, lagging := s.getReplicas(leftKey)
+			s.putKeys(leftKey, rightKey, "stored")
+			s.writeUnrecorded(deletedKey, false)
+			s.writeUnrecorded(collectedKey, false)
+			s.waitForCheckpoints()
+			s.putValue(leftKey)
+			s.putValue(rightKey)
+			s.RunFor(settleDelay)
+			lagging.Kill()
+			expected := map[string]simulation.Value{leftKey: s.putValue(leftKey), "stored": s.putValue("stored")}
+			if s.applyWrites(collectedKey, []*wire.Write{{Key: encodeKey(collectedKey), IsDelete: true, EnqueuePrevious: true}}); isSplit {
+				s.splitRange(splitKey)
+			}
+			s.waitForCheckpoints()
+			expected[rightKey] = s.putValue(rightKey)
+			s.writeUnrecorded(deletedKey, true)
+			current.Kill()
+			for _, currentKinds := range []string{"", "a", "d", "ad"} {
+				for _, laggingKinds := range []string{"", "a", "d", "ad"} {
+					t.Logf("damaging %q of the current disk and %q of the lagging one", currentKinds, laggingKinds)
+					repairCurrent, repairLagging := s.damageRangeRecords(current, currentKinds), s.damageRangeRecords(lagging, laggingKinds)
+					for _, stores := range [][]*node{{current, lagging}, {lagging, current}, {current, lagging, current, lagging}} {
+						s.requireSalvaged(expected, stores...)
+					}
+					repairCurrent()
+					repairLagging()
+				}
+			}
+		})
+	}
+}
+
+func TestLaterStateWithoutPositionsAndLogReplacesAnEarlierOne(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, current, lagging := s.getReplicas(leftKey)
+	s.putValue(leftKey)
+	s.RunFor(settleDelay)
+	lagging.Kill()
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.waitForCheckpoints()
+	current.Kill()
+	s.damageRangeRecords(current, "a")
+	for _, filePath := range current.ListFiles() {
+		if path.Ext(filePath) == ".v1" {
+			current.DamageFile(filePath, simulation.TruncateFile(0))
+		}
+	}
+	s.requireSalvaged(expected, current, lagging)
+	s.requireSalvaged(expected, lagging, current)
+}
+
+// A store without descriptors may lack a key because it has not had the key's range.
+func TestOnlyADescriptorShowsThatAnAbsentKeyIsDeleted(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	_, current, lagging := s.getReplicas(leftKey)
+	expected := map[string]simulation.Value{leftKey: s.putValue(leftKey)}
+	s.writeUnrecorded("deleted", false)
+	s.waitForCheckpoints()
+	lagging.Kill()
+	s.writeUnrecorded("deleted", true)
+	s.waitForCheckpoints()
+	current.Kill()
+	for _, kinds := range []string{"a", "d"} {
+		repairCurrent, repairLagging := s.damageRangeRecords(current, kinds), s.damageRangeRecords(lagging, kinds)
+		if kinds == "d" {
+			expected["deleted"] = 0
+		}
+		for _, stores := range [][]*node{{current, lagging}, {lagging, current}} {
+			s.requireSalvaged(expected, stores...)
+			require.False(t, s.isSalvageComplete(stores...))
+		}
+		repairCurrent()
+		repairLagging()
+	}
+}
+
+func TestPartThatALaggingDiskDividesIsCountedOnce(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	_, current, lagging := s.getReplicas(leftKey)
 	s.splitRange(splitKey)
@@ -64,5 +257,5 @@ func TestKnownBugPartThatALaggingDiskDividesIsCountedTwice(t *testing.T) {
 	for _, part := range s.salvageStores(current, lagging).Parts {
 		objectCount += part.ObjectCount
 	}
-	require.EqualValues(t, 4, objectCount)
+	require.EqualValues(t, 2, objectCount)
 }

@@ -357,7 +357,7 @@ type BackupPart struct {
 	Generation  uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Position    uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	LastVersion uint64 `protobuf:"varint,7,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// The counts are too high if a partial backup has kept only some of the span.
+	// In format versions 1 and 2, the counts are too high if a partial backup has kept only some of the span.
 	ObjectCount  uint64 `protobuf:"varint,8,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	GarbageCount uint64 `protobuf:"varint,11,opt,name=garbage_count,json=garbageCount,proto3" json:"garbage_count,omitempty"`
 	// Absent if the span is empty.
@@ -370,9 +370,11 @@ type BackupPart struct {
 	// The LoggedWrites that an incomplete part has beyond its own state. The other files include their effect.
 	LoggedWrites *BackupFile `protobuf:"bytes,13,opt,name=logged_writes,json=loggedWrites,proto3" json:"logged_writes,omitempty"`
 	// Set if an incomplete part has nothing but its logged writes, because a table file was damaged.
-	LacksState    bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksState bool `protobuf:"varint,14,opt,name=lacks_state,json=lacksState,proto3" json:"lacks_state,omitempty"`
+	// How far a salvage has raised last_version above the versions that the part's own state is known to include.
+	SkippedVersionCount uint64 `protobuf:"varint,15,opt,name=skipped_version_count,json=skippedVersionCount,proto3" json:"skipped_version_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupPart) Reset() {
@@ -503,6 +505,13 @@ func (x *BackupPart) GetLacksState() bool {
 	return false
 }
 
+func (x *BackupPart) GetSkippedVersionCount() uint64 {
+	if x != nil {
+		return x.SkippedVersionCount
+	}
+	return 0
+}
+
 // LoggedWrites lets a salvage add the later writes of one copy of a span to another copy.
 type LoggedWrites struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -555,9 +564,13 @@ type LoggedWrite struct {
 	// The stored value, or empty for a delete.
 	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The generation is a lower bound.
-	Position      *RangePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *RangePosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// The time of the log entry.
+	UnixNanoseconds int64 `protobuf:"varint,4,opt,name=unix_nanoseconds,json=unixNanoseconds,proto3" json:"unix_nanoseconds,omitempty"`
+	// Set if the disk showed neither the range's generation nor its version counter, so both may be far too low.
+	HasUnknownOrder bool `protobuf:"varint,5,opt,name=has_unknown_order,json=hasUnknownOrder,proto3" json:"has_unknown_order,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LoggedWrite) Reset() {
@@ -611,12 +624,28 @@ func (x *LoggedWrite) GetPosition() *RangePosition {
 	return nil
 }
 
+func (x *LoggedWrite) GetUnixNanoseconds() int64 {
+	if x != nil {
+		return x.UnixNanoseconds
+	}
+	return 0
+}
+
+func (x *LoggedWrite) GetHasUnknownOrder() bool {
+	if x != nil {
+		return x.HasUnknownOrder
+	}
+	return false
+}
+
 // RangePosition identifies a state of a range.
 type RangePosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RangeId    uint64                 `protobuf:"fixed64,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Position   uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// A lower bound of the range's version counter.
+	LastVersion   uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +697,13 @@ func (x *RangePosition) GetGeneration() uint64 {
 func (x *RangePosition) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *RangePosition) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
 	}
 	return 0
 }
@@ -786,7 +822,7 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"started_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.zephyr.v1.BackupPartR\x05parts\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xab\x04\n" +
+	"is_partial\x18\x06 \x01(\bR\tisPartial\"\xdf\x04\n" +
 	"\n" +
 	"BackupPart\x12\x1f\n" +
 	"\vstart_bound\x18\x01 \x01(\fR\n" +
@@ -807,19 +843,23 @@ const file_zephyr_v1_backup_proto_rawDesc = "" +
 	"\x10incomplete_until\x18\f \x01(\v2\x18.zephyr.v1.RangePositionR\x0fincompleteUntil\x12:\n" +
 	"\rlogged_writes\x18\r \x01(\v2\x15.zephyr.v1.BackupFileR\floggedWrites\x12\x1f\n" +
 	"\vlacks_state\x18\x0e \x01(\bR\n" +
-	"lacksState\">\n" +
+	"lacksState\x122\n" +
+	"\x15skipped_version_count\x18\x0f \x01(\x04R\x13skippedVersionCount\">\n" +
 	"\fLoggedWrites\x12.\n" +
-	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\"k\n" +
+	"\x06writes\x18\x01 \x03(\v2\x16.zephyr.v1.LoggedWriteR\x06writes\"\xc2\x01\n" +
 	"\vLoggedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x124\n" +
-	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\"f\n" +
+	"\bposition\x18\x03 \x01(\v2\x18.zephyr.v1.RangePositionR\bposition\x12)\n" +
+	"\x10unix_nanoseconds\x18\x04 \x01(\x03R\x0funixNanoseconds\x12*\n" +
+	"\x11has_unknown_order\x18\x05 \x01(\bR\x0fhasUnknownOrder\"\x89\x01\n" +
 	"\rRangePosition\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x06R\arangeId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"\xc1\x01\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12!\n" +
+	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\"\xc1\x01\n" +
 	"\n" +
 	"BackupFile\x12#\n" +
 	"\rbackup_number\x18\x01 \x01(\rR\fbackupNumber\x12\x1a\n" +

@@ -75,20 +75,28 @@ func (r *Reader) readRangeState(rangeID uint64) (*wire.RangeState, error) {
 	if descriptor == nil {
 		return nil, fmt.Errorf("the store has no replica of range %d", rangeID)
 	}
-	lacksKeys := len(applied) > appliedRecordBytes && string(applied[appliedRecordBytes:]) == lacksKeysSuffix
-	if len(applied) != appliedRecordBytes && !lacksKeys {
-		return nil, fmt.Errorf("the applied record of range %d has %d bytes, expected %d", rangeID, len(applied), appliedRecordBytes)
-	}
-	state := &wire.RangeState{
-		Range:           &wire.Descriptor{},
-		AppliedPosition: binary.BigEndian.Uint64(applied),
-		LastVersion:     binary.BigEndian.Uint64(applied[8:]),
-		LacksKeys:       lacksKeys,
+	state, err := decodeAppliedRecord(rangeID, applied)
+	if err != nil {
+		return nil, err
 	}
 	if err := decodeDescriptorRecord(state, descriptor); err != nil {
 		return nil, fmt.Errorf("decode the descriptor of range %d: %w", rangeID, err)
 	}
 	return state, nil
+}
+
+// decodeAppliedRecord returns a state with an empty descriptor.
+func decodeAppliedRecord(rangeID uint64, applied []byte) (*wire.RangeState, error) {
+	lacksKeys := len(applied) > appliedRecordBytes && string(applied[appliedRecordBytes:]) == lacksKeysSuffix
+	if len(applied) != appliedRecordBytes && !lacksKeys {
+		return nil, fmt.Errorf("the applied record of range %d has %d bytes, expected %d", rangeID, len(applied), appliedRecordBytes)
+	}
+	return &wire.RangeState{
+		Range:           &wire.Descriptor{},
+		AppliedPosition: binary.BigEndian.Uint64(applied),
+		LastVersion:     binary.BigEndian.Uint64(applied[8:]),
+		LacksKeys:       lacksKeys,
+	}, nil
 }
 
 // Load returns the state of every range in key order, and for each range with a destroyed replica
@@ -117,8 +125,13 @@ func (r *Reader) readRanges() (ranges []*wire.RangeState, tombstones map[uint64]
 	}
 	slices.SortStableFunc(ranges, func(a, b *wire.RangeState) int { return bytes.Compare(a.Range.StartKey, b.Range.StartKey) })
 
-	tombstones = map[uint64]uint32{}
-	start, end = getLocalSpan(kindTombstone)
-	err = r.ScanRaw(start, end, func(key, _ []byte) { tombstones[getKeyComponent(key, 0)] = uint32(getKeyComponent(key, 1)) })
+	tombstones, err = r.readTombstones()
 	return ranges, tombstones, err
+}
+
+func (r *Reader) readTombstones() (map[uint64]uint32, error) {
+	tombstones := map[uint64]uint32{}
+	start, end := getLocalSpan(kindTombstone)
+	err := r.ScanRaw(start, end, func(key, _ []byte) { tombstones[getKeyComponent(key, 0)] = uint32(getKeyComponent(key, 1)) })
+	return tombstones, err
 }

@@ -50,15 +50,15 @@ func (k *loggedKey) addVersion(added version) {
 }
 
 // readValue returns the stored value of key, unless a damaged page may have it.
-func (r *replayer) readValue(key []byte) (value []byte, isDamaged bool, _ error) {
+func readValue(engine storage.Engine, key []byte) (value []byte, isDamaged bool, _ error) {
 	lookups := []storage.Lookup{{Key: key}}
-	_, err := r.engine.Get(lookups, nil)
+	_, err := engine.Get(lookups, nil)
 	if _, isDamaged = errors.AsType[*storage.SpanError](err); !isDamaged {
 		return lookups[0].Value, false, err
 	}
 	// A scan reads no filter, which may be all that is damaged.
 	span := storage.Span{Start: key, End: slices.Concat(key, []byte{0})}
-	damaged, err := visitIntactRecords(r.engine, span, func(_, stored []byte) bool {
+	damaged, err := visitIntactRecords(engine, span, func(_, stored []byte) bool {
 		value = bytes.Clone(stored)
 		return true
 	})
@@ -66,7 +66,7 @@ func (r *replayer) readValue(key []byte) (value []byte, isDamaged bool, _ error)
 		return nil, len(damaged) > 0, err
 	}
 	// Later lookups then end in a memtable or a newer file.
-	return value, false, r.engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value, IsDelete: value == nil}}})
+	return value, false, engine.Commit(storage.Batch{Writes: []storage.Write{{Key: key, Value: value, IsDelete: value == nil}}})
 }
 
 // readKey returns the state of key, also if no entry has written it.
@@ -74,7 +74,7 @@ func (r *replayer) readKey(key []byte) (*loggedKey, error) {
 	if logged := r.keys[string(key)]; logged != nil {
 		return logged, nil
 	}
-	value, isDamaged, err := r.readValue(key)
+	value, isDamaged, err := readValue(r.engine, key)
 	if len(value) > 0 {
 		return &loggedKey{isPresent: true, versions: []version{{base: keys.GetVersion(value)}}}, err
 	}

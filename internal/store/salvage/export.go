@@ -15,7 +15,6 @@ import (
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
-	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
 	"github.com/zephyrline/zephyr/internal/storage/lsm"
 	"github.com/zephyrline/zephyr/internal/store/apply"
@@ -32,6 +31,8 @@ type partExport struct {
 	span storage.Span
 	// previousWrites and ownWrites are the logged writes in span of the previous part and of the disk.
 	previousWrites, ownWrites []*zephyrv1.LoggedWrite
+	// lacksPosition is set if either copy has none, so that the generations of its writes are mostly unknown.
+	lacksPosition bool
 }
 
 // ExportPart executes request from the replica listed. It returns backup.UnavailableError if that is nil,
@@ -104,41 +105,6 @@ func (e *partExport) exportKeys(ctx context.Context) (*zephyrv1.BackupPart, erro
 	return e.exportPreviousState(ctx, incompleteUntil)
 }
 
-// compareWithoutPosition corrects replacesPrevious if a copy comes from a disk without range records. That copy
-// is the later one if its state has an object with a version that the other copy had yet to issue, and it
-// then needs none of the other's writes.
-func (e *partExport) compareWithoutPosition(ctx context.Context, replacesPrevious bool) (_ bool, err error) {
-	var hasLaterObject bool
-	newVisitor := func(logged []*zephyrv1.LoggedWrite, lastVersion uint64) func(key, value []byte) bool {
-		return func(key, value []byte) bool {
-			isLogged := len(selectWrites(logged, storage.Span{Start: key, End: slices.Concat(key, []byte{0})})) > 0
-			hasLaterObject = hasLaterObject || keys.GetVersion(value) > lastVersion && !isLogged && !keys.IsGarbage(key)
-			return !hasLaterObject
-		}
-	}
-	switch previous := e.request.Previous; {
-	case previous == nil || previous.LacksState:
-		return true, nil
-	case e.source.state.Range.RangeId == 0:
-		_, err = visitIntactRecords(e.engine, e.span, newVisitor(e.ownWrites, previous.LastVersion))
-		if hasLaterObject {
-			e.previousWrites = nil
-		}
-		return hasLaterObject, err
-	case previous.RangeId == 0:
-		visit := newVisitor(e.previousWrites, e.source.state.LastVersion)
-		err = e.visitPrevious(ctx, func(key, value []byte) error {
-			visit(key, value)
-			return nil
-		})
-		if hasLaterObject {
-			e.ownWrites = nil
-		}
-		return !hasLaterObject, err
-	}
-	return replacesPrevious, nil
-}
-
 func (e *partExport) visitPrevious(ctx context.Context, visit func(key, value []byte) error) error {
 	if e.request.Previous == nil {
 		return nil
@@ -150,7 +116,7 @@ func (e *partExport) visitPrevious(ctx context.Context, visit func(key, value []
 
 // mergeWrites returns the last write of each key after exact, and those of them that are from added, in key
 // order. The state of which exact is the position already has the writes of included.
-func mergeWrites(included, added []*zephyrv1.LoggedWrite, exact *zephyrv1.RangePosition) (all, missing []*zephyrv1.LoggedWrite) {
+func (e *partExport) mergeWrites(included, added []*zephyrv1.LoggedWrite, exact *zephyrv1.RangePosition) (all, missing []*zephyrv1.LoggedWrite) {
 	for len(included) > 0 || len(added) > 0 {
 		var old, next *zephyrv1.LoggedWrite
 		if len(added) == 0 || len(included) > 0 && bytes.Compare(included[0].Key, added[0].Key) <= 0 {
@@ -162,7 +128,11 @@ func mergeWrites(included, added []*zephyrv1.LoggedWrite, exact *zephyrv1.RangeP
 		if old != nil && comparePositions(old.Position, exact) <= 0 {
 			old = nil
 		}
-		if next != nil && comparePositions(next.Position, cmp.Or(old.GetPosition(), exact)) > 0 {
+		isNextLater := next != nil && comparePositions(next.Position, cmp.Or(old.GetPosition(), exact)) > 0
+		if next != nil && old != nil && e.lacksPosition {
+			isNextLater = comparePositions(next.Position, exact) > 0 && isLaterWrite(next, old)
+		}
+		if isNextLater {
 			all, missing = append(all, next), append(missing, next)
 		} else if old != nil {
 			all = append(all, old)
@@ -175,14 +145,14 @@ func (e *partExport) exportOwnState(ctx context.Context, incompleteUntil *zephyr
 	if incompleteUntil == nil {
 		return e.writePart(ctx, e.engine, e.source.state)
 	}
-	return e.writeIncompletePart(ctx, e.engine, cmp.Or(e.source.lastExact, e.source.getPosition()), incompleteUntil, e.ownWrites, e.previousWrites)
+	return e.writeIncompletePart(ctx, e.engine, e.source.getLastExact(), incompleteUntil, e.ownWrites, e.previousWrites)
 }
 
 // exportPreviousState uses the state of the previous part, or an empty one if there is none.
 func (e *partExport) exportPreviousState(ctx context.Context, incompleteUntil *zephyrv1.RangePosition) (_ *zephyrv1.BackupPart, err error) {
 	previous := e.request.Previous
 	exact := getExactPosition(previous)
-	if _, missing := mergeWrites(e.previousWrites, e.ownWrites, exact); previous != nil && (incompleteUntil == nil || len(missing) == 0) {
+	if _, missing := e.mergeWrites(e.previousWrites, e.ownWrites, exact); previous != nil && (incompleteUntil == nil || len(missing) == 0) {
 		return nil, backup.UnavailableError{EndBound: e.request.EndBound, IncompleteUntil: incompleteUntil}
 	}
 	engine, err := lsm.Open(storage.Options{FS: vfs.NewMem(), Directory: "part", MemoryBytes: e.config.MemoryBytes, DisableMerges: true, Logger: e.config.Logger})
@@ -207,13 +177,14 @@ func (e *partExport) exportPreviousState(ctx context.Context, incompleteUntil *z
 func (e *partExport) writeIncompletePart(
 	ctx context.Context, engine storage.Engine, exact, incompleteUntil *zephyrv1.RangePosition, included, added []*zephyrv1.LoggedWrite,
 ) (*zephyrv1.BackupPart, error) {
-	all, missing := mergeWrites(included, added, exact)
+	all, missing := e.mergeWrites(included, added, exact)
+	outdated := map[*zephyrv1.LoggedWrite]bool{}
 	for _, write := range missing {
-		// A state without a position may be later than the write, and a collector would free the object's bytes.
-		if len(write.Value) > 0 && exact.RangeId == 0 {
-			if isReplaced, err := isEnqueued(engine, write.Key, write.Value); err != nil {
+		if exact.RangeId == 0 {
+			if isLater, err := isLaterThanState(engine, included, write); err != nil {
 				return nil, err
-			} else if isReplaced {
+			} else if !isLater {
+				outdated[write] = true
 				continue
 			}
 		}
@@ -227,6 +198,8 @@ func (e *partExport) writeIncompletePart(
 		return nil, err
 	}
 	part.RangeId, part.Generation, part.Position, part.IncompleteUntil = exact.RangeId, exact.Generation, exact.Position, incompleteUntil
+	part.SkippedVersionCount = part.LastVersion - min(part.LastVersion, exact.LastVersion)
+	all = slices.DeleteFunc(all, func(write *zephyrv1.LoggedWrite) bool { return outdated[write] })
 	e.limitRequest(part.EndBound)
 	return part, backup.WriteLoggedWrites(ctx, e.files, part, selectWrites(all, e.span))
 }

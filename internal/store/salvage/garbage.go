@@ -9,13 +9,18 @@ import (
 	"github.com/zephyrline/zephyr/internal/storage"
 )
 
-// getModifiedTime returns the time of a stored value in Unix nanoseconds.
-func getModifiedTime(value []byte) int64 {
+// decodeValue returns the time of a stored value in Unix nanoseconds, and its body.
+func decodeValue(value []byte) (modifiedTime int64, body []byte) {
 	fields := keys.FieldReader{Rest: value}
 	for fields.ReadNext() && fields.Number != keys.ModifiedAtField {
 	}
 	modifiedAt, _ := keys.DecodeTimestamp(fields.Data)
-	return modifiedAt.UnixNano()
+	return modifiedAt.UnixNano(), fields.Rest
+}
+
+func getModifiedTime(value []byte) int64 {
+	modifiedTime, _ := decodeValue(value)
+	return modifiedTime
 }
 
 func getGarbageSpan(key []byte) storage.Span {
@@ -33,7 +38,10 @@ func hasGarbage(engine storage.Engine, key []byte, isMatch func(replaced []byte,
 
 // isEnqueued reports whether a garbage record shows that the object of key with value has been replaced.
 func isEnqueued(engine storage.Engine, key, value []byte) (bool, error) {
-	return hasGarbage(engine, key, func(replaced []byte, _ time.Time) bool {
-		return getModifiedTime(replaced) == getModifiedTime(value) && bytes.Equal(keys.GetLocation(replaced), keys.GetLocation(value))
-	})
+	return hasGarbage(engine, key, func(replaced []byte, _ time.Time) bool { return isSameObject(replaced, value) })
+}
+
+// isSameObject compares two stored values without their versions, which a replay may have chosen.
+func isSameObject(a, b []byte) bool {
+	return getModifiedTime(a) == getModifiedTime(b) && bytes.Equal(keys.GetLocation(a), keys.GetLocation(b))
 }

@@ -18,7 +18,7 @@ import (
 // This file replays the entries of imports, which are conditional on the absence of their keys.
 
 // applyImportedRecords creates the records of load whose keys are known to be absent.
-func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position, load *wire.Import) error {
+func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position, load *wire.Import, unixNanoseconds int64) error {
 	var batch storage.Batch
 	records, history := load.Records, c.state.ImportHistory
 	if apply.RefusesRecords(history, load) {
@@ -65,15 +65,20 @@ func (r *replayer) applyImportedRecords(c *rangeCopy, position routing.Position,
 	for index := range batch.Writes {
 		write := &batch.Writes[index]
 		write.Value = keys.AppendWithVersion(nil, write.Value, storedBase+keys.GetVersion(write.Value))
-		r.keys[string(write.Key)].lastWrite = &zephyrv1.LoggedWrite{Key: write.Key, Value: write.Value, Position: c.getPosition()}
+		r.keys[string(write.Key)].lastWrite = &zephyrv1.LoggedWrite{Key: write.Key, Value: write.Value, Position: c.getPosition(), UnixNanoseconds: unixNanoseconds}
 	}
 	return r.engine.Commit(batch)
+}
+
+// getUploadSpan returns the keys of the files of load.
+func getUploadSpan(load *wire.Import) storage.Span {
+	return storage.Span{Start: load.Files.FirstKey, End: slices.Concat(load.LastKey, []byte{0})}
 }
 
 // applyImportedFiles installs the upload of command if the store has it, and its conditions are known to hold.
 func (r *replayer) applyImportedFiles(c *rangeCopy, position routing.Position, command *wire.Command) error {
 	load := command.Import
-	span := storage.Span{Start: load.Files.FirstKey, End: slices.Concat(load.LastKey, []byte{0})}
+	span := getUploadSpan(load)
 	lowest, highest := c.lastVersion.getBounds()
 	hasUnknownKeys := slices.ContainsFunc(r.missedImports, span.Overlaps)
 	for key, logged := range r.keys {

@@ -39,11 +39,19 @@ func (c *rangeCopy) markEndUnknown() {
 }
 
 func getExactPosition(part *zephyrv1.BackupPart) *zephyrv1.RangePosition {
-	return &zephyrv1.RangePosition{RangeId: part.GetRangeId(), Generation: part.GetGeneration(), Position: part.GetPosition()}
+	return &zephyrv1.RangePosition{
+		RangeId: part.GetRangeId(), Generation: part.GetGeneration(), Position: part.GetPosition(), LastVersion: part.GetLastVersion() - part.GetSkippedVersionCount(),
+	}
 }
 
 func (c *rangeCopy) getPosition() *zephyrv1.RangePosition {
-	return &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: c.state.AppliedPosition}
+	lastVersion, _ := c.lastVersion.getBounds()
+	return &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: c.state.AppliedPosition, LastVersion: lastVersion}
+}
+
+// getLastExact returns the last state of which the copy has every write.
+func (c *rangeCopy) getLastExact() *zephyrv1.RangePosition {
+	return cmp.Or(c.lastExact, c.getPosition())
 }
 
 // markIncomplete records that the copy may lack writes after its current state.
@@ -58,7 +66,7 @@ func (c *rangeCopy) markIncomplete() {
 // known to have later writes.
 func (c *rangeCopy) compareWith(previous *zephyrv1.BackupPart) (replacesPrevious bool, incompleteUntil *zephyrv1.RangePosition) {
 	last := c.getPosition()
-	exact, isIncomplete := cmp.Or(c.lastExact, last), c.lastExact != nil
+	exact, isIncomplete := c.getLastExact(), c.lastExact != nil
 	if replacesPrevious = true; c.isEndUnknown {
 		last = &zephyrv1.RangePosition{Generation: math.MaxUint64, Position: math.MaxUint64}
 	}

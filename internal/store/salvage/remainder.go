@@ -8,12 +8,12 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store/apply"
 	"github.com/zephyrline/zephyr/internal/store/raft"
@@ -28,6 +28,8 @@ import (
 // remainder is the end of the log of a range.
 type remainder struct {
 	rangeID uint64
+	// base is that of the whole log.
+	base    routing.Position
 	entries []raft.Entry
 }
 
@@ -43,7 +45,7 @@ type remainingCommand struct {
 	*wire.Command
 	position *zephyrv1.RangePosition
 	sequence *entrySequence
-	// sortTime is the highest time of the log up to the entry.
+	// sortTime is the entry's time, or else the lowest one above those of the entries that are known to precede it.
 	sortTime int64
 	// isStored is set if the state is known to include the entry.
 	isStored bool
@@ -55,10 +57,14 @@ func (r *replayer) addUnclaimedLogs(isIncluded func(raftlog.GroupID) bool) {
 		return cmp.Or(cmp.Compare(a.RangeID, b.RangeID), cmp.Compare(a.ReplicaID, b.ReplicaID))
 	}) {
 		if isIncluded(id) && r.copies[id.RangeID] == nil && !r.isSuperseded(r.groups[id]) {
-			r.remainders = append(r.remainders, remainder{id.RangeID, r.groups[id].Entries})
-			delete(r.groups, id)
+			r.addWholeLog(id)
 		}
 	}
+}
+
+func (r *replayer) addWholeLog(id raftlog.GroupID) {
+	r.remainders = append(r.remainders, remainder{id.RangeID, r.groups[id].Base, r.groups[id].Entries})
+	delete(r.groups, id)
 }
 
 // isSuperseded reports whether a copy is later than the last descriptor in log, as after a merge. The
@@ -75,11 +81,10 @@ func (r *replayer) isSuperseded(log *raftlog.IntactGroup) bool {
 	return false
 }
 
-// listRemainingCommands returns the commands in the order of each log, and else of their leaders' clocks.
+// listRemainingCommands returns the commands of one log after another.
 func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error) {
-	for ; len(r.remainders) > 0; r.remainders = r.remainders[1:] {
-		rangeID, entries := r.remainders[0].rangeID, r.remainders[0].entries
-		var lastTime int64
+	for logIndex := 0; logIndex < len(r.remainders); logIndex++ { //nolint:intrange // followChange adds logs.
+		rangeID, entries := r.remainders[logIndex].rangeID, r.remainders[logIndex].entries
 		var generation uint64
 		var sequence *entrySequence
 		for index, entry := range entries {
@@ -100,13 +105,35 @@ func (r *replayer) listRemainingCommands() (commands []remainingCommand, _ error
 				sequence, generation = &entrySequence{change.Range, map[string]bool{}}, change.Range.Generation
 				r.followChange(rangeID, change)
 			}
-			lastTime = max(lastTime, command.UnixNanoseconds)
 			position := &zephyrv1.RangePosition{RangeId: rangeID, Generation: generation, Position: uint64(entry.Position)}
-			commands = append(commands, remainingCommand{Command: command, position: position, sequence: sequence, sortTime: lastTime})
+			commands = append(commands, remainingCommand{Command: command, position: position, sequence: sequence, sortTime: command.UnixNanoseconds})
 		}
 	}
-	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.sortTime, b.sortTime) })
 	return commands, nil
+}
+
+// sortCommands puts commands, which are from logCount logs, in the order of each log and of the splits and merges
+// between them, and else of their leaders' clocks. It also passes the generation of a split on to the children.
+func sortCommands(commands []remainingCommand, logCount int) {
+	splits, endTimes := map[uint64]*remainingCommand{}, map[uint64]int64{}
+	// Each pass follows at least one more split or merge.
+	for pass, isChanged := 0, true; isChanged && pass < logCount; pass++ {
+		lastTimes, splitCount := map[uint64]int64{}, len(splits)
+		for index := range commands {
+			command := &commands[index]
+			rangeID := command.position.RangeId
+			command.sortTime = max(command.sortTime, lastTimes[rangeID]+1, endTimes[command.Change.GetAbsorbed().GetRangeId()]+1)
+			if split := splits[rangeID]; split != nil {
+				command.sortTime, command.position.Generation = max(command.sortTime, split.sortTime+1), max(command.position.Generation, split.position.Generation)
+			}
+			for _, child := range command.Change.GetChildren() {
+				splits[child.RangeId] = command
+			}
+			lastTimes[rangeID] = command.sortTime
+		}
+		isChanged, endTimes = len(splits) != splitCount || !maps.Equal(lastTimes, endTimes), lastTimes
+	}
+	slices.SortStableFunc(commands, func(a, b remainingCommand) int { return cmp.Compare(a.sortTime, b.sortTime) })
 }
 
 // followChange includes the ranges that change, in the remainder of rangeID, absorbs or creates.
@@ -125,7 +152,7 @@ func (r *replayer) followChange(rangeID uint64, change *wire.Change) {
 // may be a split or a merge, so the descriptors no longer tell the range of a key.
 func (r *replayer) applyRemainders(ctx context.Context) error {
 	commands, err := r.listRemainingCommands()
-	if err == nil && r.copies[0] != nil {
+	if sortCommands(commands, len(r.remainders)); err == nil && r.estimate != nil {
 		err = r.markStoredCommands(commands)
 	}
 	copies := slices.DeleteFunc(r.listCopies(), func(c *rangeCopy) bool { return c.lastExact == nil })
@@ -160,14 +187,24 @@ func (s *entrySequence) decideWrite(write *wire.Write) *wire.Write {
 
 func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, write *wire.Write) error {
 	d, position := c.state.Range, proto.CloneOf(command.position)
+	if command.isStored && d.RangeId != 0 && position.RangeId != d.RangeId {
+		return nil // It precedes the descriptor of c.
+	}
 	if position.Generation = max(position.Generation, d.Generation); position.RangeId != d.RangeId {
 		c.markEndUnknown()
 		position.Generation = max(position.Generation, d.Generation+1)
 	}
-	if command.isStored {
-		// A delete changes nothing, but another copy may lack it.
-		if value, isDamaged, err := r.readValue(write.Key); err != nil || !isDamaged && (len(value) > 0 || !write.IsDelete) {
+	position.LastVersion = c.getPosition().LastVersion
+	if r.estimate != nil {
+		value, isDamaged, err := readValue(r.engine, write.Key)
+		switch {
+		// A stored delete changes nothing, but another copy may lack it.
+		case err != nil, command.isStored && !isDamaged && (len(value) > 0 || !write.IsDelete):
 			return err
+		case command.isStored && isDamaged:
+			position.LastVersion = 0
+		case d.RangeId == 0:
+			position.LastVersion = max(r.estimate.Applied[position.RangeId].GetLastVersion(), r.getPrecedingVersion(write.Key, value))
 		}
 	}
 	if write = command.sequence.decideWrite(write); write == nil {
@@ -177,32 +214,17 @@ func (r *replayer) applyRemainingWrite(c *rangeCopy, command remainingCommand, w
 		c.state.Range = d.CloneVT()
 		c.state.Range.FrozenFor = nil
 	}
-	return r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
-}
-
-// markStoredCommands finds the commands that a state without range records includes: in each log, those up to
-// the last one whose time an object or a garbage record has.
-func (r *replayer) markStoredCommands(commands []remainingCommand) (err error) {
-	hasStoredEntry := map[uint64]bool{}
-	for index, command := range slices.Backward(commands) {
-		isStored := hasStoredEntry[command.position.RangeId]
-		for _, write := range command.Writes {
-			if !isStored && err == nil {
-				isStored, err = r.hasRecordFrom(write, command.UnixNanoseconds)
-			}
-		}
-		commands[index].isStored, hasStoredEntry[command.position.RangeId] = isStored, isStored
+	err := r.commitWrites(c, routing.Position(c.state.AppliedPosition), []*wire.Write{write}, command.UnixNanoseconds, position)
+	if err == nil && d.RangeId == 0 && !write.AcknowledgesGarbage {
+		r.getLoggedKey(write.Key).lastWrite.HasUnknownOrder = command.position.Generation == 0 && r.estimate.Applied[position.RangeId] == nil
 	}
 	return err
 }
 
-// hasRecordFrom reports whether the key of write has an object or a garbage record from unixNanoseconds.
-func (r *replayer) hasRecordFrom(write *wire.Write, unixNanoseconds int64) (bool, error) {
-	value, _, err := r.readValue(write.Key)
-	if err != nil || len(value) > 0 && getModifiedTime(value) == unixNanoseconds {
-		return err == nil, err
+// getPrecedingVersion returns the highest true version that is known to precede the next write of key, which has value.
+func (r *replayer) getPrecedingVersion(key, value []byte) uint64 {
+	if logged := r.keys[string(key)]; logged != nil {
+		return logged.lastWrite.GetPosition().GetLastVersion()
 	}
-	return hasGarbage(r.engine, write.Key, func(replaced []byte, replacedAt time.Time) bool {
-		return getModifiedTime(replaced) == unixNanoseconds || replacedAt.UnixNano() == unixNanoseconds
-	})
+	return keys.GetVersion(value)
 }

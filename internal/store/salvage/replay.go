@@ -39,6 +39,8 @@ type replayer struct {
 	keys map[string]*loggedKey
 	// missedImports has the spans of the uploads that a range may have installed, and the state lacks.
 	missedImports []storage.Span
+	// estimate is nil unless the copies come from addEstimatedCopies.
+	estimate *stateEstimate
 }
 
 // listCopies returns the copies in key order.
@@ -123,7 +125,7 @@ func (r *replayer) replayRange(ctx context.Context, c *rangeCopy) error {
 			return cmp.Or(err, context.Cause(ctx))
 		} else if err != nil {
 			r.reportLoss(c, err)
-			r.remainders, c.state.AppliedPosition = append(r.remainders, remainder{id.RangeID, entries}), uint64(entries[len(entries)-1].Position)
+			r.remainders, c.state.AppliedPosition = append(r.remainders, remainder{id.RangeID, log.Base, entries}), uint64(entries[len(entries)-1].Position)
 			return nil
 		}
 	}
@@ -171,13 +173,14 @@ func (r *replayer) applyEntry(ctx context.Context, c *rangeCopy, position routin
 	case command.GetChange() != nil:
 		return r.applyChange(ctx, c, position, command)
 	case command.GetImport() != nil:
-		return r.applyImportedRecords(c, position, command.Import)
+		return r.applyImportedRecords(c, position, command.Import, command.UnixNanoseconds)
 	}
 	writes, err := r.decideWrites(c, command.GetWrites())
 	if err != nil {
 		return err
 	}
-	logged := &zephyrv1.RangePosition{RangeId: c.state.Range.RangeId, Generation: c.state.Range.Generation, Position: uint64(position)}
+	logged := c.getPosition()
+	logged.Position = uint64(position)
 	return r.commitWrites(c, position, writes, command.GetUnixNanoseconds(), logged)
 }
 
@@ -202,7 +205,7 @@ func (r *replayer) commitWrites(c *rangeCopy, position routing.Position, writes 
 		if !write.EnqueuePrevious {
 			continue
 		}
-		if _, isDamaged, err := r.readValue(write.Key); err != nil {
+		if _, isDamaged, err := readValue(r.engine, write.Key); err != nil {
 			return err
 		} else if isDamaged {
 			write.EnqueuePrevious = false
@@ -213,7 +216,7 @@ func (r *replayer) commitWrites(c *rangeCopy, position routing.Position, writes 
 	outcome, err := r.commitCommand(c, position, command, nil)
 	for index, result := range outcome.Results {
 		if write := writes[index]; !write.AcknowledgesGarbage {
-			last := &zephyrv1.LoggedWrite{Key: write.Key, Position: logged}
+			last := &zephyrv1.LoggedWrite{Key: write.Key, Position: logged, UnixNanoseconds: unixNanoseconds}
 			if r.getLoggedKey(write.Key).lastWrite = last; !write.IsDelete {
 				last.Value = keys.AppendValue(nil, result.Version, unixNanoseconds, write.Body)
 			}

@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/backup/repository"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/storage"
@@ -91,12 +90,10 @@ func (d *Disk) load(ctx context.Context) error {
 	if damage = cmp.Or(damage, d.config.CopyDamage, checkLog(log, summary.RecoveryPoint)); damage != nil {
 		d.config.Logger.Warn("any range may lack writes", "error", damage)
 		if len(r.copies) == 0 {
-			if r.copies[0], err = d.newCopyOfAllKeys(); err != nil {
+			if err := r.addEstimatedCopies(log.HasLostFrames); err != nil {
 				return err
 			}
-			if r.copies[0].state.LastVersion == 0 && len(r.groups) == 0 {
-				return ErrNoReplica
-			}
+			summary.Tombstones = r.estimate.Tombstones
 		}
 		for _, c := range r.copies {
 			if c.markIncomplete(); !c.hasLastEntry || d.config.CopyDamage != nil {
@@ -131,16 +128,6 @@ func checkLog(log *raftlog.Intact, point apply.RecoveryPoint) error {
 		return fmt.Errorf("the log is damaged, or the state is older: it lacks frames from checkpoint %016x on", point.CheckpointID)
 	}
 	return nil
-}
-
-// newCopyOfAllKeys stands in for range records that are lost. It has no position.
-func (d *Disk) newCopyOfAllKeys() (*rangeCopy, error) {
-	state := &wire.RangeState{Range: &wire.Descriptor{StartKey: []byte(keys.UserStart), EndKey: []byte(keys.UserEnd)}}
-	_, err := visitIntactRecords(d.engine, storage.Span{Start: state.Range.StartKey, End: []byte(keys.GarbageEnd)}, func(_, value []byte) bool {
-		state.LastVersion = max(state.LastVersion, keys.GetVersion(value))
-		return true
-	})
-	return &rangeCopy{state: state}, err
 }
 
 // visitIntactRecords visits the records of span that can be read, and returns the spans of the others.
