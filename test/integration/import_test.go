@@ -2,30 +2,21 @@ package integration
 
 import (
 	"bufio"
-	"context"
 	"fmt"
-	"io"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/zephyrline/zephyr/client"
-	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
-	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
-	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/bench/localcluster"
-	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/client/adminclient"
 )
 
 func writeInput(t *testing.T, content string) string {
@@ -123,78 +114,40 @@ func TestImportResumesAfterACrashOfItselfAndOfAStore(t *testing.T) {
 	cluster.waitUntilVerified()
 }
 
-// splitRecorder keeps the cell that each successful split has given its boundary. 0 leaves a range in its cell.
-type splitRecorder struct {
-	zephyrv1connect.AdminServiceClient
-	mutex sync.Mutex
-	cells map[string]uint32
-}
-
-func (r *splitRecorder) Split(ctx context.Context, request *connect.Request[zephyrv1.SplitRequest]) (*connect.Response[zephyrv1.SplitResponse], error) {
-	response, err := r.AdminServiceClient.Split(ctx, request)
-	if err == nil {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.cells[string(request.Msg.StartKey)] = request.Msg.Cell
+// addBalancedRanges gives each of two cells so many empty ranges that the few of an import are within the tolerance
+// of the balancer. All keys from the bucket a on stay in one range of cell 1.
+func (c *testCluster) addBalancedRanges() {
+	const rangesPerCell = 64
+	split := func(bucket, key string, cell uint32) {
+		require.NoError(c.t, adminclient.Split(newContext(c.t), c.admin, keys.Encode(bucket, key), cell))
 	}
-	return response, err
-}
-
-// getCell returns the cell of the last boundary up to a key.
-func (r *splitRecorder) getCell(bucket, key string) (cell uint32) {
-	for _, boundary := range slices.Sorted(maps.Keys(r.cells)) {
-		if boundary <= string(keys.Encode(bucket, key)) {
-			cell = r.cells[boundary]
-		}
+	split("2", "", 2)
+	for index := range rangesPerCell {
+		split("1", fmt.Sprintf("%02d", index), 1)
+		split("2", fmt.Sprintf("%02d", index), 2)
 	}
-	return cell
+	split("a", "", 1)
 }
 
-// requireCell waits until a key is in the expected cell, unless the controllers have balanced the cells.
-func (c *testCluster) requireCell(bucket, key string, expected uint32) {
-	c.t.Helper()
-	waitUntil(c.t, "the key is in its cell", func() error {
-		actual := c.findRange(bucket, key).Cell
-		response, err := c.admin.GetStatus(newContext(c.t), connect.NewRequest(&zephyrv1.GetStatusRequest{}))
-		if err != nil || actual == expected {
-			return err
-		}
-		for _, cell := range response.Msg.Cells {
-			for _, event := range cell.Events {
-				if event.Kind == "export" && strings.HasPrefix(event.Description, fmt.Sprint("to cell ", actual)) && !strings.HasSuffix(event.Description, "(manual)") {
-					return nil
-				}
-			}
-		}
-		return fmt.Errorf("%s/%s is in cell %d, expected %d", bucket, key, actual, expected)
-	})
-}
-
-// The controllers may balance the cells at any time, so the test also checks the moves that the importer has made.
 func TestImportSpreadsOverCellsAndMovesNoExistingObject(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, localcluster.Options{Cells: 2, Caches: 1})
-	importBuckets := func(buckets ...string) *splitRecorder {
+	cluster.addBalancedRanges()
+	importBuckets := func(buckets ...string) {
 		var input strings.Builder
 		for number := range 6000 {
 			fmt.Fprintf(&input, `{"bucket":%q,"key":"%d","user_metadata":{"padding":"%08000d"}}`+"\n", buckets[number%len(buckets)], number, number)
 		}
-		splits := &splitRecorder{AdminServiceClient: cluster.admin, cells: map[string]uint32{}}
-		config := importer.Config{
-			Admin: splits, Loader: cluster.connectLoader(func(*wire.Import) error { return nil }), TemporaryDirectory: t.TempDir(), MaxRate: 1_000_000, Progress: io.Discard,
-		}
-		_, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(input.String())}})
-		require.NoError(t, err)
-		require.Greater(t, len(splits.cells), 2)
-		require.Zero(t, splits.getCell("existing", "key"))
-		return splits
+		cluster.runClientCommand("import", writeInput(t, input.String()), "--max-rate", "1000000").requireSuccess(t)
+	}
+	getCell := func(name string) string {
+		rows := strings.Split(cluster.runClientCommand("ranges", "--key", name).requireSuccess(t), "\n")
+		return strings.Fields(rows[1])[1]
 	}
 	_, err := cluster.dialClient().Put(newContext(t), client.PutRequest{Bucket: "existing", Key: "key"})
 	require.NoError(t, err)
 	importBuckets("a", "b", "c", "f1", "f2")
-	cluster.requireCell("existing", "key", 1)
-	splits := importBuckets("g", "h", "i", "j", "k")
-	require.Equal(t, [2]uint32{1, 2}, [2]uint32{splits.getCell("g", "0"), splits.getCell("j", "0")})
-	cluster.requireCell("g", "0", 1)
-	cluster.requireCell("j", "0", 2)
+	require.Equal(t, "1", getCell("existing/key"))
+	importBuckets("g", "h", "i", "j", "k")
+	require.Equal(t, [2]string{"1", "2"}, [2]string{getCell("g/0"), getCell("j/0")})
 }
