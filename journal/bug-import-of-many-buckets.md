@@ -1,11 +1,17 @@
-# Deletes in other buckets stop an import of more than 64 buckets (open)
+# Deletes in other buckets stopped an import of more than 64 buckets
 
-**Found by** an independent model-run test of the import fixes. [The fix](bug-import-undoes-unrecorded-deletes.md) covers inputs of up to 64 buckets.
+**Found by** an independent model-run test of the import fixes.
 
-**Symptom.** The import fails with "clients have deleted too many keys", although no key of its input was deleted. No data is wrong. `--recreate-deleted` completes it, without the protection of deletes.
+**Symptom.** The import failed with "clients have deleted too many keys", although no key of its input was deleted. No data was wrong.
 
-**Cause.** An import opens its first 63 buckets separately, and the rest as one span, which includes the buckets between them. A range records the deletes there. Once they exceed 128 KiB and no bucket has two, `limitDeletes` blocks the whole open span.
+**Cause.** An import opened its first 63 buckets separately, and the rest as one span, which included the buckets between them. A range recorded the deletes there. Once they exceeded 128 KiB and no bucket had two, it blocked the whole span.
 
-**No fix yet.** A span for every bucket would overflow the history of a range, of 256 KiB, at a few thousand buckets, and a higher `maxOpenSpans` only moves the limit. Blocking single buckets changes how replicas apply a delete, and is bounded too. Neither was attempted. Divide the input into imports of at most 64 buckets.
+**Fix.** An import opens one span, with a Bloom filter of its buckets, and a range records only the deletes that the filter accepts. A false positive only records a delete without need.
 
-**Test.** `TestKnownBugDeletesInOtherBucketsStopAnImportOfManyBuckets`.
+**Rejected.** A span for every bucket would overflow the history of a range at a few thousand buckets.
+
+**Limits.** The filter has at most 32 KiB. By the formula, it accepts 0.24% of the other buckets for an input of up to 16,384 buckets, 4% at 40,000 and 37% at 100,000. Stopping an import takes deletes in about 1,000 accepted buckets of one range.
+
+**Cost.** Two bytes per bucket in the history of each range, until the import ends. It saves up to 63 log entries per range.
+
+**Tests.** `TestImportOfManyBucketsRecordsOnlyTheirDeletes` and `TestBucketFilterFollowsSplitsAndMerges`. `TestImportRecordsNoDeleteOfABucketBetweenItsOwn` examined the opened spans, and now examines the recorded deletes.

@@ -24,8 +24,9 @@ the command with the same input completes an interrupted run. The import keeps w
 clients have written or deleted since its first run began to load, and fails where the
 cluster cannot tell what they have deleted.
 
---recreate-deleted gives that up, and loads every absent object. Use it to load the same
-input again, or into buckets that hold some of its objects.
+--recreate-deleted starts anew: it loads every absent object, and keeps only the deletes
+that follow its own start. Use it to load the same input again, or into buckets that hold
+some of its objects. Repeat an interrupted run without it.
 
 The data goes directly to the stores, so their native ports must be reachable.`,
 		Args: cobra.MinimumNArgs(1),
@@ -35,7 +36,7 @@ The data goes directly to the stores, so their native ports must be reachable.`,
 	directory := command.Flags().String("temp-dir", os.TempDir(), "`DIR` for the sort, which needs about the size of the input")
 	var maxRate positiveCount
 	command.Flags().Var(&maxRate, "max-rate", "load at most this many objects per second, to protect other traffic (default: no limit)")
-	recreatesDeleted := command.Flags().Bool("recreate-deleted", false, "load every absent object, even if a client has deleted it")
+	recreatesDeleted := command.Flags().Bool("recreate-deleted", false, "load every absent object, even if a client has deleted it before")
 
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		var inputs []importer.Input

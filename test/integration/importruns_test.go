@@ -128,20 +128,22 @@ func TestInterruptedImportUndoesNoDelete(t *testing.T) {
 
 func TestImportRecordsNoDeleteOfABucketBetweenItsOwn(t *testing.T) {
 	t.Parallel()
-	cluster, between := startCluster(t, localcluster.Options{Caches: 1}), keys.Encode("between", "key")
-	var opened []storage.Span
-	loader := cluster.connectLoader(func(load *wire.Import) error {
-		if marked := load.MarkedSpan; marked.GetKind() == importhistory.Open {
-			opened = append(opened, storage.Span{Start: marked.StartKey, End: marked.EndKey})
+	cluster := startCluster(t, localcluster.Options{Caches: 1})
+	require.ErrorContains(t, cluster.runInterceptedImport(`{"bucket":"a","key":"k"}`+"\n"+threeObjects, false, interruptAtLastObject), errInterrupted.Error())
+	for _, name := range []string{"a/k", "between/key", backupBucket + "/z"} {
+		cluster.runClientCommand("delete", name).requireSuccess(t)
+	}
+	var recorded []string
+	loader := cluster.connectLoader(func(*wire.Import) error { return nil })
+	require.NoError(t, loader.VisitRanges(newContext(t), []byte(keys.UserStart), []byte(keys.UserEnd), func(target *wire.ImportTarget) error {
+		for _, record := range target.ImportHistory.Spans {
+			if record.Kind == importhistory.Deleted {
+				recorded = append(recorded, keys.Format(record.StartKey))
+			}
 		}
 		return nil
-	})
-	config := importer.Config{Admin: cluster.admin, Loader: loader, TemporaryDirectory: t.TempDir(), Progress: io.Discard}
-	_, err := importer.Run(newContext(t), config, []importer.Input{{Reader: strings.NewReader(`{"bucket":"a","key":"k"}` + "\n" + threeObjects)}})
-	require.NoError(t, err)
-	spans := importhistory.NewSpanSet(opened)
-	require.False(t, spans.Contains(between))
-	require.True(t, spans.Contains(keys.Encode("a", "k")) && spans.Contains(keys.Encode(backupBucket, "z")))
+	}))
+	require.Equal(t, []string{"a/k", backupBucket + "/z"}, recorded)
 }
 
 func TestExtendedInputUndoesNoDelete(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
 	"github.com/zephyrline/zephyr/internal/client/importer"
+	"github.com/zephyrline/zephyr/internal/storage"
+	"github.com/zephyrline/zephyr/internal/store/importhistory"
 )
 
 const (
@@ -125,15 +127,26 @@ func (r *restorer) restore(ctx context.Context, state clusterState) error {
 	if err := checkEmptiness(state, marker.Version); err != nil {
 		return err
 	}
-	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version, Restore: marker}); err != nil {
+	// The ranges record the deletes in an open span, and the streams skip those keys. A truncated history has lost
+	// nothing of an interrupted restore, because later imports would have raised the version.
+	update := &wire.Import{Run: r.run, MaxVersion: marker.Version, Restore: marker, MarkedSpan: newUserSpan(importhistory.Open), IgnoresTruncation: true}
+	if err := r.Loader.UpdateRanges(ctx, userStart, userEnd, update); err != nil {
 		return err
 	}
-	if err := r.loadParts(ctx); err != nil {
+	if err := r.loadParts(ctx); errors.Is(err, importer.ErrTooManyDeletes) {
+		return fmt.Errorf("%w; restore into a new cluster, and keep clients away until that succeeds", err)
+	} else if err != nil {
 		return err
 	}
 	marker = marker.CloneVT()
 	marker.IsComplete = true
-	return r.Loader.UpdateRanges(ctx, userStart, userEnd, &wire.Import{Run: r.run, MaxVersion: marker.Version + 1, Restore: marker})
+	update = &wire.Import{Run: r.run, MaxVersion: marker.Version + 1, Restore: marker, MarkedSpan: newUserSpan(importhistory.Loaded)}
+	return r.Loader.UpdateRanges(ctx, userStart, userEnd, update)
+}
+
+// newUserSpan returns a wire.Import.MarkedSpan of kind with all user keys.
+func newUserSpan(kind wire.SpanKind) *wire.LoadedSpan {
+	return importhistory.NewSpan(nil, kind, storage.Span{Start: userStart, End: userEnd})
 }
 
 // checkEmptiness returns an error unless the ranges are empty or belong to an interrupted restore, which

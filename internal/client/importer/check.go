@@ -32,6 +32,8 @@ type bucketCheck struct {
 	changedCount int64
 	// hasObjects is set if the buckets are not empty.
 	hasObjects bool
+	// bucketHashes has the result of importhistory.HashBucket for each bucket, in key order.
+	bucketHashes []uint64
 
 	// gapEnd is the first existing key from the start of the check to the end of the range there, or else
 	// keys.UserEnd.
@@ -54,6 +56,9 @@ func (c *bucketCheck) run(ctx context.Context, sorted *sortedRuns, count *atomic
 	err := sorted.visitSpan(c.span, func(next *record) error {
 		if bytes.Equal(next.key, c.previous.key) {
 			return fmt.Errorf("%s: %s is also in %s", next.format(c.inputs), keys.Format(next.key), c.previous.format(c.inputs))
+		}
+		if hash := importhistory.HashBucket(next.key); len(c.bucketHashes) == 0 || c.bucketHashes[len(c.bucketHashes)-1] != hash {
+			c.bucketHashes = append(c.bucketHashes, hash)
 		}
 		c.previous.origin, c.previous.key = next.origin, append(c.previous.key[:0], next.key...)
 		if len(c.records) >= maxBatchRecordBytes || c.boundBytes >= maxBatchBoundBytes {

@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/zephyrline/zephyr/gen/zephyr/v1/zephyrv1connect"
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
 	"github.com/zephyrline/zephyr/internal/client/adminclient"
 	"github.com/zephyrline/zephyr/internal/client/bulkjob"
@@ -56,7 +58,8 @@ type Config struct {
 	TemporaryDirectory string
 	// MaxRate, unless it is 0, is the most objects that are loaded per second.
 	MaxRate int
-	// RecreatesDeleted loads every absent object, whatever earlier runs have loaded or clients have deleted.
+	// RecreatesDeleted loads every absent object, whatever earlier runs have loaded or clients have deleted
+	// before this run begins to load.
 	RecreatesDeleted bool
 	Progress         io.Writer
 }
@@ -119,10 +122,10 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	if result.ExistingCount+result.ChangedCount < result.ObjectCount {
 		err = ReportProgress(config.Progress, "loaded", remainingCount, func(count *atomic.Int64) error {
 			// A repetition also opens its span, so that a range which drops that span fences this run.
-			if !config.RecreatesDeleted {
-				if err := earlier.openSpans(ctx, config.Loader, sorted, span); err != nil {
-					return err
-				}
+			opened := importhistory.NewSpan(nil, importhistory.Open, span)
+			opened.BucketFilter = newBucketFilter(parts)
+			if err := earlier.markRanges(ctx, config.Loader, &wire.Import{Run: earlier.run, MarkedSpan: opened, IgnoresTruncation: config.RecreatesDeleted}); err != nil {
+				return err
 			}
 			if err := scatterParts(ctx, config.Loader.WithSplitRetries(config.Admin), parts, cells); err != nil {
 				return err
@@ -133,7 +136,16 @@ func Run(ctx context.Context, config Config, inputs []Input) (result Result, err
 	if err != nil || earlier.loaded.Covers(span) && !earlier.isOpen {
 		return result, err
 	}
-	return result, earlier.markRanges(ctx, config.Loader, importhistory.Loaded, span)
+	return result, earlier.markRanges(ctx, config.Loader, &wire.Import{Run: earlier.run, MarkedSpan: importhistory.NewSpan(nil, importhistory.Loaded, span)})
+}
+
+// newBucketFilter returns the same filter for every division of an input into parts.
+func newBucketFilter(parts []*bucketCheck) []byte {
+	var hashes []uint64
+	for _, part := range parts {
+		hashes = append(hashes, part.bucketHashes...)
+	}
+	return importhistory.NewBucketFilter(slices.Compact(hashes))
 }
 
 // scatterParts gives each of several parts a range. It assigns those to the cells in turn, except where
@@ -180,6 +192,9 @@ func loadParts(ctx context.Context, config Config, earlier progress, sorted *sor
 	}
 	return bulkjob.ForEach(ctx, parts, maxConcurrentStreams, func(ctx context.Context, part *bucketCheck) error {
 		if err := config.Loader.Load(ctx, Stream{Source: newSource(ctx, part.incompleteSpans), Run: earlier.run, LoadedCount: count}); err != nil {
+			if errors.Is(err, ErrTooManyDeletes) {
+				err = fmt.Errorf("%w; %s", err, recreationAdvice)
+			}
 			return fmt.Errorf("import from %s: %w", keys.Format(part.span.Start), err)
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
 	"github.com/zephyrline/zephyr/internal/base/keys"
@@ -24,7 +25,7 @@ func (d *inputDigest) add(other inputDigest) {
 	}
 }
 
-const recreationAdvice = "--recreate-deleted loads every absent object, even if a client has deleted it"
+const recreationAdvice = "--recreate-deleted loads every absent object, even if a client has deleted it before"
 
 // progress is what earlier runs have loaded of an input.
 type progress struct {
@@ -48,19 +49,26 @@ type progress struct {
 // readProgress asks each range that has a key of sorted.
 func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p progress, err error) {
 	var histories []*wire.ImportHistory
-	var remembered []storage.Span
 	_, err = sorted.seekKeys(func(key []byte) (spanEnd []byte, err error) {
 		err = loader.VisitRanges(ctx, key, append(bytes.Clone(key), 0), func(target *wire.ImportTarget) error {
-			span := storage.Span{Start: key, End: target.SpanEnd}
-			if histories, p.rangeSpans, spanEnd = append(histories, target.ImportHistory), append(p.rangeSpans, span), span.End; !target.ImportHistory.GetIsTruncated() {
-				remembered = append(remembered, span)
-			}
+			spanEnd = target.SpanEnd
+			histories, p.rangeSpans = append(histories, target.ImportHistory), append(p.rangeSpans, storage.Span{Start: key, End: spanEnd})
 			return nil
 		})
 		return spanEnd, err
 	})
 	if err != nil {
 		return p, err
+	}
+	restoreSequence, err := readRestoreSequence(ctx, loader, histories)
+	if err != nil {
+		return p, err
+	}
+	var remembered []storage.Span
+	for index, history := range histories {
+		if !importhistory.MayBeTruncated(history, restoreSequence) {
+			remembered = append(remembered, p.rangeSpans[index])
+		}
 	}
 	p.run = importhistory.NewRun(sorted.digest[:], histories)
 	p.loaded = importhistory.ListLoaded(p.run, histories...)
@@ -72,6 +80,20 @@ func readProgress(ctx context.Context, loader *Loader, sorted *sortedRuns) (p pr
 	p.isInterrupted = len(begun) > 0 && missingKey != nil
 	p.mayHaveLoaded = forgottenKey != nil || len(importhistory.ListSpans(p.run, histories, importhistory.Loaded)) > 0
 	return p, errors.Join(err, missingErr, forgottenErr)
+}
+
+// readRestoreSequence asks all ranges for the sequence of the last restore, unless that could not clear one of
+// histories of truncation. A restore of disk format 3 has left it only in the ranges that it has loaded.
+func readRestoreSequence(ctx context.Context, loader *Loader, histories []*wire.ImportHistory) (sequence uint64, err error) {
+	if slices.ContainsFunc(histories, func(history *wire.ImportHistory) bool {
+		return history.GetRestore() != nil && !history.IsTruncated && importhistory.MayBeTruncated(history, 0)
+	}) {
+		err = loader.VisitRanges(ctx, []byte(keys.UserStart), []byte(keys.UserEnd), func(target *wire.ImportTarget) error {
+			sequence = max(sequence, importhistory.FindRestoreSequence(target.ImportHistory))
+			return nil
+		})
+	}
+	return sequence, err
 }
 
 // findKeyOutside returns the first key of s that is not in spans, or nil.
@@ -104,27 +126,10 @@ func (p progress) checkDeletesAreKnown(hasObjects bool) error {
 	return fmt.Errorf("%s, so nothing was changed; %s", reason, recreationAdvice)
 }
 
-// maxOpenSpans bounds the log entries with which an import begins.
-const maxOpenSpans = 64
-
-// openSpans opens the buckets of sorted, whose keys are within span. Beyond maxOpenSpans, the last span
-// also has the buckets between them, whose deletes the ranges then record without need.
-func (p progress) openSpans(ctx context.Context, loader *Loader, sorted *sortedRuns, span storage.Span) error {
-	spanCount := 0
-	_, err := sorted.seekKeys(func(key []byte) ([]byte, error) {
-		opened := storage.Span{Start: key, End: span.End}
-		if spanCount++; spanCount < maxOpenSpans {
-			opened = opened.Intersect(importhistory.GetBucketSpan(key))
-		}
-		return opened.End, p.markRanges(ctx, loader, importhistory.Open, opened)
-	})
-	return err
-}
-
-// markRanges adds span, with kind, to the history of each range that has a key of the input.
-func (p progress) markRanges(ctx context.Context, loader *Loader, kind wire.SpanKind, span storage.Span) error {
-	update := &wire.Import{Run: p.run, MarkedSpan: importhistory.NewSpan(nil, kind, span)}
+// markRanges applies update, which has a MarkedSpan, to each range that has a key of the input.
+func (p progress) markRanges(ctx context.Context, loader *Loader, update *wire.Import) error {
+	marked := update.MarkedSpan
 	return bulkjob.ForEach(ctx, p.rangeSpans, maxConcurrentStreams, func(ctx context.Context, rangeSpan storage.Span) error {
-		return loader.UpdateRanges(ctx, storage.GetMaxKey(rangeSpan.Start, span.Start), storage.GetMinKey(rangeSpan.End, span.End), update)
+		return loader.UpdateRanges(ctx, storage.GetMaxKey(rangeSpan.Start, marked.StartKey), storage.GetMinKey(rangeSpan.End, marked.EndKey), update)
 	})
 }

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -26,6 +27,9 @@ const (
 	// below the time after which a store deletes an idle upload.
 	maxSendDelay = 5 * time.Second
 )
+
+// ErrTooManyDeletes means that a range cannot tell whether a client has deleted a key of the stream.
+var ErrTooManyDeletes = errors.New("since loading began, clients have deleted too many keys")
 
 // Source calls visit with ascending storage keys and their stored values, from start or earlier, and
 // returns the first error of visit. start is nil in the first call, and the next calls follow failures.
@@ -129,8 +133,7 @@ func (s *streamLoader) startPart(ctx context.Context, key []byte) (err error) {
 		s.resumeKey, s.target = loaded.End, nil
 		return nil
 	case blocked.Contains(key):
-		return fmt.Errorf("since the import began, clients have deleted too many keys from %s to %s to record each; %s",
-			keys.Format(blocked.Start), keys.Format(blocked.End), recreationAdvice)
+		return fmt.Errorf("%w from %s to %s to record each", ErrTooManyDeletes, keys.Format(blocked.Start), keys.Format(blocked.End))
 	case !blocked.IsEmpty():
 		s.target.SpanEnd, s.target.GapEnd = blocked.Start, storage.GetMinKey(s.target.GapEnd, blocked.Start)
 	}

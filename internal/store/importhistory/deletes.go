@@ -23,7 +23,7 @@ func AddDeletes(history *wire.ImportHistory, deletedKeys [][]byte) *wire.ImportH
 			excludesKey := func(record *wire.LoadedSpan) bool {
 				return record.Kind != Open && getSpan(record).Contains(key) && appliesToRun(record, open.Run)
 			}
-			if getSpan(open).Contains(key) && !slices.ContainsFunc(history.Spans, excludesKey) {
+			if getSpan(open).Contains(key) && mayHaveBucket(open.BucketFilter, key) && !slices.ContainsFunc(history.Spans, excludesKey) {
 				added = append(added, NewSpan(open.Run, Deleted, storage.Span{Start: bytes.Clone(key), End: slices.Concat(key, []byte{0})}))
 			}
 		}

@@ -47,8 +47,25 @@ func IsFenced(history *wire.ImportHistory, run *wire.ImportRun) bool {
 
 // RefusesOpenSpan reports whether load would open a span for an input whose earlier spans history may have dropped.
 func RefusesOpenSpan(history *wire.ImportHistory, load *wire.Import) bool {
-	return load.MarkedSpan.GetKind() == Open && history.GetIsTruncated() &&
+	return load.MarkedSpan.GetKind() == Open && !load.IgnoresTruncation && history.GetIsTruncated() &&
 		!slices.ContainsFunc(history.Spans, func(record *wire.LoadedSpan) bool { return appliesToRun(record, load.Run) })
+}
+
+// FindRestoreSequence returns the highest sequence that history has of a restore, or 0.
+func FindRestoreSequence(history *wire.ImportHistory) uint64 {
+	sequence := history.GetRestoreSequence()
+	for _, record := range history.GetSpans() {
+		if history.Restore != nil && bytes.Equal(record.Run.InputId, history.Restore.InputId) {
+			sequence = max(sequence, record.Run.Sequence)
+		}
+	}
+	return sequence
+}
+
+// MayBeTruncated reports whether history may have dropped spans. In disk format 3 that has only raised the
+// minimum sequence, as does a restore. restoreSequence is that of any restore of the cluster, or 0.
+func MayBeTruncated(history *wire.ImportHistory, restoreSequence uint64) bool {
+	return history.GetIsTruncated() || history.GetMinSequence() > max(restoreSequence, FindRestoreSequence(history))
 }
 
 // NewRun returns the next run for inputID in ranges with histories. It continues the latest round.
@@ -100,10 +117,13 @@ func AddEntry(history *wire.ImportHistory, load *wire.Import, span storage.Span)
 	}
 	added := &wire.ImportHistory{Restore: load.Restore}
 	if load.FencesEarlierRuns {
-		added.MinSequence = load.Run.Sequence
+		if added.MinSequence = load.Run.Sequence; load.Run.DropsWholeInputs {
+			added.RestoreSequence = load.Run.Sequence
+		}
 	}
 	if !span.IsEmpty() {
 		added.Spans = []*wire.LoadedSpan{NewSpan(load.Run, load.MarkedSpan.GetKind(), span)}
+		added.Spans[0].BucketFilter = load.MarkedSpan.GetBucketFilter()
 	}
 	return Merge(history, added)
 }
@@ -116,6 +136,7 @@ func Merge(a, b *wire.ImportHistory) *wire.ImportHistory {
 	merged := &wire.ImportHistory{
 		Spans:       limitDeletes(removeCoveredSpans(joinSpans(slices.Concat(a.Spans, b.Spans)))),
 		MinSequence: max(a.MinSequence, b.MinSequence), Restore: mergeMarkers(a.Restore, b.Restore), IsTruncated: a.IsTruncated || b.IsTruncated,
+		RestoreSequence: max(a.RestoreSequence, b.RestoreSequence),
 	}
 	slices.SortStableFunc(merged.Spans, func(a, b *wire.LoadedSpan) int { return cmp.Compare(a.Run.Sequence, b.Run.Sequence) })
 	if slices.ContainsFunc(merged.Spans, func(record *wire.LoadedSpan) bool { return record.Run.DropsWholeInputs }) {
@@ -155,9 +176,9 @@ func truncateHistory(history *wire.ImportHistory) {
 	}
 }
 
-// compareGroups orders spans by their import and their kind.
+// compareGroups orders spans by their import, their kind and their filter.
 func compareGroups(a, b *wire.LoadedSpan) int {
-	return cmp.Or(bytes.Compare(a.Run.InputId, b.Run.InputId), cmp.Compare(a.Run.Round, b.Run.Round), cmp.Compare(a.Kind, b.Kind))
+	return cmp.Or(bytes.Compare(a.Run.InputId, b.Run.InputId), cmp.Compare(a.Run.Round, b.Run.Round), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.BucketFilter, b.BucketFilter))
 }
 
 // joinSpans replaces adjacent and overlapping spans of one import and kind with one span. It reorders spans.
@@ -184,11 +205,12 @@ func Restrict(history *wire.ImportHistory, limits []storage.Span) *wire.ImportHi
 	if history == nil {
 		return nil
 	}
-	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore, IsTruncated: history.IsTruncated}
+	restricted := &wire.ImportHistory{MinSequence: history.MinSequence, Restore: history.Restore, IsTruncated: history.IsTruncated, RestoreSequence: history.RestoreSequence}
 	for _, loaded := range history.Spans {
 		for _, limit := range limits {
 			if span := getSpan(loaded).Intersect(limit); !span.IsEmpty() {
-				restricted.Spans = append(restricted.Spans, NewSpan(loaded.Run, loaded.Kind, span))
+				part := NewSpan(loaded.Run, loaded.Kind, span)
+				part.BucketFilter, restricted.Spans = loaded.BucketFilter, append(restricted.Spans, part)
 			}
 		}
 	}

@@ -90,6 +90,27 @@ func TestTooManyDeletesBlockTheBusiestBucketFirst(t *testing.T) {
 	require.False(t, history.IsTruncated)
 }
 
+func TestBucketFilterFollowsSplitsAndMerges(t *testing.T) {
+	var hashes []uint64
+	var ownKeys, otherKeys [][]byte
+	for index := range maxFilterBytes / filterBytesPerBucket {
+		key := keys.Encode(fmt.Sprint("b", index), "key")
+		if hashes, otherKeys = append(hashes, HashBucket(key)), append(otherKeys, keys.Encode(fmt.Sprint("b", index, "x"), "key")); index%100 == 0 {
+			ownKeys = append(ownKeys, key)
+		}
+	}
+	run, opened := NewRun([]byte("input"), nil), NewSpan(nil, Open, newSpan("a", "z"))
+	opened.BucketFilter = NewBucketFilter(hashes)
+	history := AddEntry(nil, &wire.Import{Run: run, MarkedSpan: opened}, getSpan(opened))
+	history = Merge(Restrict(history, []storage.Span{newSpan("a", "b5")}), Restrict(history, []storage.Span{newSpan("b5", "z")}))
+	require.Len(t, history.Spans, 1)
+	history = AddDeletes(AddDeletes(history, otherKeys), ownKeys)
+	require.Empty(t, ListBlocked(run, history))
+	for _, key := range ownKeys {
+		require.True(t, ListLoaded(run, history).Contains(key))
+	}
+}
+
 // The expected values are those of disk format 3.
 func TestEntriesOfThePreviousFormatReplayToTheSameHistory(t *testing.T) {
 	restored := &wire.ImportHistory{Restore: &wire.RestoreMarker{Version: 7}}

@@ -350,9 +350,11 @@ type Import struct {
 	// Replaces ImportHistory.restore.
 	Restore *RestoreMarker `protobuf:"bytes,10,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The range adds its share of this span to its history. The entry has neither records nor files.
-	MarkedSpan    *LoadedSpan `protobuf:"bytes,11,opt,name=marked_span,json=markedSpan,proto3" json:"marked_span,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkedSpan *LoadedSpan `protobuf:"bytes,11,opt,name=marked_span,json=markedSpan,proto3" json:"marked_span,omitempty"`
+	// Opens marked_span even if the range may have dropped the record of earlier runs.
+	IgnoresTruncation bool `protobuf:"varint,12,opt,name=ignores_truncation,json=ignoresTruncation,proto3" json:"ignores_truncation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -462,6 +464,13 @@ func (x *Import) GetMarkedSpan() *LoadedSpan {
 	return nil
 }
 
+func (x *Import) GetIgnoresTruncation() bool {
+	if x != nil {
+		return x.IgnoresTruncation
+	}
+	return false
+}
+
 // ImportRun identifies one execution of an import or a restore.
 type ImportRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -545,9 +554,12 @@ type ImportHistory struct {
 	MinSequence uint64         `protobuf:"varint,2,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	Restore     *RestoreMarker `protobuf:"bytes,3,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Set once the history was full, and has dropped the spans of an input.
-	IsTruncated   bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Disk format 3 did not set it.
+	IsTruncated bool `protobuf:"varint,4,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// The highest sequence with which a restore of disk format 4 or later has fenced earlier runs.
+	RestoreSequence uint64 `protobuf:"varint,5,opt,name=restore_sequence,json=restoreSequence,proto3" json:"restore_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ImportHistory) Reset() {
@@ -608,13 +620,23 @@ func (x *ImportHistory) GetIsTruncated() bool {
 	return false
 }
 
+func (x *ImportHistory) GetRestoreSequence() uint64 {
+	if x != nil {
+		return x.RestoreSequence
+	}
+	return 0
+}
+
 // LoadedSpan is what a range knows about some stored keys of an import.
 type LoadedSpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *ImportRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	StartKey      []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	EndKey        []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	Kind          SpanKind               `protobuf:"varint,4,opt,name=kind,proto3,enum=zephyr.wire.v1.SpanKind" json:"kind,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Run      *ImportRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	Kind     SpanKind               `protobuf:"varint,4,opt,name=kind,proto3,enum=zephyr.wire.v1.SpanKind" json:"kind,omitempty"`
+	// Unless it is empty, an open span records deletes only in the buckets that this Bloom filter accepts.
+	// It has all buckets of the input.
+	BucketFilter  []byte `protobuf:"bytes,5,opt,name=bucket_filter,json=bucketFilter,proto3" json:"bucket_filter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +697,13 @@ func (x *LoadedSpan) GetKind() SpanKind {
 		return x.Kind
 	}
 	return SpanKind_SPAN_KIND_UNSPECIFIED
+}
+
+func (x *LoadedSpan) GetBucketFilter() []byte {
+	if x != nil {
+		return x.BucketFilter
+	}
+	return nil
 }
 
 // RestoreMarker names the last restore that has begun to load.
@@ -855,7 +884,7 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\x12\x19\n" +
-	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xca\x03\n" +
+	"\bis_abort\x18\x06 \x01(\bR\aisAbort\"\xf9\x03\n" +
 	"\x06Import\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -872,23 +901,26 @@ const file_zephyr_wire_v1_import_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12;\n" +
 	"\vmarked_span\x18\v \x01(\v2\x1a.zephyr.wire.v1.LoadedSpanR\n" +
-	"markedSpan\"\x86\x01\n" +
+	"markedSpan\x12-\n" +
+	"\x12ignores_truncation\x18\f \x01(\bR\x11ignoresTruncation\"\x86\x01\n" +
 	"\tImportRun\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12,\n" +
-	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\"\xc0\x01\n" +
+	"\x12drops_whole_inputs\x18\x04 \x01(\bR\x10dropsWholeInputs\"\xeb\x01\n" +
 	"\rImportHistory\x120\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.zephyr.wire.v1.LoadedSpanR\x05spans\x12!\n" +
 	"\fmin_sequence\x18\x02 \x01(\x04R\vminSequence\x127\n" +
 	"\arestore\x18\x03 \x01(\v2\x1d.zephyr.wire.v1.RestoreMarkerR\arestore\x12!\n" +
-	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\"\x9d\x01\n" +
+	"\fis_truncated\x18\x04 \x01(\bR\visTruncated\x12)\n" +
+	"\x10restore_sequence\x18\x05 \x01(\x04R\x0frestoreSequence\"\xc2\x01\n" +
 	"\n" +
 	"LoadedSpan\x12+\n" +
 	"\x03run\x18\x01 \x01(\v2\x19.zephyr.wire.v1.ImportRunR\x03run\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12,\n" +
-	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\"\xb0\x01\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.zephyr.wire.v1.SpanKindR\x04kind\x12#\n" +
+	"\rbucket_filter\x18\x05 \x01(\fR\fbucketFilter\"\xb0\x01\n" +
 	"\rRestoreMarker\x12\x19\n" +
 	"\binput_id\x18\x01 \x01(\fR\ainputId\x12#\n" +
 	"\rbackup_number\x18\x02 \x01(\rR\fbackupNumber\x12\x18\n" +

@@ -135,6 +135,7 @@ func (m *Import) CloneVT() *Import {
 	r.FencesEarlierRuns = m.FencesEarlierRuns
 	r.Restore = m.Restore.CloneVT()
 	r.MarkedSpan = m.MarkedSpan.CloneVT()
+	r.IgnoresTruncation = m.IgnoresTruncation
 	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -193,6 +194,7 @@ func (m *ImportHistory) CloneVT() *ImportHistory {
 	r.MinSequence = m.MinSequence
 	r.Restore = m.Restore.CloneVT()
 	r.IsTruncated = m.IsTruncated
+	r.RestoreSequence = m.RestoreSequence
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*LoadedSpan, len(rhs))
 		for k, v := range rhs {
@@ -227,6 +229,11 @@ func (m *LoadedSpan) CloneVT() *LoadedSpan {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.EndKey = tmpBytes
+	}
+	if rhs := m.BucketFilter; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BucketFilter = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -447,6 +454,9 @@ func (this *Import) EqualVT(that *Import) bool {
 	if !this.MarkedSpan.EqualVT(that.MarkedSpan) {
 		return false
 	}
+	if this.IgnoresTruncation != that.IgnoresTruncation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -517,6 +527,9 @@ func (this *ImportHistory) EqualVT(that *ImportHistory) bool {
 	if this.IsTruncated != that.IsTruncated {
 		return false
 	}
+	if this.RestoreSequence != that.RestoreSequence {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -543,6 +556,9 @@ func (this *LoadedSpan) EqualVT(that *LoadedSpan) bool {
 		return false
 	}
 	if this.Kind != that.Kind {
+		return false
+	}
+	if string(this.BucketFilter) != string(that.BucketFilter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -873,6 +889,16 @@ func (m *Import) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresTruncation {
+		i--
+		if m.IgnoresTruncation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.MarkedSpan != nil {
 		size, err := m.MarkedSpan.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1057,6 +1083,11 @@ func (m *ImportHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreSequence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsTruncated {
 		i--
 		if m.IsTruncated {
@@ -1126,6 +1157,13 @@ func (m *LoadedSpan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BucketFilter) > 0 {
+		i -= len(m.BucketFilter)
+		copy(dAtA[i:], m.BucketFilter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BucketFilter)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Kind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
@@ -1438,6 +1476,9 @@ func (m *Import) SizeVT() (n int) {
 		l = m.MarkedSpan.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IgnoresTruncation {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1487,6 +1528,9 @@ func (m *ImportHistory) SizeVT() (n int) {
 	if m.IsTruncated {
 		n += 2
 	}
+	if m.RestoreSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1511,6 +1555,10 @@ func (m *LoadedSpan) SizeVT() (n int) {
 	}
 	if m.Kind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	l = len(m.BucketFilter)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2524,6 +2572,26 @@ func (m *Import) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresTruncation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresTruncation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2827,6 +2895,25 @@ func (m *ImportHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreSequence", wireType)
+			}
+			m.RestoreSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3001,6 +3088,40 @@ func (m *LoadedSpan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFilter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketFilter = append(m.BucketFilter[:0], dAtA[iNdEx:postIndex]...)
+			if m.BucketFilter == nil {
+				m.BucketFilter = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4303,6 +4424,26 @@ func (m *Import) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresTruncation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresTruncation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4603,6 +4744,25 @@ func (m *ImportHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTruncated = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreSequence", wireType)
+			}
+			m.RestoreSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4771,6 +4931,37 @@ func (m *LoadedSpan) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFilter", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BucketFilter = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
