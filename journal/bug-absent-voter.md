@@ -40,8 +40,16 @@ witness's disk. So there are three choices:
 
 The first stays. Neither of the others was built: one moves the outage to another case, and one trades it for a way to lose a write.
 
-`TestFullDiskAcknowledgesNothingAndRecovers` meets such a wait on 1 of 100 seeds: its leader loses power just after a voter has been down for 10 s.
-Turning absences off in that test hid the wait, and was undone.
+The plain fix was built, as the mutant `absent-voter-counts-once-another-is-down`. It ends the wait, and `TestReturnedAbsentVoterLosesNoWrite`
+then reads an overwritten value. That test runs both of the last two cases: the second must serve at once, so the first must commit nothing.
+The argument depends on no detail of the protocol. B is down while A and C commit, so only A, C and the witnesses can know of it, and the
+first case takes that knowledge from all of them with one faulty disk of a store.
+
+`TestFullDiskAcknowledgesNothingAndRecovers` failed on 10 of 600 seeds. A voter has been down for 10 s when the range regains its majority, so
+the leader proposes the absence at its next tick. The test then stops the follower and cuts the leader's power within milliseconds. The guess
+was that it met this entry's wait. In all eight seeds that were examined, some range had [the other needed wait](bug-needless-evidence.md#a-wait-that-is-needed): its
+last entry had reached the witnesses and no follower's disk. So the test demanded what the guarantees exclude. It now removes the leader if the status
+shows one of the two waits, and then reads the write from the one disk that it is about. Turning absences off in that test hid the wait, and was undone.
 
 Replacing absences by [the witnesses' proof](bug-skip-without-proof.md) was rejected on paper. A reboot of machine A beside
 a dead machine C leaves one witness with its memory, which proves nothing.

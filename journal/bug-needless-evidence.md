@@ -1,6 +1,6 @@
 # Ranges waited for evidence that they did not need
 
-**Found by** independent model-run tests of recovery, histories and replays. Each wait took 30 s.
+**Found by** independent model-run tests of recovery, histories and replays. The first four waits took 30 s.
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -8,6 +8,7 @@
 | A restart waited for a drained store that a lagging voter still listed. | A removed voter was treated like a current one, although only its term matters. | It is skipped after 2 s, with a gap in the terms and without witnesses. | `TestRestartNeedsNoLogOfARemovedVoter` |
 | With five replicas, one new disk made a restart wait for a long-absent store. | Any lost voter made the absent ones count. | They count only if the others are no quorum. | `TestLostVoterOfFiveMakesNoAbsentVoterNecessary` |
 | A store restarted just after another had died. | The skip waited for the dead timeout. | [It follows proof](bug-skip-without-proof.md), after 2 s. | `TestSilentVoterIsSkippedOnProof` |
+| The same happened in the first moments of a cell or a witness, and needed an operator. | The witness got its baseline only at the leader's next tick. | It gets it at once, which leaves two round trips. The case failed in 3 of 12 runs before, and in none of 32 after. | `TestRestartedWitnessGetsItsBaselineAtOnce` |
 
 Taking over the absorbed replica's fence was a wrong guess. After a skip, that replica may be admitted although the
 range had already split there again before the boot.

@@ -38,8 +38,7 @@ a store that has passed this check, has shown it a durable position.
 
 ## Why the proof does not survive a power loss
 
-A witness could sync its positions, or a mark that a range is quiet. Both were designed, and neither was built,
-because the result is no proof. Take three machines, each with one disk for a store and a witness:
+A witness could sync its positions, or a mark that a range is quiet. The result is no proof. Take three machines, each with one disk for a store and a witness:
 
 1. Machine 3 loses power first. Machines 1 and 2 commit a write. Then they lose power, disk 2 drops its last
    milliseconds, and machine 1 stays down.
@@ -52,6 +51,19 @@ that restarts serves nothing without its system range.
 
 A second review came to the same result. For the system range, the one witness that has an entry and one store would only have to drop
 their last writes, which the guarantees allow today. A mark for quiet ranges helps only a cell in which no range was being written.
+
+A prototype confirmed this in the simulation. Its witnesses synced each position and baseline before they acknowledged it, which is the most that a
+mark could record, and loaded them at boot. In each run all nodes stopped, the first store stayed down, and the second machine's disk was intact or lost its last write:
+
+| The proof takes | Down for good | Intact disk | The disk lost a Put | The disk lost a drain order that only its witness had |
+| --- | --- | --- | --- | --- |
+| three witnesses | the store | serves | waits | **serves without it** |
+| three witnesses | the store and its witness | waits | waits | waits |
+| two witnesses | the store, with or without its witness | serves | **serves the old value** | **serves without it** |
+
+So every variant that brings a cell back by itself loses an acknowledged entry to one faulty disk. The first row would be safe if a system range
+waited for two witnesses, which hangs the cell as the table above says. It would also put a witness's fsync into every write, and help no cell that
+has lost a machine. The prototype was dropped. `TestPowerLossWithALostMachineWaitsForIt` runs the two cases above.
 
 ## What remains assumed
 

@@ -22,6 +22,7 @@ func (s *Store) newEvidenceCollector() *recovery.Collector {
 		GetDurablePosition: s.getDurablePosition, CountSilentTicks: s.peers.CountSilentTicks, CheckDurablePosition: s.checkDurablePosition,
 		RecordDurablePosition:  s.peers.RecordDurablePosition,
 		GetControllerAddresses: s.link.GetControllerAddresses,
+		CountDownTicks:         s.peers.CountDownTicks,
 	})
 }
 

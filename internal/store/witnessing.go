@@ -67,6 +67,7 @@ func (s *Store) scheduleBaselines(witness *wire.Member) {
 			s.baselineRangeIDs.Push(r.GetRangeID())
 		}
 	}
+	s.tickBaselines() // Until a witness has its baseline, a restart beside a silent voter needs an operator.
 }
 
 func (s *Store) tickBaselines() {

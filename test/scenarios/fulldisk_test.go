@@ -88,6 +88,12 @@ func TestFullDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 	leader.CutPower()
 	full.Start()
 	other.Start()
+	// The leader may just have proposed the absence of the other store. Whether that entry has reached only the
+	// witnesses or the log too, the range must wait for the leader. After its removal, the write is on one disk alone.
+	s.RunFor(maxSkipDuration)
+	if veto := s.getWait(full, leader).GetVeto(); strings.Contains(veto, "knows of entry") || strings.Contains(veto, "was absent") {
+		s.DeclareLost(leader.GetID())
+	}
 	require.Equal(t, write.Value, s.getValue(leftKey))
 }
 

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,24 @@ func TestSilentVoterIsSkippedOnProof(t *testing.T) {
 	restartNodes(restarted)
 	s.requireWriteWithin(leftKey, maxSkipDuration)
 	require.True(t, s.RunUntil(restarted.IsReady, maxSkipDuration), "the system ranges have not recovered")
+}
+
+// The leader fails sooner after it has reached the restarted witnesses than its next tick would come.
+func TestRestartedWitnessGetsItsBaselineAtOnce(t *testing.T) {
+	s := newScenario(t, simulation.Options{})
+	silent, restarted, _ := s.getReplicas(leftKey)
+	witnesses := s.GetNodes(1, simulation.RoleWitness)
+	restartNodes(witnesses...)
+	responses := s.observeMessages(func(p *simloop.Packet) bool { return p.To == silent.Address && p.Message.GetAnnounceResponse() != nil })
+	s.waitUntil("every witness has answered the leader", func() bool {
+		return !slices.ContainsFunc(witnesses, func(witness *node) bool {
+			return !slices.ContainsFunc(responses.packets, func(p *simloop.Packet) bool { return p.From == witness.Address })
+		})
+	})
+	s.RunFor(10 * time.Millisecond)
+	silent.Kill()
+	restartNodes(restarted)
+	s.requireWriteWithin(leftKey, maxSkipDuration)
 }
 
 // Only the silent store has the last write. A witness that has restarted cannot know that.

@@ -149,6 +149,14 @@ func (t *Tracker) IsLongDown(storeID uint32) bool {
 	return p != nil && p.downTicks >= t.config.AbsenceTicks
 }
 
+// CountDownTicks returns for how long storeID has been live neither for this store nor for its peers, or 0 if it is not a peer.
+func (t *Tracker) CountDownTicks(storeID uint32) int {
+	if p := t.findPeer(storeID); p != nil {
+		return p.downTicks
+	}
+	return 0
+}
+
 // CountSilentTicks returns for how long storeID has sent nothing, or 0 if it is not a peer.
 func (t *Tracker) CountSilentTicks(storeID uint32) int {
 	if p := t.findPeer(storeID); p != nil {

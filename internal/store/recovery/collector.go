@@ -30,6 +30,8 @@ type Config struct {
 	GetDurablePosition func() *wire.DurableLogPosition
 	// CountSilentTicks returns for how long the store has heard nothing from another one, or 0.
 	CountSilentTicks func(storeID uint32) int
+	// CountDownTicks returns for how long another store has been live neither for this one nor for its peers, or 0.
+	CountDownTicks func(storeID uint32) int
 	// CheckDurablePosition receives a durable position of the store that the node at holderAddress has seen. It ends the
 	// store's ID and returns false if the disk has not reached it.
 	CheckDurablePosition func(durablePosition *wire.DurableLogPosition, holderAddress string) bool

@@ -21,7 +21,8 @@
 //
 //   - An absent one, which has been part of no quorum since its range committed its absence.
 //   - A lost one, whose address now has another data directory, or which an operator has removed.
-//   - A silent one, if the witnesses prove that the reachable logs have every committed entry.
+//   - A silent one, if the witnesses prove that the reachable logs have every committed entry. One that
+//     answers but has a hung disk counts as silent where its answer would block the range.
 //
 // Otherwise the replica waits. No length of silence proves anything. A replica of a user range also
 // waits until it is known that no recovery by an operator has superseded it; see supersession.go.

@@ -38,9 +38,9 @@ type Inquiry struct {
 	// asked holds the sources that have had the question at least once.
 	asked []*source
 
-	// voters and veto are from the last verdict.
-	voters []*wire.Member
-	veto   string
+	// voters, timedOut and veto are from the last verdict.
+	voters, timedOut []*wire.Member
+	veto             string
 }
 
 // Start begins the recovery of a replica, in place of any earlier one for its range.
@@ -87,7 +87,7 @@ func (c *Collector) ListWaits() (waits []Wait) {
 			}
 		}
 		if i.isWaiting() {
-			waits = append(waits, witnessWaits...)
+			waits = append(append(waits, witnessWaits...), i.listStalledWaits()...)
 		}
 	}
 	return waits
@@ -141,11 +141,11 @@ func (i *Inquiry) advance(repeatsRequests bool) {
 	}
 	c := i.collector
 	answers := append(answerList{{c.config.GetIdentity().NodeId, i.replica.GetEvidence()}}, i.answers...)
-	v := evaluate(answers, c.getStoreState)
+	v := c.evaluateAnswers(answers)
 	if i.replica.HandleCommittedDescriptor(v.newest); i.isClosed {
 		return
 	}
-	i.voters, i.veto = v.voters, ""
+	i.voters, i.timedOut, i.veto = v.voters, v.timedOut, ""
 	for _, store := range slices.Concat(v.voters, i.contacts) {
 		i.requestEvidence(store, repeatsRequests)
 	}

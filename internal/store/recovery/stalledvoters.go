@@ -1,0 +1,45 @@
+package recovery
+
+import (
+	"slices"
+
+	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
+)
+
+// A store whose disk hangs answers from its memory, and takes no part in Raft. Its answer is as true as
+// any other. But it cannot pass on a log that only it has, or end a replay, so then it is as good as silent.
+
+// isStalled reports whether store answers, and has been live for no store for Config.SkipTicks.
+func (c *Collector) isStalled(store *wire.Member) bool {
+	s := c.findSource(store)
+	return s != nil && s.hasAnswered && !s.isFailing && !c.IsLost(store) && c.config.CountDownTicks(store.Id) >= c.config.SkipTicks
+}
+
+// evaluateAnswers is evaluate, with the stalled voters timed out if the range would otherwise wait for them.
+func (c *Collector) evaluateAnswers(answers answerList) verdict {
+	complete := evaluate(answers, c.getStoreState)
+	if !slices.ContainsFunc(complete.voters, c.isStalled) {
+		return complete
+	}
+	skipping := evaluate(answers, func(store *wire.Member) storeState {
+		if c.isStalled(store) {
+			return storeTimedOut
+		}
+		return c.getStoreState(store)
+	})
+	if complete.fence.IsAdmitted && complete.fence.Floor <= max(skipping.fence.Floor, routing.Position(answers[0].LastPosition)) {
+		return complete
+	}
+	return skipping
+}
+
+// listStalledWaits returns the stalled voters that the witnesses do not let the replica skip.
+func (i *Inquiry) listStalledWaits() (waits []Wait) {
+	for _, store := range i.timedOut {
+		if i.veto != "" && i.collector.isStalled(store) {
+			waits = append(waits, Wait{Store: store, Veto: i.veto + "; the store runs but takes no part in Raft, so a removal needs it stopped"})
+		}
+	}
+	return waits
+}

@@ -1,0 +1,69 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/zephyrline/zephyr/test/simulation"
+)
+
+// Each test here runs two histories that leave the reachable nodes in the same state. A range that did not
+// wait where it does would lose a write in one of them.
+
+// Without the returned voter, this is a power loss beside a dead store, after which the range must serve.
+// So whatever that voter had helped to commit would be lost.
+func TestReturnedAbsentVoterLosesNoWrite(t *testing.T) {
+	for _, hasReturned := range []bool{false, true} {
+		t.Run(fmt.Sprint("returned=", hasReturned), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			leader, second, absent := s.getReplicas(leftKey)
+			witnesses := s.GetNodes(1, simulation.RoleWitness)
+			s.makeAbsent(absent)
+			latest := s.putValue(leftKey)
+			second.Kill()
+			restored := []*node{leader, witnesses[0], witnesses[1]}
+			images := saveDisks(restored)
+			if hasReturned {
+				absent.Start()
+				s.RunFor(maxSkipDuration)
+				if write := s.newWrite(leftKey); s.attemptWrite(s.writer, write) == nil {
+					latest = write.Value
+				}
+			}
+			killNodes(absent, witnesses[2])
+			restoreDisks(restored, images)
+			startNodes(append(restored, second)...)
+			s.requireWriteWithin(rightKey, maxSkipDuration)
+			require.Equal(t, latest, s.getValue(leftKey))
+		})
+	}
+}
+
+// Each of three machines has one disk for a store and a witness. The first stays down after a power loss.
+func TestPowerLossWithALostMachineWaitsForIt(t *testing.T) {
+	for _, losesWrite := range []bool{false, true} {
+		t.Run(fmt.Sprint("second disk loses a write=", losesWrite), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			first, second, third := s.getReplicas(leftKey)
+			witnesses := s.GetNodes(1, simulation.RoleWitness)
+			lostMachine, secondMachine, thirdMachine := []*node{first, witnesses[0]}, []*node{second, witnesses[1]}, []*node{third, witnesses[2]}
+			latest := s.putValue(leftKey)
+			s.RunFor(settleDelay)
+			killNodes(thirdMachine...)
+			images := saveDisks(secondMachine)
+			if losesWrite {
+				latest = s.putValue(leftKey)
+			}
+			killNodes(lostMachine...)
+			restoreDisks(secondMachine, images)
+			startNodes(append(secondMachine, thirdMachine...)...)
+			s.requireNoWrite(rightKey, 10*time.Second)
+			require.NotEmpty(t, s.getWait(second, first).GetVeto())
+			startNodes(lostMachine...)
+			require.Equal(t, latest, s.getValue(leftKey))
+		})
+	}
+}
