@@ -301,6 +301,11 @@ func (a *applier) isDeadlocked() bool {
 		!slices.ContainsFunc(a.replicas.list(), func(r *localReplica) bool { return r.IsStopped() })
 }
 
+// getMaxUnappliedBytes divides the memory of the logs among the replicas that compete for the workers.
+func (a *applier) getMaxUnappliedBytes() int {
+	return a.config.MaxLogMemoryBytes / max(1, len(a.queue)+a.jobCount)
+}
+
 func (a *applier) takeBacklogFlag() (hasHadBacklog bool) {
 	hasHadBacklog, a.hasHadBacklog = a.hasHadBacklog, false
 	return hasHadBacklog

@@ -10,7 +10,7 @@ import (
 func (s *Store) newReplicaEnvironment() *replica.Environment {
 	return &replica.Environment{
 		Clock: s.loop, Random: s.loop.Rand(), Peers: s.peers, OnReplicationStall: s.peers.RecordReplicationStall,
-		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked,
+		IsLost: s.recovery.IsLost, IsWitnessRevoked: s.peers.IsWitnessRevoked, GetMaxUnappliedBytes: s.applier.getMaxUnappliedBytes,
 		HasHadLeader: s.replicas.hasHadLeader, FindRouteBefore: s.replicas.findRouteBefore,
 		AllocateRangeIDs: func(count int) uint64 { return s.rangeIDs.allocate(s.self.Id, count) },
 	}

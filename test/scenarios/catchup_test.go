@@ -12,6 +12,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/base/routing"
 	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
@@ -100,4 +101,34 @@ func TestLeaderSendsTheMissedEntriesOfManyRangesInSmallBursts(t *testing.T) {
 	s.RunFor(time.Second)
 	require.Greater(t, totalBytes, rangeCount*putCount*8000)
 	require.Less(t, slices.Max(slices.Collect(maps.Values(bytesByTime))), 800<<10)
+}
+
+func TestSlowFollowerHoldsNoMoreUnappliedBytesThanItsShare(t *testing.T) {
+	const logMemoryBytes, objectCount = 1 << 20, 1000
+	s := newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 256 << 20, MaxLogMemoryBytes: logMemoryBytes, DisableLoadSplits: true}})
+	leader, follower, _ := s.getReplicas(leftKey)
+	rangeID, firstIndex := s.getRangeID(leftKey), routing.Position(s.getAppliedPosition(follower, leftKey)).Index()
+	entryBytes, maxUnappliedBytes := map[uint64]int{}, 0
+	s.observeRaftMessages(func(m raftMessage) bool {
+		if m.RangeId == rangeID && m.isTo(follower) {
+			for _, entry := range m.Entries {
+				entryBytes[routing.Position(entry.Position).Index()] = len(entry.Data)
+			}
+		}
+		return false
+	})
+	follower.Process.SetWorkDelay(simloop.Interval{Min: 200 * time.Millisecond, Max: 200 * time.Millisecond})
+	for range objectCount / 20 {
+		s.fillLargeBucket(20)
+		s.RunFor(10 * time.Millisecond)
+		unappliedBytes := 0
+		for index := max(firstIndex, routing.Position(s.getAppliedPosition(follower, leftKey)).Index()) + 1; entryBytes[index] > 0; index++ {
+			unappliedBytes += entryBytes[index]
+		}
+		maxUnappliedBytes = max(maxUnappliedBytes, unappliedBytes)
+	}
+	// The follower reports its backlog only after a sync, and the entries of that time come on top.
+	require.Less(t, maxUnappliedBytes, 3*logMemoryBytes, "of 8 MB")
+	follower.Process.SetWorkDelay(simloop.DefaultWorkDelay)
+	s.pollUntil("the follower has caught up", func() bool { return s.getAppliedPosition(follower, leftKey) == s.getAppliedPosition(leader, leftKey) })
 }

@@ -10,6 +10,7 @@ import (
 
 	zephyrv1 "github.com/zephyrline/zephyr/gen/zephyr/v1"
 	wire "github.com/zephyrline/zephyr/gen/zephyr/wire/v1"
+	"github.com/zephyrline/zephyr/internal/store"
 	"github.com/zephyrline/zephyr/internal/store/raft"
 	"github.com/zephyrline/zephyr/internal/testutil/simloop"
 	"github.com/zephyrline/zephyr/test/simulation"
@@ -82,4 +83,36 @@ func TestMoveOverSlowLinkEndsUnderWrites(t *testing.T) {
 	s.putLargeObjects(250, 80*time.Millisecond)
 	require.NotNil(t, move.reply.GetRoute())
 	require.False(t, suspicions.hasMatched())
+}
+
+func TestEntriesOfManyRangesQueueBoundedBytesOnASlowLink(t *testing.T) {
+	const rangeCount, groupCount, groupSize = 6, 25, 100
+	s := newScenario(t, simulation.Options{Store: store.Config{MemoryBytes: 1 << 30, DisableLoadSplits: true}})
+	leader, follower, _ := s.getReplicas(leftKey)
+	for index := range rangeCount {
+		s.splitRange(fmt.Sprint("range", index))
+	}
+	s.RunFor(settleDelay)
+	s.SetLinkBandwidth(leader.Address, follower.Address, slowLinkBytesPerSecond)
+	appends := s.observeMessages(func(p *simloop.Packet) bool {
+		return p.From == leader.Address && p.To == follower.Address && p.Message.GetStoreBatch().GetIsBulk()
+	})
+	for range groupCount {
+		for _, call := range s.startCalls(s.writerCache, groupSize, func(index int) *wire.Message {
+			put := newLargePut(index)
+			put.GetPut().Bucket, put.GetPut().Key = simulation.Bucket, fmt.Sprint("range", index%rangeCount, "/", index)
+			return put
+		}) {
+			s.requireSuccess(call)
+		}
+	}
+	endedAt, sentBytes := s.Now(), 0
+	s.SetLinkBandwidth(leader.Address, follower.Address, 0)
+	s.RunFor(settleDelay)
+	for _, packet := range appends.packets {
+		if packet.SentAt <= endedAt {
+			sentBytes += packet.Message.SizeVT()
+		}
+	}
+	require.InDelta(t, 8<<20, sentBytes, 2<<20, "of 20 MB")
 }

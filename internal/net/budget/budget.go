@@ -103,8 +103,8 @@ func (b *Budget) Open(address netip.Addr, fixedBytes int, evict func()) (*Lease,
 	return l, nil
 }
 
-// NewPeerLease returns a lease for the requests of another node. It counts as no connection, is
-// never evicted, and need not be closed.
+// NewPeerLease returns a lease for the requests of another node. It counts as no connection, and is
+// never evicted.
 func (b *Budget) NewPeerLease() *Lease { return &Lease{budget: b} }
 
 // Usage is the state of a budget.

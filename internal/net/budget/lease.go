@@ -97,6 +97,7 @@ func (l *Lease) Close() {
 	b := l.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.addBytes(-int(l.bufferBytes.Swap(0)))
 	if _, isOpen := b.leases[l]; !isOpen {
 		return
 	}
@@ -108,7 +109,7 @@ func (l *Lease) Close() {
 	if !l.isEvicted {
 		b.countLease(l, -1)
 	}
-	b.addBytes(-l.fixedBytes - int(l.bufferBytes.Swap(0)))
+	b.addBytes(-l.fixedBytes)
 }
 
 func (l *Lease) getHeldBytes() int { return int(l.requestBytes.Load() + l.bufferBytes.Load()) }

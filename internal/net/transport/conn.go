@@ -72,6 +72,9 @@ type conn struct {
 	// lease is nil for an outbound connection, and without Limits.Clients.
 	lease  *budget.Lease
 	client clientState
+	// isForwarder is set while a node may forward clients' requests on the connection. Its unread replies count
+	// against its next requests, as a client's do.
+	isForwarder bool
 
 	// closeError is the failure that the handler is yet to receive.
 	closeError error
@@ -165,7 +168,7 @@ func (c *conn) fail(err error) {
 }
 
 func (c *conn) release() {
-	c.isClosed = true
+	c.isClosed, c.isForwarder = true, false
 	c.lease.Close()
 	if c.socket != noSocket {
 		c.closeDatagramSocket()

@@ -55,7 +55,7 @@ func (l *Limits) admit(c *conn, accepted socket, source netip.Addr) (err error) 
 	switch {
 	case l.Clients == nil:
 	case c.role == event.RoleNode || c.role == event.RoleAny && c.peerAddress != "": // Only nodes advertise an address.
-		c.lease = l.Clients.NewPeerLease()
+		c.lease, c.isForwarder = l.Clients.NewPeerLease(), l.ServesClients
 	default:
 		c.decoder.policy = rpc.GetFramePolicy(c.role, l.ServesClients)
 		budget.LimitUnsentOutput(int(accepted))
@@ -73,9 +73,9 @@ func (c *conn) TryReserve(byteCount int) bool { return c.lease.TryReserve(byteCo
 // Release implements event.Conn.
 func (c *conn) Release(byteCount int) { c.lease.Release(byteCount) }
 
-// chargeBuffers tells the lease of a client what its connection holds, and since when.
+// chargeBuffers tells the lease what the connection holds, and for a client since when.
 func (c *conn) chargeBuffers() {
-	if !c.isClient() {
+	if !c.isClient() && !c.isForwarder {
 		return
 	}
 	// The backlog grows by doubling, and its previous buffer stays resident as garbage.
@@ -83,7 +83,9 @@ func (c *conn) chargeBuffers() {
 	if c.tls != nil {
 		byteCount += c.tls.stream.bufferBytes
 	}
-	c.lease.SetBufferBytes(byteCount)
+	if c.lease.SetBufferBytes(byteCount); !c.isClient() {
+		return
+	}
 
 	state, now := &c.client, c.set.loop.now
 	state.backlogStart = updateStart(state.backlogStart, c.backlog.Len() > 0, now)

@@ -88,6 +88,31 @@ func TestClientThatDoesNotReadIsEvicted(t *testing.T) {
 	require.True(t, reply.EqualVT(readMessage(t, healthy)))
 }
 
+func TestUnreadRepliesOfAForwardingNodeCountAgainstItsRequests(t *testing.T) {
+	const capacityBytes, replyBytes = 32 << 20, 1 << 20
+	limits, reply := newLimits(budget.Config{CapacityBytes: capacityBytes, MaxConnectionCount: 10, StallTimeout: time.Hour}), newMessage(1, replyBytes)
+	unsentBytes := make(chan int, 1)
+	requests := newRecorder(func(conn event.Conn, _ *wire.Message) {
+		for conn.BufferedBytes() < capacityBytes && conn.TryReserve(replyBytes) {
+			conn.Send(reply)
+			conn.Release(replyBytes)
+		}
+		unsentBytes <- conn.BufferedBytes()
+	})
+	server, address := startLimitedServer(t, nil, limits, requests)
+	faults := NewFaults()
+	faults.Set(Partition{DropInbound: []string{address}})
+	forwarder := startLoop(t, LoopConfig{Address: "forwarder:1", Faults: faults})
+	dialAndSend(forwarder, address, newRecorder(nil), newGetCall())
+	require.Less(t, receiveValue(t, unsentBytes), capacityBytes/3)
+	server.Run(func() {})
+	require.Positive(t, limits.Clients.GetUsage().UsedBytes)
+
+	forwarder.Close()
+	require.Error(t, receiveValue(t, requests.closeErrors))
+	require.Zero(t, limits.Clients.GetUsage().UsedBytes)
+}
+
 func TestNodeConnectsPastClientsAndIdleSockets(t *testing.T) {
 	node, client := createCredentials(t)
 	limits := newLimits(budget.Config{CapacityBytes: 1 << 20, MaxConnectionCount: 1, StallTimeout: time.Hour})

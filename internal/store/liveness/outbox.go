@@ -13,8 +13,9 @@ const (
 	maxBatchBytes = 48 << 10
 	// A ping follows each pingIntervalBytes, so that a slow link is not mistaken for a broken one.
 	pingIntervalBytes = 128 << 10
-	// maxBufferedBytes is the backlog of a connection at which it takes no more Raft messages.
-	maxBufferedBytes = 32 << 20
+	// maxBufferedBytes is the backlog of a connection at which it takes no more Raft messages. Raft's window
+	// bounds only one range, and the backlog's buffer can be twice its size.
+	maxBufferedBytes = 8 << 20
 	// maxCatchUpBytes takes a loop a millisecond or two to send, however many ranges a peer has missed.
 	maxCatchUpBytes = 512 << 10
 	// messageOverheadBytes approximates the encoded size of a message or an entry without data.

@@ -81,6 +81,11 @@ func (l *Log) GetApplicableIndex() uint64 { return min(l.Commit, l.syncedIndex) 
 // CountBytes returns the memory that the entries hold.
 func (l *Log) CountBytes() int { return l.lastOffset - l.baseOffset }
 
+// CountCommittedBytes returns the part of CountBytes that the committed entries above index take.
+func (l *Log) CountCommittedBytes(afterIndex uint64) int {
+	return l.getOffset(l.Commit) - l.getOffset(min(afterIndex, l.Commit))
+}
+
 // GetPosition returns the position at index, or 0 if index is below the base or above the last entry.
 func (l *Log) GetPosition(index uint64) routing.Position {
 	switch {

@@ -31,6 +31,13 @@ const (
 	wrappedDataField   = 3
 )
 
+// The first batch of a segment has all unapplied entries, and can be many times larger than the others.
+const (
+	maxCopiedBytes = 2 << 20
+	// maxRetainedBytes is the largest buffer that is reused.
+	maxRetainedBytes = 2 * maxCopiedBytes
+)
+
 // appendRecord appends recordType and fields as varints.
 func appendRecord(buffer []byte, recordType recordType, fields ...uint64) []byte {
 	return appendFields(binary.AppendUvarint(buffer, uint64(recordType)), fields...)
@@ -54,9 +61,13 @@ func GetGroupID(d *wire.Descriptor, storeID uint32) GroupID {
 	return GroupID{RangeID: d.RangeId, ReplicaID: routing.FindReplicaOnStore(d, storeID).GetId()}
 }
 
-// Batch is a list of changes that become durable atomically. It copies its arguments. The zero
-// value is an empty batch.
+// Batch is a list of changes that become durable atomically. It copies its arguments, except that the
+// data of entries must stay unchanged until Clear. The zero value is an empty batch.
 type Batch struct {
+	// earlierParts precede groupRecords, and have earlierBytes. A batch beyond maxCopiedBytes refers to the data of
+	// its further entries, because a growing copy would allocate five times their size.
+	earlierParts [][]byte
+	earlierBytes int
 	groupRecords []byte
 	// storeRecords are kept apart because Log.Write applies them to its own storeState.
 	storeRecords []byte
@@ -79,7 +90,12 @@ func (b *Batch) Append(id GroupID, entries []raft.Entry) {
 			panic(fmt.Sprintf("range %d would save the location of entry %s as its data", id.RangeID, entry.Position))
 		}
 		b.groupRecords = appendFields(b.groupRecords, entry.Position.Term(), plainEntryFormat, uint64(len(entry.Data)))
-		b.groupRecords = append(b.groupRecords, entry.Data...)
+		if b.Len()+len(entry.Data) <= maxCopiedBytes {
+			b.groupRecords = append(b.groupRecords, entry.Data...)
+			continue
+		}
+		b.earlierParts, b.earlierBytes = append(b.earlierParts, b.groupRecords, entry.Data), b.earlierBytes+len(b.groupRecords)+len(entry.Data)
+		b.groupRecords = b.groupRecords[len(b.groupRecords):]
 	}
 }
 
@@ -112,10 +128,23 @@ func (b *Batch) SetStateGeneration(generation uint64) {
 }
 
 // Len returns the encoded size in bytes.
-func (b *Batch) Len() int { return len(b.groupRecords) + len(b.storeRecords) }
+func (b *Batch) Len() int { return b.earlierBytes + len(b.groupRecords) + len(b.storeRecords) }
 
-// Clear empties the batch and keeps its memory.
-func (b *Batch) Clear() { b.groupRecords, b.storeRecords = b.groupRecords[:0], b.storeRecords[:0] }
+// Clear empties the batch and keeps its memory, up to maxRetainedBytes.
+func (b *Batch) Clear() {
+	if len(b.earlierParts) > 0 {
+		b.groupRecords = b.earlierParts[0]
+	}
+	*b = Batch{groupRecords: resetBuffer(b.groupRecords), storeRecords: b.storeRecords[:0]}
+}
+
+// resetBuffer returns buffer emptied, or nil if it is too large to keep.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxRetainedBytes {
+		return nil
+	}
+	return buffer[:0]
+}
 
 func (b *Batch) addGroupRecord(recordType recordType, id GroupID, fields ...uint64) {
 	b.groupRecords = appendFields(appendRecord(b.groupRecords, recordType, id.RangeID, uint64(id.ReplicaID)), fields...)

@@ -109,7 +109,8 @@ func (l *Log) writeFrame(batch *Batch, startsSegment bool) error {
 		}
 		l.writer, checkpointRecords = writer, l.state.encodeRecords()
 	}
-	return l.writer.writeFrame(l.state.sequence+1, checkpointRecords, batch.storeRecords, batch.groupRecords)
+	parts := slices.Concat([][]byte{checkpointRecords, batch.storeRecords}, batch.earlierParts, [][]byte{batch.groupRecords})
+	return l.writer.writeFrame(l.state.sequence+1, parts...)
 }
 
 func (l *Log) getNextSegmentNumber() uint64 {

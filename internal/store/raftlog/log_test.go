@@ -454,3 +454,22 @@ func TestWrappedEntryOfFormat1IsUnwrapped(t *testing.T) {
 	readEntry(d, 9)
 	require.ErrorContains(t, d.Err, "lacks field 3")
 }
+
+func TestLargeBatchIsWrittenWholeAndLeavesNoLargeBuffer(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _ := openLog(t, fs)
+	entries := newEntries(2, 2, 4000)
+	var batch Batch
+	batch.Reset(testGroup, routing.InitialPosition)
+	batch.Append(testGroup, entries)
+	require.Greater(t, batch.Len(), 2*maxRetainedBytes)
+	_, err := log.Write(&batch, false)
+	require.NoError(t, err)
+	batch.Clear()
+	require.LessOrEqual(t, cap(batch.groupRecords), maxRetainedBytes)
+	require.LessOrEqual(t, cap(log.writer.buffer), maxRetainedBytes)
+	require.NoError(t, log.Close())
+
+	_, groups := openLog(t, fs)
+	require.Equal(t, entries, groups[testGroup].Entries)
+}

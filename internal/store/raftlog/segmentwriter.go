@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -66,8 +67,11 @@ func (w *segmentWriter) rewriteTail() error {
 
 // writeFrame appends one frame, without syncing it. After an error the next frame has the same offset.
 func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
-	retainedBytes := len(w.buffer)
-	w.buffer = appendFrame(w.buffer, w.id, sequence, parts...)
+	retainedBytes, maxAddedBytes := len(w.buffer), frameHeaderBytes+blockBytes+maxPreallocationBytes
+	for _, part := range parts {
+		maxAddedBytes += len(part)
+	}
+	w.buffer = appendFrame(slices.Grow(w.buffer, maxAddedBytes), w.id, sequence, parts...)
 	frameBytes := len(w.buffer)
 	end := roundUpToBlock(w.bufferOffset + int64(frameBytes))
 	if end > w.fileBytes {
@@ -86,7 +90,7 @@ func (w *segmentWriter) writeFrame(sequence uint64, parts ...[]byte) error {
 // retainLastBlock advances past the whole blocks of frames, which start at bufferOffset.
 func (w *segmentWriter) retainLastBlock(frames []byte) {
 	wholeBlockBytes := len(frames) / blockBytes * blockBytes
-	w.buffer = append(w.buffer[:0], frames[wholeBlockBytes:]...)
+	w.buffer = append(resetBuffer(w.buffer), frames[wholeBlockBytes:]...)
 	w.bufferOffset += int64(wholeBlockBytes)
 }
 

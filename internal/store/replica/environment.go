@@ -43,6 +43,8 @@ type Environment struct {
 	IsWitnessRevoked func(witnessID uint32) bool
 	// OnReplicationStall is called when a leader resigns because its entries do not arrive.
 	OnReplicationStall func()
+	// GetMaxUnappliedBytes returns each follower's share of the memory for committed entries that wait to be applied.
+	GetMaxUnappliedBytes func() int
 	// HasHadLeader reports whether the store knows that the range has committed an entry.
 	HasHadLeader func(rangeID uint64) bool
 	// FindRouteBefore returns the route of the last local replica that starts before key, or nil.

@@ -17,6 +17,8 @@ const (
 	// sending it entries. With Raft's window that bounds the follower's memory, and it slows the leader
 	// if a quorum trails. A follower that dropped the entries itself would be sent each several times.
 	maxUnappliedEntries = 1024
+	// minUnappliedBytes is the least that a follower may hold unapplied, however many others share its store.
+	minUnappliedBytes = 64 << 10
 	// splitGracePeriod is how long a voter of a new range is left to apply the split itself.
 	splitGracePeriod = 500 * time.Millisecond
 )
@@ -38,12 +40,22 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 	if r.leader != nil {
 		action.ReplicatedIndex = r.replicatedIndex
 	} else {
-		action.UnappliedCount = r.countUnappliedEntries()
+		action.UnappliedCount = r.getReportedBacklog()
 	}
 	if isAppend {
 		r.wake() // until the follower has acknowledged the append
 	}
 	return true
+}
+
+// getReportedBacklog returns the number of unapplied entries, raised to the one that stops the leader if
+// they fill the replica's share of memory. An entry can have anything from 100 bytes to 300 KB.
+func (r *Replica) getReportedBacklog() uint64 {
+	entryCount := r.countUnappliedEntries()
+	if byteCount := r.log.CountCommittedBytes(r.applied.Index()); byteCount > minUnappliedBytes && byteCount > r.env.GetMaxUnappliedBytes() {
+		return max(entryCount, maxUnappliedEntries)
+	}
+	return entryCount
 }
 
 // Receive takes a message that the store with fromStoreID has addressed to this replica. It retains

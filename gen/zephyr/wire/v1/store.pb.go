@@ -404,7 +404,8 @@ type RaftMessage struct {
 	Entries   []*RaftEntry           `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`
 	// From a leader: every replica has the log up to this index.
 	ReplicatedIndex uint64 `protobuf:"varint,11,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
-	// From a follower: the number of committed entries that it has yet to apply.
+	// From a follower: the number of committed entries that it has yet to apply. It is at least 1,024, at which
+	// the leader sends no more, if they fill the follower's share of memory.
 	UnappliedCount uint64 `protobuf:"varint,12,opt,name=unapplied_count,json=unappliedCount,proto3" json:"unapplied_count,omitempty"`
 	IsQuiescing    bool   `protobuf:"varint,13,opt,name=is_quiescing,json=isQuiescing,proto3" json:"is_quiescing,omitempty"`
 	IsRejection    bool   `protobuf:"varint,14,opt,name=is_rejection,json=isRejection,proto3" json:"is_rejection,omitempty"`
