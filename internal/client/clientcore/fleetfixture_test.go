@@ -48,6 +48,8 @@ type fleetCounts struct {
 	attempts, foreignAttempts int
 	// movedAttempts counts the attempts in the key's cell that are not at its first cache.
 	movedAttempts int
+	// movedOperations counts the operations whose first attempt is not at that cache. It leaves out hedges and retries.
+	movedOperations int
 	// overdueAttempts counts those that a cache's queue has delayed for long enough to be hedged.
 	overdueAttempts int
 	// dials counts the connections that caches have accepted from clients and other caches.
@@ -116,10 +118,15 @@ func (f *fleetFixture) sendLoad(client *Client) {
 	random := f.world.Rand()
 	bucket, key := formatBucket(random.IntN(len(f.cells))), strconv.Itoa(random.IntN(keysPerCell))
 	f.counts.operations++
+	var o *Operation
 	if random.IntN(6) == 0 {
-		client.Put(&zephyrv1.PutRequest{Bucket: bucket, Key: key}, 0, countFailure[wire.WriteReply](f))
+		o = client.Put(&zephyrv1.PutRequest{Bucket: bucket, Key: key}, 0, countFailure[wire.WriteReply](f))
 	} else {
-		client.Get(&zephyrv1.GetRequest{Bucket: bucket, Key: key}, 0, countFailure[wire.GetReply](f))
+		o = client.Get(&zephyrv1.GetRequest{Bucket: bucket, Key: key}, 0, countFailure[wire.GetReply](f))
+	}
+	if listed := client.router.cells.GetCell(o.cell).GetCacheAddresses(); len(listed) > 0 &&
+		client.router.pickCache(&o.cacheOrder).peer.Address() != listed[routing.PickCache(o.keyHash, listed, 0)] {
+		f.counts.movedOperations++
 	}
 	gap := random.ExpFloat64() * float64(operationGap) / float64(len(f.cells))
 	client.loop.After(time.Duration(gap), func() { f.sendLoad(client) })

@@ -20,7 +20,8 @@ func TestKeysLeaveSlowCacheAndReturn(t *testing.T) {
 		counts := f.measureCounts(2 * time.Second)
 		t.Logf("%+v", counts)
 		require.Zero(t, counts.failures)
-		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18) // A ninth has to move.
+		require.InDelta(t, 0.12, counts.getRatio(counts.movedOperations), 0.02) // A ninth has to move.
+		require.Less(t, counts.getRatio(counts.movedAttempts), 0.18)
 		require.Greater(t, counts.getRatio(counts.movedAttempts), 0.1)
 		require.Less(t, counts.getRatio(counts.attempts), 1.04)
 		require.Less(t, counts.queueDelaySum/time.Duration(counts.attempts), 5*time.Millisecond)
