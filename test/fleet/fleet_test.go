@@ -113,7 +113,7 @@ func newScaledDownCell(t *testing.T) (f *fleet, capacity int) {
 }
 
 func TestCachesWithoutCPUServeTheirCapacityInALastingOverload(t *testing.T) {
-	const onsetSeconds, checkedSeconds = 4, 5
+	const onsetSeconds, checkedSeconds = 1, 8
 	f, capacity := newScaledDownCell(t)
 	f.floodRate = 4*capacity - f.rate
 	f.runPeriod("the onset", onsetSeconds*time.Second)

@@ -42,6 +42,9 @@ func (l *AdaptiveLimit) SetPauseTolerance(duration time.Duration) { l.pauseToler
 // Get returns the current limit.
 func (l *AdaptiveLimit) Get() int { return int(l.limit) }
 
+// IsLowered reports whether there has been overload since the limit was last at its maximum.
+func (l *AdaptiveLimit) IsLowered() bool { return l.limit < l.maxLimit }
+
 // IsAtMinimum reports whether overload has lowered the limit as far as it goes.
 func (l *AdaptiveLimit) IsAtMinimum() bool { return l.limit <= l.minLimit }
 
