@@ -20,9 +20,11 @@ A cluster with TLS had a cache of 128 MiB with a full table, three stores of 256
 
 Two more faults were found by reading. A client could set `hop_count` and pass `--max-in-flight`, so a cache now ignores that field from anybody but a node. And [an imported key of any size was committed](bug-oversized-imported-key.md). The random calls crashed no node.
 
-## What remains
+## What one flood left to the next
 
-The figures above are from several runs. A last run of all 56 floods in a row, on a loaded host, kept the stores within 212 MiB and the witness within 70. The cache stayed within its 128 MiB in 54 of them. It reached 129 under 300 connections of unread pings, and 131 under 1,600 requests for a dump of all stacks. In a shorter sequence the same two gave 114 and 113. The runtime's limit is soft, and 128 MiB is the smallest size for which the limit is promised. No test shows this excess, because it depends on the collector's timing.
+The figures above are from several runs. In a last run of all 56 floods in a row, the cache reached 129 and 131 MiB in two of them, which alone gave 114 and 113. **The first guess,** the collector's timing, was wrong. Native floods of gets, puts and listings in a row took a cache with 8 threads to 140 MiB, and a heap profile showed why: 25 MB of finished operations, batches and buffers that the loops kept for reuse. They held no reservation, so the next flood had the whole budget again. Each pool had a limit in items, and an item could keep slices of any size.
+
+The pools now count bytes, and those of all loops together have a thirty-second of `--memory`, which the table gives up. By default a cache also has at most one thread for each 32 MiB, because of a loop's fixed buffers. The same floods, with the 4 threads of that default, peak at 119 MiB.
 
 ## The paths and their bounds
 
@@ -52,7 +54,7 @@ The figures above are from several runs. A last run of all 56 floods in a row, o
 | | Probe, Bootstrap, ListCells | The charged reply. |
 | | PrepareImport, Import | Their size, and 64 KiB for a reply with records. |
 | | UploadChunk | A number of open uploads that follows `--memory`, each with 32 chunks. |
-| Native, node | Reads, writes, Raft, snapshots, checks, announcements, control | Nodes are trusted, and were not flooded directly. The client floods above reach the stores and witnesses through them. |
+| Native, node | Reads, writes, Raft, snapshots, checks, announcements, control | See [the entry on those](bug-slow-follower-exceeds-memory.md). |
 
 ## Suspicions that were no bug
 
@@ -64,8 +66,8 @@ The figures above are from several runs. A last run of all 56 floods in a row, o
 
 ## Cost
 
-A ninth concurrent admin call of one kind waits, and a canceled one runs to its end. A cache below 200 MiB admits fewer clients: at 128 MiB their budget is 24 MiB instead of 32. Below about 900 MiB, the table of a cache is up to 12 MiB smaller, and that of a witness is smaller too: 50 MiB instead of 96 at 128 MiB. A native AckGarbage with over 4,000 entries ends its connection.
+A ninth concurrent admin call of one kind waits, and a canceled one runs to its end. A cache below 200 MiB admits fewer clients: at 128 MiB their budget is 24 MiB instead of 32. Below about 900 MiB, the table of a cache is up to 12 MiB and a thirty-second smaller, and that of a witness is smaller too: 50 MiB instead of 96 at 128 MiB. A native AckGarbage with over 4,000 entries ends its connection.
 
 ## Tests
 
-`TestCanceledCallKeepsItsConcurrencySlot`, `TestNestedGroupsAreRefusedBeforeTheyAreDecoded`, `TestFrameOfEmptyMessagesIsRefusedBeforeItIsDecoded`, `TestWaitingCallHoldsItsMemoryUntilItsReply`, `TestPartsOfAWitnessFitItsMemory`, `TestHopCountOfAClientDoesNotPassTheRequestLimit`. The margin of a small cache, the growth of JSON pages and the limit on profiles were only measured.
+`TestCanceledCallKeepsItsConcurrencySlot`, `TestNestedGroupsAreRefusedBeforeTheyAreDecoded`, `TestFrameOfEmptyMessagesIsRefusedBeforeItIsDecoded`, `TestWaitingCallHoldsItsMemoryUntilItsReply`, `TestPartsOfAWitnessFitItsMemory`, `TestHopCountOfAClientDoesNotPassTheRequestLimit`, `TestBurstLeavesNoMoreThanPoolBytesBehind`, `TestBufferPoolDropsTheLargestBeyondMaxBytes`. The margin of a small cache, the growth of JSON pages and the limit on profiles were only measured.

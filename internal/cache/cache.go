@@ -27,6 +27,7 @@ import (
 const (
 	defaultMemoryBytes     = 1 << 30
 	defaultMaxInFlightCost = 32 << 10
+	defaultPoolBytes       = 24 << 20
 )
 
 // Config configures a Cache. A zero value means the default.
@@ -43,8 +44,10 @@ type Config struct {
 	MaxEntries int64
 	// MaxInFlightCost bounds the admitted requests of each loop. A Get costs 1.
 	MaxInFlightCost int
-	Logger          *slog.Logger
-	Metrics         prometheus.Registerer
+	// PoolBytes bounds the finished operations and batches that each loop keeps for reuse.
+	PoolBytes int
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Cache is a cache node. Its methods are safe for concurrent use.
@@ -63,6 +66,7 @@ func New(loops []event.Loop, config Config) (*Cache, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	config.MaxInFlightCost = cmp.Or(config.MaxInFlightCost, defaultMaxInFlightCost)
+	config.PoolBytes = cmp.Or(config.PoolBytes, defaultPoolBytes)
 
 	c := &Cache{}
 	if config.MaxEntries >= 0 {

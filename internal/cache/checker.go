@@ -53,8 +53,8 @@ type checkWaiter struct {
 	witnessIndex int
 }
 
-func newChecker(loop event.Loop, grants *grantTable) *checker {
-	c := &checker{loop: loop, grants: grants}
+func newChecker(loop event.Loop, grants *grantTable, config *Config) *checker {
+	c := &checker{loop: loop, grants: grants, pool: newPool[checkBatch](config)}
 	c.flusher = event.NewTrigger(loop, c.flushBatches)
 	return c
 }
@@ -145,5 +145,6 @@ func (c *checker) handleReply(batch *checkBatch, reply *wire.Message) {
 	request := &batch.request
 	request.RangeIds, request.WitnessEpochs, request.KeyHashes = request.RangeIds[:0], request.WitnessEpochs[:0], request.KeyHashes[:0]
 	request.EndedIndexes, batch.waiters = request.EndedIndexes[:0], resetSlice(batch.waiters)
-	c.pool.put(batch)
+	c.pool.put(batch, getCapacityBytes(batch.waiters)+getCapacityBytes(request.RangeIds)+getCapacityBytes(request.WitnessEpochs)+
+		getCapacityBytes(request.KeyHashes)+getCapacityBytes(request.EndedIndexes))
 }

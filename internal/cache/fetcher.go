@@ -103,8 +103,9 @@ type fetcher struct {
 	batchPool pool[readBatch]
 }
 
-func newFetcher(w *worker) *fetcher {
+func newFetcher(w *worker, config *Config) *fetcher {
 	f := &fetcher{worker: w, fallbackLimiter: admission.NewFairLimiter(fallbackLimit), hedgeCredit: maxHedgeCredit}
+	f.fetchPool, f.batchPool = newPool[fetch](config), newPool[readBatch](config)
 	f.flusher = event.NewTrigger(w.loop, f.flushBatches)
 	return f
 }
@@ -231,7 +232,7 @@ func (f *fetcher) finishCall(pending *fetch, store *storeClient, result candidat
 		f.deliverOutcome(pending, result, failure)
 	}
 	if pending.callCount == 0 {
-		f.fetchPool.put(pending)
+		f.fetchPool.put(pending, cap(pending.key)+getCapacityBytes(pending.waiters))
 	}
 }
 

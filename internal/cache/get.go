@@ -141,5 +141,5 @@ func (g *get) forwardTo(hop nextHop) {
 // recycle implements task.
 func (g *get) recycle() {
 	g.valueBuffer, g.candidate = resetBuffer(g.valueBuffer), candidate{}
-	g.worker.getPool.put(g)
+	g.worker.getPool.put(g, cap(g.valueBuffer)+cap(g.key)+cap(g.accountName))
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -79,4 +80,27 @@ func TestHopCountOfAClientDoesNotPassTheRequestLimit(t *testing.T) {
 	})
 	h.world.RunFor(time.Second)
 	require.GreaterOrEqual(t, h.getStats().shed[shedByCache].Load(), uint64(9*limit))
+}
+
+func TestBurstLeavesNoMoreThanPoolBytesBehind(t *testing.T) {
+	const poolBytes, burstSize = 256 << 10, 3000
+	h := newHarness(t, Config{PoolBytes: poolBytes})
+	h.warmKey("a")
+	var calls []*call
+	for range burstSize {
+		calls = append(calls, h.startGet("a"), h.startPut("b"))
+	}
+	for _, started := range calls {
+		h.requireSuccess(started)
+	}
+	w := h.cache.workers[0]
+	require.NotEmpty(t, w.getPool.items)
+	byteCount := len(w.getPool.items)*int(unsafe.Sizeof(get{})) + len(w.writePool.items)*int(unsafe.Sizeof(write{}))
+	for _, pooled := range w.checker.pool.items {
+		byteCount += getCapacityBytes(pooled.item.waiters)
+	}
+	for _, pooled := range w.writer.pool.items {
+		byteCount += getCapacityBytes(pooled.item.waiters)
+	}
+	require.Less(t, byteCount, poolBytes*4/poolCount)
 }

@@ -1,17 +1,33 @@
 package cache
 
-import "github.com/zephyrline/zephyr/internal/base/prefetch"
+import (
+	"unsafe"
+
+	"github.com/zephyrline/zephyr/internal/base/prefetch"
+)
 
 const (
-	// maxPooledCount and maxPooledBufferBytes bound the memory that a burst leaves behind.
-	maxPooledCount       = 4096
+	// poolCount is the number of pools of a worker, which divide Config.PoolBytes.
+	poolCount = 6
+	// maxPooledBufferBytes is the largest value or body for which a pooled item keeps its buffer.
 	maxPooledBufferBytes = 2 << 10
 	// prefetchDistance is how many items before their use a pool or a batch prefetches them.
 	prefetchDistance = 3
 )
 
-// pool is a free list that belongs to one loop. It does not reset its items.
-type pool[T any] struct{ items []*T }
+// pool is a free list that belongs to one loop. It does not reset its items. They hold no reservation of a
+// budget, so the pool has a limit of its own.
+type pool[T any] struct {
+	items     []pooledItem[T]
+	freeBytes int
+}
+
+type pooledItem[T any] struct {
+	item      *T
+	byteCount int
+}
+
+func newPool[T any](config *Config) pool[T] { return pool[T]{freeBytes: config.PoolBytes / poolCount} }
 
 func (p *pool[T]) take() *T {
 	last := len(p.items) - 1
@@ -19,17 +35,24 @@ func (p *pool[T]) take() *T {
 		return new(T)
 	}
 	if last >= prefetchDistance {
-		prefetch.ForWrite(p.items[last-prefetchDistance])
+		prefetch.ForWrite(p.items[last-prefetchDistance].item)
 	}
-	item := p.items[last]
-	p.items = p.items[:last]
-	return item
+	taken := p.items[last]
+	p.items[last].item = nil
+	p.items, p.freeBytes = p.items[:last], p.freeBytes+taken.byteCount
+	return taken.item
 }
 
-func (p *pool[T]) put(item *T) {
-	if len(p.items) < maxPooledCount {
-		p.items = append(p.items, item)
+// put keeps item if it fits. bufferBytes is the memory of its slices.
+func (p *pool[T]) put(item *T, bufferBytes int) {
+	if byteCount := int(unsafe.Sizeof(*item)) + bufferBytes; byteCount <= p.freeBytes {
+		p.items, p.freeBytes = append(p.items, pooledItem[T]{item, byteCount}), p.freeBytes-byteCount
 	}
+}
+
+func getCapacityBytes[T any](items []T) int {
+	var element T
+	return cap(items) * int(unsafe.Sizeof(element))
 }
 
 // prefetchAhead prepares for iteration index of a loop over items, by prefetching the later ones.

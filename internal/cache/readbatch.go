@@ -153,7 +153,7 @@ func (f *fetcher) handleReply(batch *readBatch, reply *wire.Message) {
 	}
 	batch.fetches, batch.request.Keys = resetSlice(batch.fetches), resetSlice(batch.request.Keys)
 	batch.request.Accounts = batch.request.Accounts[:0]
-	f.batchPool.put(batch)
+	f.batchPool.put(batch, getCapacityBytes(batch.fetches)+getCapacityBytes(batch.request.Keys)+getCapacityBytes(batch.request.Accounts))
 }
 
 func isValidResponse(request *wire.ReadRequest, response *wire.ReadResponse) bool {

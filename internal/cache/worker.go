@@ -62,15 +62,16 @@ func newWorker(loop event.Loop, config *Config, entries *entrytable.Table, spans
 		entries:        newEntryBatcher(loop, entries),
 		router:         newRouter(loop, config.Node, spans, grants),
 		requestLimit:   admission.NewAdaptiveLimit(config.MaxInFlightCost/minRequestLimitDivisor, config.MaxInFlightCost),
-		checker:        newChecker(loop, grants),
+		checker:        newChecker(loop, grants, config),
 		requestLimiter: admission.NewFairLimiter(config.MaxInFlightCost),
 		stallLimiter:   admission.NewFairLimiter(config.MaxInFlightCost / 2),
 
 		accountStallLimiter: admission.NewFairLimiter(config.MaxInFlightCost / accountStallDivisor),
 	}
 	w.poller = newPoller(loop, w.adaptRequestLimit)
-	w.fetcher = newFetcher(w)
-	w.writer = newWriter(loop, w.router)
+	w.fetcher = newFetcher(w, config)
+	w.writer = newWriter(loop, w.router, config)
+	w.getPool, w.writePool = newPool[get](config), newPool[write](config)
 	w.replies.initialize()
 	return w
 }
@@ -178,7 +179,9 @@ func (w *worker) rejectInvalid(r request, err error) {
 func (w *worker) refuse(reason shedReason) *wire.Message {
 	w.stats.shed[reason].Add(1)
 	reply := w.replies.buildError(wire.Code_CODE_RESOURCE_EXHAUSTED, shedReasons[reason].message)
-	reply.GetError().IsCacheSaturated, reply.GetError().IsLocalToCache = w.requestLimit.IsAtMinimum(), reason == shedByStoreLimit
+	// The request limit takes several iterations to reach its minimum, and in a flood each is longer than the last.
+	isSaturated := w.requestLimit.IsAtMinimum() || reason == shedByCache && w.requestLimit.IsLowered()
+	reply.GetError().IsCacheSaturated, reply.GetError().IsLocalToCache = isSaturated, reason == shedByStoreLimit
 	return reply
 }
 

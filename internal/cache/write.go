@@ -198,5 +198,5 @@ func (w *write) fillEntry(result *wire.WriteResult, tag routing.Tag, position ro
 // recycle implements task.
 func (w *write) recycle() {
 	w.encoded.Body = resetBuffer(w.encoded.Body)
-	w.worker.writePool.put(w)
+	w.worker.writePool.put(w, cap(w.encoded.Body)+cap(w.encoded.Key)+cap(w.accountName))
 }

@@ -56,8 +56,8 @@ func (h writeHandle) isCurrent() bool { return h.write.attempt == h.attempt }
 
 func (h writeHandle) prefetch() { prefetch.ForWrite(h.write) }
 
-func newWriter(loop event.Loop, router *router) *writer {
-	w := &writer{loop: loop, router: router}
+func newWriter(loop event.Loop, router *router, config *Config) *writer {
+	w := &writer{loop: loop, router: router, pool: newPool[writeBatch](config)}
 	w.flusher = event.NewTrigger(loop, w.flushBatches)
 	return w
 }
@@ -123,7 +123,7 @@ func (w *writer) sendBatch(batch *writeBatch) {
 	}
 	batch.waiters = current
 	if len(current) == 0 {
-		w.pool.put(batch)
+		w.recycleBatch(batch)
 		return
 	}
 	batch.sentAt = w.loop.Now()
@@ -156,7 +156,11 @@ func (w *writer) handleReply(batch *writeBatch, reply *wire.Message) {
 	}
 	w.loop.RecycleMessage(reply)
 	batch.waiters = resetSlice(batch.waiters)
-	w.pool.put(batch)
+	w.recycleBatch(batch)
+}
+
+func (w *writer) recycleBatch(batch *writeBatch) {
+	w.pool.put(batch, getCapacityBytes(batch.waiters)+getCapacityBytes(batch.request.Writes))
 }
 
 // releaseWrites also adapts the store's limit. A write that the store sheds has cost it more than one that the cache sheds.

@@ -124,17 +124,12 @@ func (c *limitedCluster) runBesideHealthyClient(load func()) {
 	var group errgroup.Group
 	var latencies []time.Duration
 	group.Go(func() error {
-		callContext := c.t.Context() // Each call has the client's default timeout.
-		// The race detector makes the replies to one burst take seconds of CPU time.
-		if hasRaceDetector() {
-			callContext = newContext(c.t)
-		}
 		for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			startedAt := time.Now()
-			if _, err := c.client.Put(callContext, client.PutRequest{Bucket: "small", Key: "k"}); err != nil {
+			if _, err := c.client.Put(c.t.Context(), client.PutRequest{Bucket: "small", Key: "k"}); err != nil {
 				return err
 			}
-			if _, err := c.client.Get(callContext, client.GetRequest{Bucket: "small", Key: "k"}); err != nil {
+			if _, err := c.client.Get(c.t.Context(), client.GetRequest{Bucket: "small", Key: "k"}); err != nil {
 				return err
 			}
 			latencies = append(latencies, time.Since(startedAt))

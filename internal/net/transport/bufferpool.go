@@ -12,6 +12,8 @@ const (
 // bufferPool keeps the largest buffers that a loop has finished with.
 type bufferPool struct {
 	buffers [][]byte // empty, in ascending order of capacity
+	// maxBytes, unless it is 0, bounds byteCount, the sum of the capacities.
+	byteCount, maxBytes int
 }
 
 // take returns an empty buffer with at least the given capacity, or nil.
@@ -20,8 +22,12 @@ func (p *bufferPool) take(capacity int) []byte {
 	if capacity < minPooledBytes || index == len(p.buffers) {
 		return nil
 	}
+	return p.remove(index)
+}
+
+func (p *bufferPool) remove(index int) []byte {
 	buffer := p.buffers[index]
-	p.buffers = slices.Delete(p.buffers, index, index+1)
+	p.buffers, p.byteCount = slices.Delete(p.buffers, index, index+1), p.byteCount-cap(buffer)
 	return buffer
 }
 
@@ -31,8 +37,11 @@ func (p *bufferPool) put(buffer []byte) {
 		return
 	}
 	p.buffers = slices.Insert(p.buffers, p.findIndex(cap(buffer)), buffer[:0])
-	if len(p.buffers) > maxPooledCount {
-		p.buffers = slices.Delete(p.buffers, 0, 1)
+	if p.byteCount += cap(buffer); len(p.buffers) > maxPooledCount {
+		p.remove(0)
+	}
+	if p.maxBytes > 0 && p.byteCount > p.maxBytes {
+		p.remove(len(p.buffers) - 1)
 	}
 }
 

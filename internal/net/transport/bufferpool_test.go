@@ -32,3 +32,15 @@ func TestRequestDoesNotRetainPooledBuffer(t *testing.T) {
 	server.Run(func() { pooled = server.conns.pool.take(maxRetainedBytes) })
 	require.NotNil(t, pooled)
 }
+
+func TestBufferPoolDropsTheLargestBeyondMaxBytes(t *testing.T) {
+	pool := bufferPool{maxBytes: 10 * minPooledBytes}
+	for _, factor := range []int{8, 1, 2, 11, 3} {
+		pool.put(make([]byte, factor*minPooledBytes))
+	}
+	require.Nil(t, pool.take(4*minPooledBytes))
+	for factor := 1; factor <= 3; factor++ {
+		require.Equal(t, factor*minPooledBytes, cap(pool.take(minPooledBytes)))
+	}
+	require.Zero(t, pool.byteCount)
+}

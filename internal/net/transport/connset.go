@@ -49,6 +49,7 @@ func newConnSet(loop *Loop) *connSet {
 	return &connSet{
 		loop: loop, readBuffer: make([]byte, maxReadBytes), plaintextBuffer: make([]byte, maxRecordBytes),
 		datagramSocket: noSocket, incoming: newDatagramBatch(), outgoing: newDatagramBatch(),
+		pool: bufferPool{maxBytes: loop.config.PoolBytes},
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// overloadBytes is what a full budget takes beyond its capacity and its garbage: the excess before an
 	// eviction, the growth of stacks, and the runtime's metadata. A store has its headroom for that.
 	overloadBytes = 12 << 20
+	// The loops of a cache together keep 1/poolDivisor of its memory for reuse, and each at most maxPoolBytes.
+	poolDivisor, maxPoolBytes = 32, 32 << 20
 	// clientStallTimeout is how long a client may leave a reply unread, a request incomplete or its
 	// connection idle before it can be closed in favour of others.
 	clientStallTimeout = time.Second
@@ -59,6 +61,12 @@ func (c *Config) getBudgetDescriptors(descriptorLimit int) budgetShares {
 	return budgetShares{descriptorLimit / 8, descriptorLimit / 16, descriptorLimit / 16}
 }
 
+// getPoolBytes returns what each loop of a cache may keep for reuse, as buffers and as operations.
+func (c *Config) getPoolBytes() (bufferBytes, operationBytes int) {
+	byteCount := min(int(c.MemoryBytes)/poolDivisor/c.Cache.ThreadCount, maxPoolBytes)
+	return byteCount / 4, byteCount - byteCount/4
+}
+
 // getRuntimeBytes returns the memory of the Go runtime: what it may keep on the heap and the
 // garbage of that, or more if the table of a cache or witness leaves more.
 func (c *Config) getRuntimeBytes() int64 {
@@ -67,14 +75,18 @@ func (c *Config) getRuntimeBytes() int64 {
 	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
 		return baseRuntimeBytes + budgetBytes + store.GetHeapBytes(c.MemoryBytes) + int64(getHeadroomBytes(c.MemoryBytes))
 	}
-	return max(baseRuntimeBytes+overloadBytes+budgetBytes*(100+goheap.MinGCPercent)/100, c.MemoryBytes/4-codeBytes)
+	byteCount := baseRuntimeBytes + overloadBytes + budgetBytes*(100+goheap.MinGCPercent)/100
+	if c.servesClients() {
+		byteCount += c.MemoryBytes / poolDivisor
+	}
+	return max(byteCount, c.MemoryBytes/4-codeBytes)
 }
 
 // getTableBytes returns the size of a cache's or witness's table, or the memory of a store's engine.
 func (c *Config) getTableBytes() int64 {
-	minBytes := c.MemoryBytes / 4
-	if c.Role == wire.NodeRole_NODE_ROLE_STORE {
-		minBytes = c.MemoryBytes / 8
+	minBytes := c.MemoryBytes / 8
+	if c.Role == wire.NodeRole_NODE_ROLE_WITNESS {
+		minBytes = c.MemoryBytes / 4
 	}
 	return max(c.MemoryBytes-codeBytes-c.getRuntimeBytes(), minBytes)
 }

@@ -23,10 +23,11 @@ func openCacheService(env *environment) (service, error) {
 	for index, loop := range env.loops {
 		loops[index] = loop
 	}
+	_, poolBytes := env.config.getPoolBytes()
 	started, err := cache.New(loops, cache.Config{
 		Node: env.description, JoinAddresses: env.config.JoinAddresses, ClusterID: env.config.ClusterID,
 		MemoryBytes: env.config.getTableBytes(), MaxEntries: env.config.Cache.MaxEntries,
-		MaxInFlightCost: env.config.Cache.MaxInFlightCost, Logger: env.logger, Metrics: env.metrics,
+		MaxInFlightCost: env.config.Cache.MaxInFlightCost, PoolBytes: poolBytes, Logger: env.logger, Metrics: env.metrics,
 	})
 	if err != nil {
 		return nil, err

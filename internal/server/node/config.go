@@ -158,8 +158,10 @@ func (c *Config) validateAddress(flag, address string) error {
 
 // getDefaultThreadCount leaves half of the machine to the kernel, which needs as much CPU for a cache's
 // packets as the cache does. Further loops would only divide the batches to stores and witnesses.
-func getDefaultThreadCount() int {
-	threadCount := min(usableCPUCount, maxThreadCount)
+// Each loop also has about 2 MiB of buffers that no budget covers.
+func getDefaultThreadCount(memoryBytes int64) int {
+	const memoryBytesPerThread = 32 << 20
+	threadCount := min(usableCPUCount, maxThreadCount, max(1, int(memoryBytes/memoryBytesPerThread)))
 	if online, err := cpuset.GetOnline(); err == nil {
 		return min(threadCount, (len(online)+1)/2)
 	}
@@ -168,7 +170,6 @@ func getDefaultThreadCount() int {
 
 func (c *Config) applyDefaults() (err error) {
 	c.Name = cmp.Or(c.Name, member.FormatRole(c.Role)+"@"+c.getAdvertisedAddress())
-	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, getDefaultThreadCount())
 	if c.Machine == "" {
 		if c.Machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("read the host name for --machine: %w", err)
@@ -181,6 +182,7 @@ func (c *Config) applyDefaults() (err error) {
 		}
 		c.MemoryBytes = max(usableBytes/2, minMemoryBytes)
 	}
+	c.Cache.ThreadCount = cmp.Or(c.Cache.ThreadCount, getDefaultThreadCount(c.MemoryBytes))
 	return nil
 }
 

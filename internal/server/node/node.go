@@ -181,13 +181,14 @@ func (n *Node) startLoops() error {
 	if n.config.EnableFaultInjection {
 		n.faults = transport.NewFaults()
 	}
-	loopCount, intake := 1, batching.Stage{}
-	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
-		loopCount, intake = n.config.Cache.ThreadCount, batching.CacheIntake
-	}
 	config := transport.LoopConfig{
 		Credentials: n.credentials, Address: n.description.Address, Faults: n.faults,
-		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics), Intake: intake,
+		Logger: n.logger, Metrics: transport.NewMetrics(n.metrics),
+	}
+	loopCount := 1
+	if n.config.Role == wire.NodeRole_NODE_ROLE_CACHE {
+		loopCount, config.Intake = n.config.Cache.ThreadCount, batching.CacheIntake
+		config.PoolBytes, _ = n.config.getPoolBytes()
 	}
 	for range loopCount {
 		loop, err := transport.NewLoop(config)
