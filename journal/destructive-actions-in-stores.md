@@ -4,26 +4,40 @@ Each place was checked by reading, against a replay, a new controller and outdat
 
 | Place | Action | Evidence | During a replay | New controller, outdated reports |
 | --- | --- | --- | --- | --- |
-| `replica/applied.go` | Destroys a replica. | It has applied its own removal. | Repeats what the log says. | Not involved. |
+| `replica/applied.go`, `replica/replica.go` | Destroys a replica. | It has applied its own removal. | Repeats what the log says. | Not involved. |
 | `replica/removal.go`, `removal.go` | Destroys a replica. | A later committed descriptor that excludes it. The replica first applies [a split that it may hold alone](bug-split-last-copy.md), no merge needs it, and it has not diverged. | Waits. | The store checks the descriptor itself. An old one proves less, never more. |
 | `peers.go` | Destroys a replica. | A Raft message for a later replica of the range on this store, unless the log has a split that may be committed. | Waits. | Not involved. |
 | `install.go` | Replaces replicas by a snapshot. | A later position of the same replica, or else as for a removal. | Replaces only the same replica, and only if that is idle. | Not involved. |
 | `outdatedkeys.go` | Deletes the keys of replicas, and keeps their votes and logs. | A snapshot that could replace them and does not fit the disk, at a position that a majority of other voters report as applied. | Waits. | Not involved. |
 | `applied.go` | Drops an absorbed replica, and keeps its keys. | The committed merge. | Waits for the right replica, or takes a snapshot. | Not involved. |
 | `replay.go`, `checkpoint.go` | Drops logs without a replica, and old segments. | Every replica has replayed, and the state is flushed. | Waits. | Not involved. |
-| `staging/receiver.go` | Deletes staged files. | The replica has applied a later generation, or the store has none. | Waits. | Not involved. |
+| `raft/node.go` | Overwrites the end of a log. | An append of the current leader. A replica stops as diverged instead if it has committed the entry. | Only an admitted replica takes appends. | Not involved. |
+| `replica/replica.go` | Starts a log anew. | The applied state does not continue it, as after a snapshot. The term and the vote stay. | At boot, the log must continue the flushed state, or the store is quarantined. | Not involved. |
+| `staging/receiver.go` | Deletes staged files. | The replica has applied a later generation, or the store has none. | Keeps the files of a range that it has not replayed. | Not involved. |
+| `staging/receiver.go`, `snapshot/receiver.go` | Deletes the files of a transfer. | It is unfinished, or the importer gives it up without having named it in an entry. | No entry refers to them. | Not involved. |
+| `recordexpirer.go` | Drops the results of requests. | Their retry window has passed in monotonic time. The history still refuses them. | The time starts again at boot. | Not involved. |
+| `upgrade/upgrade.go` | Deletes the database of the first release. | Its converted copy is synced, and has been checked against the log. | Precedes it. | Not involved. |
 | `repair.go` | Clears a damaged span. | No replica or snapshot has its keys. | Waits. | Not involved. |
 | `recover.go` | Replaces a range. | An operator's `recover`. | The replica must be idle. | The controller's plan decides. |
-| `evidence.go` | Quarantines the store. | Another node has a durable position that the log lacks. | Reads only the log, which is complete at boot. | Not involved. |
-| `replica/message.go` | Quarantines the store. | A leader has its acknowledgement of an entry that the log lacks. | As above. | Not involved. |
+| `evidence.go` | Quarantines the store. | Another node has a durable position that the log lacks. A peer may have it [from a witness](bug-lagging-store-verifies-peers.md). | Reads only the log, which is complete at boot. | Not involved. |
+| `replica/message.go` | Quarantines the store. | A leader has its acknowledgement of an entry that the log lacks. One [in place of a destroyed voter](bug-destroyed-voter-returns.md) does not count. | As above. | Not involved. |
 | `datadir/open.go`, `shutdown.go`, `checkpoint.go` | Quarantines the store. | The log, the manifest or the store's own records are damaged, or other work that cannot be repeated meets damage. | Damage to a range's keys [costs only that replica](bug-damage-during-replay.md). | Not involved. |
+| `datadir/quarantine.go` | Quarantines a data directory. | The identity file names another one, or is missing or corrupt. | Precedes it. | Not involved. |
 | `heartbeat.go` | Quarantines a damaged store. | The controller has committed a grant, while all ranges are replicated. | Not requested. | The grant ends the full replication, so a second store waits. |
 | `heartbeat.go` | Quarantines a retired store. | The controller has seen all its replicas and needs none. None has diverged. | Ignored. | Rests on the controller's confirmed coverage. |
-| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. | Waits. | Rests on the controller's coverage. |
+| `heartbeat.go` | Deletes quarantined data. | The controller reports full replication, in a response after the first. On a full disk it is enough that every range has a majority. | Waits. | Rests on the controller's coverage. |
 
-A blocked merge, and damage that a repair could not start on, quarantine a store only if they precede a split whose
-child has a log (`applied.go`).
+A blocked merge, and damage that a replay meets, cost only the replica's keys, which a snapshot replaces (`applied.go`).
 
-One suspicion remains, from reading. The notice of a destroyed outgoing voter counts as its acknowledgement before the
-tombstone is flushed. After a crash the replica returns, and the leader's heartbeat could look like a forgotten
-acknowledgement. The simulation now fails if that happens, and has not shown it.
+The list was checked a second time against every call that resets an identity, destroys a replica or removes a file. That added
+eight rows, corrected two statements, and turned its last suspicion into [a bug](bug-destroyed-voter-returns.md). The storage engine's
+own deletions follow its manifest. [The controllers](destructive-actions-in-controllers.md) have a list of their own.
+
+## Outside the cluster
+
+Neither of these depends on a replay or a controller.
+
+| Place | Action | Evidence | Against an old or second actor |
+| --- | --- | --- | --- |
+| `internal/backup/prune.go` | Deletes old backups, and the files of failed ones. | A newer backup is committed, and no kept manifest lists the file. | It deletes nothing that is numbered above [its own backup](bug-overlapping-backups.md). |
+| `examples/s3gateway/internal/catalog/collector.go` | Deletes blobs. | The garbage queue lists the record that had the blob, and the retention has passed by both clocks. | The directory is [bound to its cluster](bug-gateway-restored-cluster.md). |

@@ -61,6 +61,7 @@ var recoveryMutants = []mutant{
 	{"no-old-disk-detection", scenariosPackage, replace("store/evidence.go", "isReached = s.log.file.HasReached(durablePosition);", "isReached = true;")},
 	{"batch-from-before-boot-counts", scenariosPackage, replace("store/liveness/receive.go", "batch.BootEpoch < p.bootEpoch", "false")},
 	{"forgotten-acknowledgement-is-ignored", scenariosPackage, replace("store/replica/message.go", "case r.log.hasForgottenAcknowledgement(message):", "case false:")},
+	{"heartbeat-commits-for-destroyed-voter", scenariosPackage, replace("store/replica/message.go", "\t\tmessage.Commit = 0\n", "")},
 	{"forgotten-freeze-is-ignored", scenariosPackage, replace("store/applied.go", "if s.applier.isDeadlocked() {", "if false {")},
 	{"diverged-replica-goes-on", scenariosPackage, replace("store/replica/message.go", "case r.log.isCommitContradicted(message):", "case false:")},
 	{"declared-loss-outlasts-return", scenariosPackage, replace("store/peers.go", "s.withdrawDeclaredLoss(storeID)", "")},

@@ -44,6 +44,9 @@ type Leader struct {
 	// frozenTicks counts while the range is frozen, during which it stays awake.
 	frozenTicks int
 
+	// destroyedIDs has the outgoing voters whose stores have acknowledged entries in their place. A crash can
+	// bring such a voter back without the entries, so its heartbeats commit nothing.
+	destroyedIDs []uint32
 	// applyBacklogs has, by replica ID, the unapplied entries in each follower's last response, if they
 	// exceeded maxSuccessorBacklog.
 	applyBacklogs      map[uint32]uint64

@@ -36,6 +36,9 @@ func (r *Replica) send(message *raft.Message) (isSent bool) {
 	if isCatchUp && slices.ContainsFunc(message.Entries, raft.Entry.IsUnloaded) {
 		return false
 	}
+	if message.Type == raft.MsgHeartbeat && r.leader != nil && slices.Contains(r.leader.destroyedIDs, message.To) {
+		message.Commit = 0
+	}
 	action := r.outbox.addSend(storeID, message)
 	if r.leader != nil {
 		action.ReplicatedIndex = r.replicatedIndex
@@ -76,6 +79,9 @@ func (r *Replica) Receive(fromStoreID uint32, message *wire.RaftMessage) Actions
 		// half no longer decides anything. Without this, survivors that have not learned of the
 		// commit could never elect a leader.
 		if routing.FindReplica(r.GetDescriptor(), message.From).GetRole() == roleOutgoing {
+			if r.leader != nil && !slices.Contains(r.leader.destroyedIDs, message.From) {
+				r.leader.destroyedIDs = append(r.leader.destroyedIDs, message.From)
+			}
 			r.receiveFromMember(message)
 		}
 	case r.index.findStoreID(message.From) == 0 && message.From < r.GetDescriptor().NextReplicaId:
