@@ -12,6 +12,7 @@
 | --- | --- |
 | Keep the hashes on disk | An earlier version of this entry said that this would work. It only moves the limit, and costs every healthy store that space and a write for each request. |
 | Keep them only after a jump of the wall clock against the monotonic one | Misses a wrong clock at boot, and never ends after a forward correction. |
+| A Bloom filter in place of the dates | The same bound holds if some new writes may be refused: it takes about 10 bits per old write to refuse only 1%. A filter of fixed size fills up, and then refuses all. |
 | Drop future spans when the clock goes back | A clock that was wrongly set back then applies a delayed attempt twice. |
 | Let the writer prove that its write is new, with a token that the leader issues with the refusal and accepts until it evicts its next records | Sound for the Go client's own IDs, if all earlier attempts were refused. It adds a round trip and a second rule for at-most-once to the client, the cache and the store, and does nothing for IDs that callers supply. Not built. |
 
