@@ -54,6 +54,7 @@ func (s *scenario) flushByImport(expected map[string]simulation.Value) {
 
 // mergeAfterAFastClock merges the right range, whose last write of rightKey has a later time than the next ones.
 func (s *scenario) mergeAfterAFastClock() {
+	s.RunFor(settleDelay) // A new leader declines a transfer until the successor has acknowledged an entry.
 	left := s.getLeader(leftKey)
 	right := s.selectStores(func(store *node) bool { return store != left })[0]
 	if s.getLeader(rightKey) != right {
