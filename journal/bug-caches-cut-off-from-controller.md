@@ -16,7 +16,7 @@ Moving the controller whenever the caches are silent was rejected, because cache
 
 ## Cost and limits
 
-One more field in `StoreReport`. The controller moves after about 12 s, and the next one needs 5 s more to see which store the caches miss. A minority of caches moves no controller.
+One more field in `StoreReport`. The controller moves after about 12 s, and the next one needs 5 s more to see which store the caches miss. A minority of caches moves the controller [only if they miss no other store](bug-one-link-cuts-cache-off.md).
 
 ## Tests
 

@@ -18,4 +18,4 @@ Trying the next cache after a failed forward does not help, because the first fa
 
 ## Cost and limits
 
-One failing link takes a cache out of service. The controller's own store has [a separate entry](bug-caches-cut-off-from-controller.md).
+One failing link took a cache out of service, until [a later fix](bug-one-link-cuts-cache-off.md). The controller's own store has [a separate entry](bug-caches-cut-off-from-controller.md).

@@ -41,6 +41,8 @@ type membership struct {
 	isStopping        atomic.Bool
 	// isIsolated means that no store has answered for a long time.
 	isIsolated atomic.Bool
+	// isCutOff means that a store is unreachable, and that the controller lists other caches in place of this one.
+	isCutOff atomic.Bool
 	// clusterID is 0 until the link has found the cluster, and then never changes.
 	clusterID atomic.Uint64
 

@@ -16,6 +16,8 @@ func (m *membership) updateUnreachableStores() {
 		finish()
 	}, func() {
 		m.report.UnreachableStoreIds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(idsByWorker...))))
+		listed := m.workers[0].router.cells.GetCell(m.node.Cell).GetCacheAddresses()
+		m.isCutOff.Store(len(m.report.UnreachableStoreIds) > 0 && len(listed) > 0 && !slices.Contains(listed, m.node.Address))
 	})
 }
 

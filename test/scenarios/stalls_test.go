@@ -76,8 +76,26 @@ func TestLeaderThatRunsATenthOfTheTimeHandsOff(t *testing.T) {
 	}
 }
 
-// TCP turns the loss of packets into delays of some messages. This test must fail once the leader hands off.
-func TestKnownBugLeaderWithIntermittentDelaysKeepsItsRanges(t *testing.T) {
+func TestLeaderWithLongPausesHandsOffOnlyIfTheyTakeMostOfTheTime(t *testing.T) {
+	for runningTime, handsOff := range map[time.Duration]bool{100 * time.Millisecond: true, 220 * time.Millisecond: true, 600 * time.Millisecond: false} {
+		t.Run(runningTime.String(), func(t *testing.T) {
+			s := newScenario(t, simulation.Options{})
+			leader := s.getLeader(leftKey)
+			pause := 150 * time.Millisecond // It grows slowly enough for the failure timeout to adapt.
+			s.keepWriting(30*time.Second, func() {
+				pause = min(pause+50*time.Millisecond, 400*time.Millisecond)
+				leader.Process.Pause()
+				s.RunFor(pause)
+				leader.Process.Resume()
+				s.RunFor(runningTime)
+			})
+			require.Equal(t, handsOff, leader != s.getLeader(leftKey))
+		})
+	}
+}
+
+// TCP turns the loss of packets into delays of some messages.
+func TestLeaderWithIntermittentDelaysHandsOff(t *testing.T) {
 	s := newScenario(t, simulation.Options{})
 	leader := s.getLeader(leftKey)
 	s.keepWriting(20*time.Second, func() {
@@ -86,5 +104,5 @@ func TestKnownBugLeaderWithIntermittentDelaysKeepsItsRanges(t *testing.T) {
 		s.setNodeDelay(leader, 0)
 		s.RunFor(550 * time.Millisecond)
 	})
-	require.Same(t, leader, s.getLeader(leftKey))
+	require.NotSame(t, leader, s.getLeader(leftKey))
 }

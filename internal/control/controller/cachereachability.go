@@ -53,25 +53,34 @@ func (s *cacheSet) countSearches(store *node) (searchCount, failureCount int) {
 }
 
 // updateReachability assigns each lasting failure between a serving cache and a working store to one of
-// them. A store that most caches name leads no range. Otherwise the cache gets no clients.
+// them. A store leads no range if most caches name it, or if they name no other, because that restores the
+// service of every cache. Otherwise the cache gets no clients.
 func (s *cacheSet) updateReachability() {
 	c := s.cell
 	serving := slices.DeleteFunc(slices.Clone(s.caches), func(cache *cacheNode) bool { return !s.isServing(cache) })
 	s.pruneSearches()
 	isBlamed := map[*cacheNode]bool{}
-	for _, store := range c.members.nodes {
-		reporters := slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
+	listReporters := func(store *node) []*cacheNode {
+		return slices.DeleteFunc(slices.Clone(serving), func(cache *cacheNode) bool {
 			return !store.isWorking() || !slices.Contains(cache.report.UnreachableStoreIds, store.Id)
 		})
+	}
+	namedStores := slices.DeleteFunc(slices.Clone(c.members.nodes), func(store *node) bool {
+		_, failureCount := s.countSearches(store)
+		return len(listReporters(store))+failureCount == 0
+	})
+	for _, store := range c.members.nodes {
+		reporters := listReporters(store)
 		searchCount, failureCount := s.countSearches(store)
-		if store.cacheFault.update(2*(len(reporters)+failureCount) > len(serving)+searchCount, c.uptime); !store.cacheFault.isActive {
+		isFaulty := 2*(len(reporters)+failureCount) > len(serving)+searchCount || slices.Equal(namedStores, []*node{store})
+		if store.cacheFault.update(isFaulty, c.uptime); !store.cacheFault.isActive {
 			for _, cache := range reporters {
 				isBlamed[cache] = true
 			}
 		}
 		if isCutOff := store.cacheFault.getDuration(c.uptime) >= cutOffDelay; isCutOff != store.isCutOffFromCaches {
 			if store.isCutOffFromCaches = isCutOff; isCutOff {
-				c.events.add("suspect", 0, "store %s is unreachable for most caches", store.getName())
+				c.events.add("suspect", 0, "store %s leads no range, because caches cannot reach it", store.getName())
 			}
 			c.scheduler.requestPlan()
 		}

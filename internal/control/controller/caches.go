@@ -23,7 +23,7 @@ type cacheNode struct {
 	node       *wire.Node
 	report     *wire.CacheReport
 	lastSeenAt time.Duration // controller uptime
-	// storeFault lasts while the cache cannot reach a store that most others can, and sets isCutOffFromStores after cutOffDelay.
+	// storeFault lasts while the cache is blamed for a failing connection to a store, and sets isCutOffFromStores after cutOffDelay.
 	storeFault         fault
 	isCutOffFromStores bool
 }

@@ -71,7 +71,7 @@ type node struct {
 	spaceFault   fault
 	isFull       bool
 	reserveBytes uint64
-	// cacheFault lasts while most caches cannot reach the store, and sets isCutOffFromCaches after cutOffDelay.
+	// cacheFault lasts while the store is blamed for failing connections of caches, and sets isCutOffFromCaches after cutOffDelay.
 	cacheFault         fault
 	isCutOffFromCaches bool
 	// lastActiveAt is when the store last reported a change.

@@ -68,6 +68,32 @@ func TestControllerLeavesAStoreThatNoCacheReaches(t *testing.T) {
 	f.waitUntil("the return of the store", func() bool { return f.getNodeState(host) == "live" })
 }
 
+func TestOnlyStoreThatOneCacheCannotReachLosesItsLeaderships(t *testing.T) {
+	t.Parallel()
+	for _, isController := range []bool{false, true} {
+		t.Run(fmt.Sprint("isController=", isController), func(t *testing.T) {
+			f := newFixture(t, simulation.Options{CacheCount: 3})
+			f.split(1, 5)
+			f.RunFor(5 * time.Second)
+			stores, cache := f.GetNodes(1, simulation.RoleStore), f.GetNodes(1, simulation.RoleCache)[0]
+			store := stores[slices.IndexFunc(stores, func(n *simulation.Node) bool { return n == f.findController(1) == isController })]
+			transfer := &wire.Reconfigure{LeaderStoreId: store.GetID()}
+			require.Nil(t, f.Call(func(done func(*wire.Message)) { f.Operator.Reconfigure(f.findRoute("key"), transfer, done) }).GetError())
+			client := f.NewPinnedClient(cache)
+			f.partitionNodes([]*simulation.Node{store}, []*simulation.Node{cache})
+			f.writeFor(30*time.Second, client)
+			for index := range 5 {
+				require.NoError(t, client.PutAndWait(fmt.Sprintf("%03d", index)))
+			}
+			require.Equal(t, "live", f.getNodeState(cache))
+			require.Equal(t, "suspect", f.getNodeState(store))
+
+			f.Heal()
+			f.waitUntil("the return of the store", func() bool { return f.getNodeState(store) == "live" })
+		})
+	}
+}
+
 func TestControllerMovesOnceToTheOnlyStoreThatCachesReach(t *testing.T) {
 	f := newFixture(t, simulation.Options{})
 	f.RunFor(2 * time.Second)
@@ -104,9 +130,10 @@ func TestCacheThatCannotReachTwoStoresReceivesNoForwardedRequest(t *testing.T) {
 	}
 	require.Equal(t, "suspect", f.getNodeState(caches[0]))
 	require.Equal(t, "live", f.getNodeState(stores[3]))
+	require.False(t, caches[0].IsReady())
 
 	f.Heal()
-	f.waitUntil("the return of the cache", func() bool { return f.getNodeState(caches[0]) == "live" })
+	f.waitUntil("the return of the cache", func() bool { return f.getNodeState(caches[0]) == "live" && caches[0].IsReady() })
 }
 
 func TestCacheThatReachesOnlyTheStoresOfAnotherCellIsNotReady(t *testing.T) {

@@ -7,11 +7,21 @@ import (
 )
 
 const (
+	// tickInterval is replica.TickInterval, whose package this one must not import.
+	tickInterval = 50 * time.Millisecond
 	// maxClockOffset leaves most of the deduplication window, outside which a leader refuses writes.
 	maxClockOffset = 10 * time.Second
 	maxRoundTrip   = 100 * time.Millisecond
 	// A store whose ticks are all further apart than this never runs for a whole tick. One on a busy host often does.
-	maxTickGap = 75 * time.Millisecond // one and a half ticks
+	maxTickGap = tickInterval * 3 / 2
+	// A store is paused most of the time once its pauses exceed its running time by pauseBalanceLimit.
+	// One pause counts with at most maxCountedPause, after which its ranges have elected other leaders.
+	pauseBalanceLimit = 2 * time.Second
+	maxCountedPause   = maxTimeoutTicks * tickInterval
+	// A heartbeat interval that is longer than maxIntervalDuration makes the store late for lateIntervalCount
+	// intervals. Its round trips then show its pauses, and not the network.
+	maxIntervalDuration = (HeartbeatTicks + 1) * tickInterval
+	lateIntervalCount   = 10
 	// The score rises by one per heartbeat interval in which the store is an outlier, and otherwise
 	// falls. A store hands off after 1.5 s, and accepts leadership again at most 4.5 s after the fault.
 	handOffScore        = 10
@@ -38,13 +48,34 @@ type degradationMonitor struct {
 	// lateTickCount counts the consecutive ticks up to tickedAt that exceeded maxTickGap.
 	lateTickCount int
 	tickedAt      time.Duration
+	// pauseBalance is the recent time in pauses minus the running time, and at least 0.
+	pauseBalance      time.Duration
+	intervalStartedAt time.Duration
+	lateIntervalsLeft int
 }
 
 func (m *degradationMonitor) recordTick(now time.Duration) {
 	if m.lateTickCount++; now-m.tickedAt <= maxTickGap {
 		m.lateTickCount = 0
 	}
-	m.tickedAt = now
+	// Of the time between two ticks, one tick interval is running time.
+	m.pauseBalance += min(now-m.tickedAt, maxCountedPause) - 2*tickInterval
+	m.pauseBalance, m.tickedAt = max(0, min(m.pauseBalance, pauseBalanceLimit+maxCountedPause)), now
+}
+
+func (m *degradationMonitor) recordInterval(now time.Duration) {
+	if m.lateIntervalsLeft = max(0, m.lateIntervalsLeft-1); now-m.intervalStartedAt > maxIntervalDuration {
+		m.lateIntervalsLeft = lateIntervalCount
+	}
+	m.intervalStartedAt = now
+}
+
+func (m *degradationMonitor) isLate(now time.Duration) bool {
+	return m.lateIntervalsLeft > 0 || now-m.intervalStartedAt > maxIntervalDuration
+}
+
+func (m *degradationMonitor) isMostlyPaused() bool {
+	return m.lateTickCount >= HeartbeatTicks || m.pauseBalance >= pauseBalanceLimit
 }
 
 func (m *degradationMonitor) isDegraded() bool { return m.score > 0 }
@@ -67,7 +98,11 @@ func (t *Tracker) RecordReplicationStall() {
 func (t *Tracker) updateDegradation() {
 	m := &t.degradation
 	hasWrongClock := t.holdsForMajority(func(p *peer) bool { return p.getClockOffset().Abs() > maxClockOffset })
-	isSlow := m.lateTickCount >= HeartbeatTicks || t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip })
+	m.recordInterval(t.loop.Now())
+	for _, p := range t.ordered {
+		p.delays.endInterval(m.isLate(t.loop.Now()))
+	}
+	isSlow := m.isMostlyPaused() || t.holdsForMajority(func(p *peer) bool { return p.getRoundTrip() > maxRoundTrip || p.delays.areRecurring() })
 	isCorrupt := t.config.IsCorrupt()
 	if t.config.TakeBacklogFlag() {
 		m.score = max(m.score, backlogScore)

@@ -29,7 +29,8 @@ type peer struct {
 	timer     silenceTimer
 	// lag is the local wall clock at the arrival of heartbeat minus the one in it: the transit time
 	// less the peer's clock offset. The heartbeat has the same figure for the opposite direction.
-	lag time.Duration
+	lag    time.Duration
+	delays delayMeter
 	// isLive means that messages pass both ways and that the peer's disk works.
 	isLive bool
 	// downTicks counts the ticks since the peer was last live, for this store or another peer.

@@ -58,6 +58,7 @@ func (t *Tracker) handleHeartbeat(p *peer, heartbeat *wire.StoreHeartbeat) {
 		p.timer.intervalTicks = 1
 	}
 	p.lag = time.Duration(t.loop.WallTime().UnixNano() - heartbeat.UnixNanoseconds)
+	p.delays.recordHeartbeat(heartbeat, p.lag)
 	t.LearnRoster(heartbeat.Roster)
 	t.setLive(p, heartbeat.IsHealthy && heartbeat.HasReceivedHeartbeat && hasSeenBoot)
 }

@@ -22,6 +22,8 @@ func (t *Tracker) AddMessage(storeID uint32, isBulk bool, entries []raft.Entry) 
 	t.flusher.Schedule()
 	p := t.findPeer(storeID)
 	if len(entries) > 0 {
+		// An idle store ticks rarely, so no other heartbeat may share the delay of these entries.
+		p.isHeartbeatDue = p.isHeartbeatDue || p.replicationTicksLeft == 0
 		p.replicationTicksLeft = replicationTicks
 	}
 	return p.getOutbox(isBulk).addMessage(entries)
@@ -87,6 +89,6 @@ func (t *Tracker) newHeartbeat(p *peer) *wire.StoreHeartbeat {
 		UnixNanoseconds: t.loop.WallTime().UnixNano(), ReceiverLagNanoseconds: int64(p.lag),
 		HasReceivedHeartbeat: p.heartbeat != nil, SharesRange: p.rangeCount > 0, IsReplicating: p.replicationTicksLeft > 0,
 		ReachableWitnessIds: t.config.GetReachableWitnessIDs(), Roster: t.rosters[t.config.Cell], DiskShortage: t.diskShortage,
-		LiveStoreIds: t.liveStoreIDs,
+		LiveStoreIds: t.liveStoreIDs, PeakReceiverLagNanoseconds: p.delays.takePeakLag(p.lag, t.degradation.isLate(t.loop.Now())),
 	}
 }

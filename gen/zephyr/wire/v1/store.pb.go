@@ -202,9 +202,11 @@ type StoreHeartbeat struct {
 	// Unset while the sender has more free disk space than its reserve.
 	DiskShortage *DiskShortage `protobuf:"bytes,15,opt,name=disk_shortage,json=diskShortage,proto3" json:"disk_shortage,omitempty"`
 	// The stores with which the sender exchanges heartbeats.
-	LiveStoreIds  []uint32 `protobuf:"varint,20,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LiveStoreIds []uint32 `protobuf:"varint,20,rep,packed,name=live_store_ids,json=liveStoreIds,proto3" json:"live_store_ids,omitempty"`
+	// The highest receiver_lag_nanoseconds since the last heartbeat. Unset after a pause of the sender's process.
+	PeakReceiverLagNanoseconds *int64 `protobuf:"zigzag64,25,opt,name=peak_receiver_lag_nanoseconds,json=peakReceiverLagNanoseconds,proto3,oneof" json:"peak_receiver_lag_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *StoreHeartbeat) Reset() {
@@ -333,6 +335,13 @@ func (x *StoreHeartbeat) GetLiveStoreIds() []uint32 {
 		return x.LiveStoreIds
 	}
 	return nil
+}
+
+func (x *StoreHeartbeat) GetPeakReceiverLagNanoseconds() int64 {
+	if x != nil && x.PeakReceiverLagNanoseconds != nil {
+		return *x.PeakReceiverLagNanoseconds
+	}
+	return 0
 }
 
 // DiskShortage tells the leaders of a store's ranges which writes it has no space for.
@@ -1864,7 +1873,7 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x1b.zephyr.wire.v1.RaftMessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"boot_epoch\x18\a \x01(\x04R\tbootEpoch\x12\x17\n" +
-	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\xb3\x05\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x9d\x06\n" +
 	"\x0eStoreHeartbeat\x12.\n" +
 	"\x13receiver_boot_epoch\x18\x01 \x01(\x04R\x11receiverBootEpoch\x12^\n" +
 	"\x19receiver_durable_position\x18\x02 \x01(\v2\".zephyr.wire.v1.DurableLogPositionR\x17receiverDurablePosition\x12\x1d\n" +
@@ -1883,7 +1892,9 @@ const file_zephyr_wire_v1_store_proto_rawDesc = "" +
 	"isDegraded\x12%\n" +
 	"\x0eis_replicating\x18\f \x01(\bR\risReplicating\x12A\n" +
 	"\rdisk_shortage\x18\x0f \x01(\v2\x1c.zephyr.wire.v1.DiskShortageR\fdiskShortage\x12$\n" +
-	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\"k\n" +
+	"\x0elive_store_ids\x18\x14 \x03(\rR\fliveStoreIds\x12F\n" +
+	"\x1dpeak_receiver_lag_nanoseconds\x18\x19 \x01(\x12H\x00R\x1apeakReceiverLagNanoseconds\x88\x01\x01B \n" +
+	"\x1e_peak_receiver_lag_nanoseconds\"k\n" +
 	"\fDiskShortage\x128\n" +
 	"\bpressure\x18\x01 \x01(\x0e2\x1c.zephyr.wire.v1.DiskPressureR\bpressure\x12!\n" +
 	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\xef\x04\n" +
@@ -2115,6 +2126,7 @@ func file_zephyr_wire_v1_store_proto_init() {
 	file_zephyr_wire_v1_import_proto_init()
 	file_zephyr_wire_v1_recovery_proto_init()
 	file_zephyr_wire_v1_state_proto_init()
+	file_zephyr_wire_v1_store_proto_msgTypes[1].OneofWrappers = []any{}
 	file_zephyr_wire_v1_store_proto_msgTypes[5].OneofWrappers = []any{
 		(*StoreRequest_Reconfigure)(nil),
 		(*StoreRequest_Split)(nil),

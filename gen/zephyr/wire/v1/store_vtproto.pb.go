@@ -79,6 +79,10 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 		copy(tmpContainer, rhs)
 		r.LiveStoreIds = tmpContainer
 	}
+	if rhs := m.PeakReceiverLagNanoseconds; rhs != nil {
+		tmpVal := *rhs
+		r.PeakReceiverLagNanoseconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -802,6 +806,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.PeakReceiverLagNanoseconds, that.PeakReceiverLagNanoseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2044,6 +2051,13 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeakReceiverLagNanoseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.PeakReceiverLagNanoseconds)<<1)^uint64((*m.PeakReceiverLagNanoseconds>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.LiveStoreIds) > 0 {
 		var pksize2 int
@@ -3837,6 +3851,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.PeakReceiverLagNanoseconds != nil {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(*m.PeakReceiverLagNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5215,6 +5232,28 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LiveStoreIds", wireType)
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakReceiverLagNanoseconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.PeakReceiverLagNanoseconds = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9100,6 +9139,28 @@ func (m *StoreHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LiveStoreIds", wireType)
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakReceiverLagNanoseconds", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			v2 := int64(v)
+			m.PeakReceiverLagNanoseconds = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
